@@ -1,0 +1,27 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+    <modelVersion>4.0.0</modelVersion>
+    <parent>
+        <groupId>braid</groupId>
+        <artifactId>braid-parent</artifactId>
+        <version>0.1.0</version>
+    </parent>
+    <artifactId>braid-bench</artifactId>
+    <description>Runs a workload file and checks every delivery.</description>
+
+    <dependencies>
+        <dependency>
+            <groupId>braid</groupId>
+            <artifactId>braid-client</artifactId>
+            <version>${project.version}</version>
+        </dependency>
+        <dependency>
+            <groupId>org.hdrhistogram</groupId>
+            <artifactId>HdrHistogram</artifactId>
+        </dependency>
+        <dependency>
+            <groupId>com.fasterxml.jackson.core</groupId>
+            <artifactId>jackson-databind</artifactId>
+        </dependency>
+    </dependencies>
+</project>

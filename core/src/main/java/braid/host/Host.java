@@ -1,0 +1,13 @@
+package braid.host;
+
+/** Everything outside a node. */
+public interface Host {
+    Loop loop();
+
+    Network network();
+
+    Disk disk();
+
+    /** Returns the worker of this name, starting it on first use. */
+    Worker worker(String name);
+}

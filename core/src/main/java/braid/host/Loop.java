@@ -1,0 +1,48 @@
+package braid.host;
+
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+
+/** The one thread that owns the state of a node or a client, with its clocks and its randomness. */
+public interface Loop extends Executor {
+    /** Something that can be called off. Doing so twice, or too late, is harmless. */
+    interface Timer {
+        void cancel();
+    }
+
+    /** Returns microseconds since some fixed moment. Never goes back. */
+    long nowMicros();
+
+    /** Returns microseconds since 1970 by this machine's clock, which may be wrong and may step. */
+    long wallMicros();
+
+    RandomGenerator random();
+
+    /** Runs a task on the loop, after those already given. The only method that other threads may call. */
+    @Override
+    void execute(Runnable task);
+
+    Timer schedule(long delayMicros, Runnable task);
+
+    /** Runs a task again and again, with this pause before each run. */
+    default Timer every(long periodMicros, Runnable task) {
+        class Repeating implements Timer, Runnable {
+            private Timer next = schedule(periodMicros, this);
+
+            @Override
+            public void run() {
+                next = schedule(periodMicros, this);
+                task.run();
+            }
+
+            @Override
+            public void cancel() {
+                next.cancel();
+            }
+        }
+        return new Repeating();
+    }
+
+    /** Reports a bug or a failed disk. A node stops at once. A task that throws has the same effect. */
+    void fail(Throwable cause);
+}

@@ -1,0 +1,67 @@
+package braid.link;
+
+import braid.host.Loop;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Futures as a loop uses them: a {@link BraidException} is an answer, and anything else is a bug that must surface. */
+public final class Futures {
+    private Futures() {}
+
+    /** Ends a chain of futures. A bug in the chain or in either callback goes to {@link Loop#fail}. */
+    public static <T> void whenDone(
+            Loop loop, CompletableFuture<T> future, Consumer<? super T> onValue, Consumer<BraidException> onRefusal) {
+        var unused = future.whenComplete((value, error) -> {
+            try {
+                if (error == null) {
+                    onValue.accept(value);
+                } else if (cause(error) instanceof BraidException refusal) {
+                    onRefusal.accept(refusal);
+                } else {
+                    loop.fail(cause(error));
+                }
+            } catch (RuntimeException | Error bug) {
+                loop.fail(bug);
+            }
+        });
+    }
+
+    /** Returns what went wrong, without the wrappers that futures add. */
+    public static Throwable cause(Throwable error) {
+        boolean wrapper = error instanceof CompletionException || error instanceof ExecutionException;
+        return wrapper && error.getCause() != null ? cause(error.getCause()) : error;
+    }
+
+    public static <T> CompletableFuture<T> refused(ErrorCode code, String message) {
+        return CompletableFuture.failedFuture(new BraidException(code, message));
+    }
+
+    public static <T> CompletableFuture<List<T>> all(List<CompletableFuture<T>> futures) {
+        return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
+                .thenApply(done -> futures.stream().map(CompletableFuture::join).toList());
+    }
+
+    /** Makes attempts, as far apart as each refusal asks, until one succeeds, a refusal is final, or time is up. */
+    public static <T> CompletableFuture<T> retrying(Loop loop, long forMicros, Supplier<CompletableFuture<T>> attempt) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        retry(loop, loop.nowMicros() + forMicros, attempt, result);
+        return result;
+    }
+
+    private static <T> void retry(
+            Loop loop, long deadline, Supplier<CompletableFuture<T>> attempt, CompletableFuture<T> result) {
+        whenDone(loop, attempt.get(), result::complete, refusal -> {
+            if (refusal.isRetryable() && loop.nowMicros() < deadline) {
+                loop.schedule(refusal.retryAfterMillis() * 1000L, () -> retry(loop, deadline, attempt, result));
+            } else {
+                result.completeExceptionally(refusal);
+            }
+        });
+    }
+}

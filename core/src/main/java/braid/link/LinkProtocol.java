@@ -1,0 +1,48 @@
+package braid.link;
+
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.wire.Message;
+import braid.wire.Tag;
+import braid.wire.Vocabulary;
+
+/** The messages of a link itself. Tags 1 to 9. */
+public final class LinkProtocol implements Vocabulary.Protocol {
+    public static final int VERSION = 1;
+    public static final int OLDEST_VERSION = 1;
+    /** Stands for the node id of a client. */
+    public static final int CLIENT = -1;
+
+    /**
+     * The first message in each direction. The lower {@code version} of the two is spoken.
+     *
+     * @param cluster the cluster's random id, or 0 if the sender does not know it yet
+     * @param token a client's credential, or empty
+     */
+    @Tag(1)
+    public record Hello(int version, int oldestVersion, long cluster, int node, String token) implements Message {
+        public static Hello of(long cluster, int node, String token) {
+            return new Hello(VERSION, OLDEST_VERSION, cluster, node, token);
+        }
+    }
+
+    /** Sent when there was nothing else to send, so that silence means trouble. */
+    @Tag(2)
+    public record Ping() implements Message {}
+
+    /** A refusal: of a request if it is a reply, otherwise of the whole link. */
+    @Tag(3)
+    public record Failure(ErrorCode code, String message, int retryAfterMillis) implements Message {
+        public static Failure of(BraidException error) {
+            return new Failure(error.code(), error.getMessage(), error.retryAfterMillis());
+        }
+
+        public BraidException toException() {
+            return new BraidException(code, message, retryAfterMillis);
+        }
+    }
+
+    /** The reply that says only "done". */
+    @Tag(4)
+    public record Done() implements Message {}
+}

@@ -1,0 +1,76 @@
+package braid.link;
+
+import braid.host.Connection;
+import braid.host.Loop;
+import braid.host.Network;
+import braid.link.LinkProtocol.Hello;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import java.io.IOException;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** All the links of one node or client, and the one timer that watches over them. */
+public final class Links {
+    static final long SWEEP_MICROS = 125_000;
+
+    final Loop loop;
+    final Dispatcher dispatcher;
+    private final Network network;
+    private final Supplier<Hello> self;
+    private final Set<Link> open = new LinkedHashSet<>();
+    private final Loop.Timer sweeper;
+
+    /** Makes links that greet with whatever {@code self} returns at the time. */
+    public Links(Loop loop, Network network, Dispatcher dispatcher, Supplier<Hello> self) {
+        this.loop = loop;
+        this.network = network;
+        this.dispatcher = dispatcher;
+        this.self = self;
+        this.sweeper = loop.every(SWEEP_MICROS, () -> List.copyOf(open).forEach(Link::sweep));
+    }
+
+    /** Returns a link that can be used at once. It closes within a second if the other side falls silent. */
+    public Link dial(String address) {
+        return start(new Link(this, address, true), listener -> network.connect(address, listener));
+    }
+
+    /** Returns a link to this same process, on which messages pass without being encoded. */
+    public Link dialSelf() {
+        return start(new Link(this, "this node", true), listener -> Pipe.connect(loop, listener, this::accept));
+    }
+
+    public void listen(String address) throws IOException {
+        network.listen(address, this::accept);
+    }
+
+    public int count() {
+        return open.size();
+    }
+
+    public void close() {
+        sweeper.cancel();
+        List.copyOf(open).forEach(link -> link.close(new BraidException(ErrorCode.CLOSED, "The client was closed.")));
+    }
+
+    Hello hello() {
+        return self.get();
+    }
+
+    void forget(Link link) {
+        open.remove(link);
+    }
+
+    private Connection.Listener accept(Connection connection) {
+        return start(new Link(this, "a caller", false), listener -> connection).listener;
+    }
+
+    private Link start(Link link, Function<Connection.Listener, Connection> connector) {
+        open.add(link);
+        link.start(connector.apply(link.listener));
+        return link;
+    }
+}

@@ -1,0 +1,136 @@
+package braid.model;
+
+import braid.wire.Bytes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+
+/**
+ * Some tables, or some key prefixes of them, divided into streams. Every table is also a feed, with its name and id.
+ *
+ * @param identity 48 random bits that tie cursors to this feed of this cluster
+ * @param prefixes if not empty, the feed has only the keys that start with one of these
+ * @param homes the home shard of every stream that the feed has ever had
+ * @param layouts every committed layout, oldest first
+ * @param settled the outcome of every proposal up to this number is in {@code layouts}
+ */
+public record Feed(
+        int id,
+        long identity,
+        String name,
+        List<Table> tables,
+        List<String> prefixes,
+        List<Integer> homes,
+        List<Layout> layouts,
+        long settled) {
+
+    /** Returns a new feed, in which each stream's home is the middle one of its shards. */
+    public static Feed create(
+            int id, long identity, String name, List<Table> tables, List<String> prefixes, int streams) {
+        int shards = tables.get(0).shards();
+        Layout layout = Layout.first(streams, shards);
+        List<Integer> homes = IntStream.range(0, streams)
+                .mapToObj(s -> (int) ((layout.starts()[s] + layout.endOf(s, shards) - 1) / 2 / Table.SLOTS_PER_SHARD))
+                .toList();
+        return new Feed(id, identity & 0xFFFF_FFFF_FFFFL, name, tables, prefixes, homes, List.of(layout), 0);
+    }
+
+    public boolean isTable() {
+        return tables.get(0).id() == id;
+    }
+
+    public Layout layout() {
+        return layouts.get(layouts.size() - 1);
+    }
+
+    public int streams() {
+        return layout().streams();
+    }
+
+    public int shards() {
+        return tables.get(0).shards();
+    }
+
+    /** Returns the layout that governs a change with this stamp. */
+    public Layout layoutAt(long stamp) {
+        int at = layouts.size() - 1;
+        while (at > 0 && layouts.get(at).since() >= stamp) {
+            at--;
+        }
+        return layouts.get(at);
+    }
+
+    public Table table(int tableId) {
+        for (Table table : tables) {
+            if (table.id() == tableId) {
+                return table;
+            }
+        }
+        throw new IllegalArgumentException("Feed " + name + " has no table " + tableId);
+    }
+
+    /** Returns the stream that carries a change. */
+    public int streamOf(long partitionId, long stamp) {
+        return layoutAt(stamp)
+                .streamOf(table(PartitionIds.table(partitionId)).slotOf(PartitionIds.partition(partitionId)));
+    }
+
+    /** Returns a stream's hand-offs that a reader at this position has not passed, oldest first. */
+    public List<HandOff> handOffsAfter(int stream, Position position) {
+        List<HandOff> handOffs = new ArrayList<>();
+        for (int i = 1; i < layouts.size(); i++) {
+            if (position.isBefore(Position.passed(layouts.get(i).since()))) {
+                HandOff handOff = layouts.get(i).handOffFrom(layouts.get(i - 1), stream);
+                if (handOff != null) {
+                    handOffs.add(handOff);
+                }
+            }
+        }
+        return handOffs;
+    }
+
+    /** Returns, by shard, the partitions that a layout gives to a stream or another choice of {@link View#stream()}. */
+    public SortedMap<Integer, PartitionSet> partitionsOf(int stream, Layout layout) {
+        SortedMap<Integer, List<PartitionSet>> parts = new TreeMap<>();
+        BiConsumer<Integer, PartitionSet> add = (shard, set) -> {
+            if (!set.isEmpty()) {
+                parts.computeIfAbsent(shard, key -> new ArrayList<>()).add(set);
+            }
+        };
+        for (Table table : tables) {
+            if (stream < View.WHOLE_FEED) {
+                int partition = View.partitionOf(stream);
+                add.accept(table.shardOf(partition), PartitionSet.of(PartitionIds.of(table.id(), partition)));
+            } else if (prefixes.isEmpty()) {
+                addRanges(table, stream, layout, add);
+            } else {
+                for (String prefix : prefixes) {
+                    int partition = table.partitionOf(Bytes.utf8(prefix));
+                    if (stream == View.WHOLE_FEED || layout.streamOf(table.slotOf(partition)) == stream) {
+                        add.accept(table.shardOf(partition), PartitionSet.of(PartitionIds.of(table.id(), partition)));
+                    }
+                }
+            }
+        }
+        SortedMap<Integer, PartitionSet> byShard = new TreeMap<>();
+        parts.forEach((shard, sets) -> byShard.put(shard, PartitionSet.union(sets)));
+        return byShard;
+    }
+
+    private static void addRanges(Table table, int stream, Layout layout, BiConsumer<Integer, PartitionSet> add) {
+        for (int range = 0; range < layout.starts().length; range++) {
+            if (stream == View.WHOLE_FEED || layout.owners()[range] == stream) {
+                long end = layout.endOf(range, table.shards());
+                for (long from = layout.starts()[range]; from < end; ) {
+                    int shard = (int) (from / Table.SLOTS_PER_SHARD);
+                    long to = Math.min(end, (shard + 1) * Table.SLOTS_PER_SHARD);
+                    add.accept(shard, table.partitionsIn(from, to));
+                    from = to;
+                }
+            }
+        }
+    }
+}

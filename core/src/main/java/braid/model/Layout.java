@@ -1,0 +1,62 @@
+package braid.model;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which stream has which slots (see {@link Table}), as ranges.
+ *
+ * @param version the number of the proposal that made it; 0 for a feed's first
+ * @param since it governs changes with stamps above this
+ * @param starts the first slot of each range, rising from 0; a range lasts until the next
+ * @param owners the stream of each range
+ */
+public record Layout(long version, long since, int streams, long[] starts, int[] owners) {
+    /** Returns a feed's first layout: whole shards for each stream, or with more streams than shards, part of one. */
+    public static Layout first(int streams, int shards) {
+        long[] starts = new long[streams];
+        if (streams <= shards) {
+            Arrays.setAll(starts, stream -> (long) stream * shards / streams * Table.SLOTS_PER_SHARD);
+        } else {
+            for (int shard = 0; shard < shards; shard++) {
+                int first = shard * streams / shards;
+                int count = (shard + 1) * streams / shards - first;
+                for (int i = 0; i < count; i++) {
+                    starts[first + i] = shard * Table.SLOTS_PER_SHARD + i * Table.SLOTS_PER_SHARD / count;
+                }
+            }
+        }
+        return new Layout(
+                0, Stamps.NONE, streams, starts, IntStream.range(0, streams).toArray());
+    }
+
+    public int streamOf(long slot) {
+        int at = Arrays.binarySearch(starts, slot);
+        return owners[at >= 0 ? at : -at - 2];
+    }
+
+    /** Returns the slot after the last of a range. */
+    public long endOf(int range, int shards) {
+        return range + 1 < starts.length ? starts[range + 1] : shards * Table.SLOTS_PER_SHARD;
+    }
+
+    /** Returns what taking over from an earlier layout means for a stream, or null if it means nothing. */
+    public @Nullable HandOff handOffFrom(Layout earlier, int stream) {
+        TreeSet<Integer> givers = new TreeSet<>();
+        boolean changed = (stream < earlier.streams) != (stream < streams);
+        for (long[] edges : List.of(earlier.starts, starts)) {
+            for (long slot : edges) {
+                int before = earlier.streamOf(slot);
+                int after = streamOf(slot);
+                changed |= before != after && (before == stream || after == stream);
+                if (before != after && after == stream) {
+                    givers.add(before);
+                }
+            }
+        }
+        return changed ? new HandOff(version, since, List.copyOf(givers), streams, stream >= streams) : null;
+    }
+}

@@ -1,0 +1,18 @@
+package braid.model;
+
+/** The sizes beyond which Braid refuses. */
+public final class Limits {
+    public static final int KEY_BYTES = 16 << 10;
+    public static final int VALUE_BYTES = 1 << 20;
+    public static final int HEADER_BYTES = 64 << 10;
+    /** One writer's batch for one shard; room for the largest change. */
+    public static final int BATCH_BYTES = VALUE_BYTES + (128 << 10);
+
+    public static final int FRAME_BYTES = 16 << 20;
+    public static final int PARTITIONS = 1 << 23;
+    public static final int STREAMS = 4096;
+    /** Tables ever created in one cluster. */
+    public static final int TABLES = 65_534;
+
+    private Limits() {}
+}

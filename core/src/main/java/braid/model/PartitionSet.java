@@ -1,0 +1,69 @@
+package braid.model;
+
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Some partitions, as ranges of {@link PartitionIds}.
+ *
+ * @param bounds rising; each pair is the first id of a range and the one after its last
+ */
+public record PartitionSet(long[] bounds) {
+    public static final PartitionSet NONE = new PartitionSet(new long[0]);
+    public static final PartitionSet ALL = new PartitionSet(new long[] {0, PartitionIds.END});
+
+    public static PartitionSet of(long... ids) {
+        return union(Arrays.stream(ids).mapToObj(id -> range(id, id + 1)).toList());
+    }
+
+    public static PartitionSet range(long from, long to) {
+        return from < to ? new PartitionSet(new long[] {from, to}) : NONE;
+    }
+
+    public static PartitionSet union(Collection<PartitionSet> sets) {
+        TreeMap<Long, Long> ranges = new TreeMap<>();
+        for (PartitionSet set : sets) {
+            for (int i = 0; i < set.bounds.length; i += 2) {
+                ranges.merge(set.bounds[i], set.bounds[i + 1], Math::max);
+            }
+        }
+        long[] bounds = new long[2 * ranges.size()];
+        int size = 0;
+        for (Map.Entry<Long, Long> range : ranges.entrySet()) {
+            if (size > 0 && range.getKey() <= bounds[size - 1]) {
+                bounds[size - 1] = Math.max(bounds[size - 1], range.getValue());
+            } else {
+                bounds[size++] = range.getKey();
+                bounds[size++] = range.getValue();
+            }
+        }
+        return new PartitionSet(Arrays.copyOf(bounds, size));
+    }
+
+    public boolean contains(long id) {
+        int at = Arrays.binarySearch(bounds, id);
+        return ((at >= 0 ? at + 1 : -at - 1) & 1) == 1;
+    }
+
+    public boolean isEmpty() {
+        return bounds.length == 0;
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof PartitionSet that && Arrays.equals(bounds, that.bounds);
+    }
+
+    @Override
+    public int hashCode() {
+        return Arrays.hashCode(bounds);
+    }
+
+    @Override
+    public String toString() {
+        return Arrays.toString(bounds);
+    }
+}

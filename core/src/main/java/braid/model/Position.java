@@ -1,0 +1,41 @@
+package braid.model;
+
+/**
+ * A point in the one order that all streams follow: (stamp, partition, sequence). A reader at a position has had every
+ * change up to and including it. Sequence numbers start at 1.
+ */
+public record Position(long stamp, long partition, long sequence) implements Comparable<Position> {
+    public static final Position START = passed(Stamps.NONE);
+
+    /** Returns the point after every change with this stamp, but before any hand-off at it. */
+    public static Position endOf(long stamp) {
+        return new Position(stamp, PartitionIds.END, 0);
+    }
+
+    /** Returns the point after every change with this stamp, and after any hand-off at it. */
+    public static Position passed(long stamp) {
+        return new Position(stamp, PartitionIds.END, 1);
+    }
+
+    /** Returns the highest stamp of which nothing is left to read. */
+    public long completeStamp() {
+        return partition == PartitionIds.END ? stamp : stamp - 1;
+    }
+
+    /** Returns whether the given change comes after this point. */
+    public boolean isBefore(long otherStamp, long otherPartition, long otherSequence) {
+        if (stamp != otherStamp) {
+            return stamp < otherStamp;
+        }
+        return partition != otherPartition ? partition < otherPartition : sequence < otherSequence;
+    }
+
+    public boolean isBefore(Position other) {
+        return isBefore(other.stamp, other.partition, other.sequence);
+    }
+
+    @Override
+    public int compareTo(Position other) {
+        return isBefore(other) ? -1 : other.isBefore(this) ? 1 : 0;
+    }
+}

@@ -1,0 +1,47 @@
+package braid.model;
+
+/**
+ * One readable sequence of changes.
+ *
+ * @param feed the feed's id
+ * @param identity the feed's {@link Feed#identity()}
+ * @param stream a stream's number, {@link #WHOLE_FEED}, or for a table's own feed {@link #partition(int)}
+ * @param firstLayout whether to keep the feed's first layout for good, with no hand-offs, as a Kafka topic does
+ */
+public record View(int feed, long identity, int stream, boolean firstLayout) {
+    public static final int WHOLE_FEED = -1;
+
+    public static View of(Feed feed, int stream) {
+        return new View(feed.id(), feed.identity(), stream, false);
+    }
+
+    /** Returns the stand-in for a stream number that selects one partition of a table. */
+    public static int partition(int partition) {
+        return -2 - partition;
+    }
+
+    static int partitionOf(int stream) {
+        return -2 - stream;
+    }
+
+    /** Returns whether moves and resizes change what this view holds. */
+    public boolean followsLayouts() {
+        return stream >= 0 && !firstLayout;
+    }
+
+    /** Returns whether the feed has this view. */
+    public boolean existsIn(Feed of) {
+        if (stream < WHOLE_FEED) {
+            return of.isTable() && partitionOf(stream) < of.tables().get(0).partitions();
+        }
+        return stream
+                < (firstLayout ? of.layouts().get(0).streams() : of.homes().size());
+    }
+
+    /** Returns the shard on whose replicas this view is normally merged. */
+    public int homeIn(Feed of) {
+        return stream >= 0
+                ? of.homes().get(stream)
+                : of.partitionsOf(stream, of.layout()).firstKey();
+    }
+}

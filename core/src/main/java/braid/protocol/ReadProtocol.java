@@ -1,0 +1,74 @@
+package braid.protocol;
+
+import braid.link.LinkProtocol.Failure;
+import braid.link.Request;
+import braid.model.Feed;
+import braid.model.Page;
+import braid.model.Position;
+import braid.model.View;
+import braid.wire.Message;
+import braid.wire.Tag;
+import braid.wire.Vocabulary;
+import java.util.List;
+
+/**
+ * Reading. Tags 30 to 59.
+ *
+ * <p>A subscriber picks an id, and is sent pages while it has credit; each costs its {@link braid.model.Page#weight()},
+ * and the last may overdraw. Each page ends after the one before and starts at or before that one's end. The first
+ * may be empty and end at the subscriber's own position.
+ */
+public final class ReadProtocol implements Vocabulary.Protocol {
+    /** Looks up a table or a feed. */
+    @Tag(30)
+    public record Describe(String name) implements Request<Described> {}
+
+    /** A feed, and how many forced recoveries the cluster has had. */
+    @Tag(31)
+    public record Described(Feed feed, int recoveries) implements Message {}
+
+    /** Asks where these streams (see {@link View#stream()}) are best read. Any node can serve any of them. */
+    @Tag(32)
+    public record FindRelays(int feed, List<Integer> streams) implements Request<Relays> {}
+
+    @Tag(33)
+    public record Relays(List<Relay> relays) implements Message {}
+
+    /** Streams to take on one connection, from the first of these addresses that works. */
+    public record Relay(List<Integer> streams, List<String> addresses) {}
+
+    public enum Edge {
+        /** The lowest stamp after which nothing has been trimmed. */
+        EARLIEST,
+        /** At or above every write acknowledged before the request, and below every write sent after the reply. */
+        LATEST
+    }
+
+    /** Asks for one stamp for these streams, or if none is named for all. Read from {@link Position#passed} of it. */
+    @Tag(34)
+    public record Locate(int feed, List<Integer> streams, Edge edge) implements Request<Located> {}
+
+    @Tag(35)
+    public record Located(long stamp, int recoveries) implements Message {}
+
+    /** Starts a subscription; {@code recoveries} is from the cursor. */
+    @Tag(36)
+    public record Subscribe(int id, View view, Position after, int recoveries, int creditBytes) implements Message {}
+
+    @Tag(37)
+    public record Deliver(int id, Page page) implements Message {}
+
+    @Tag(38)
+    public record Credit(int id, int bytes) implements Message {}
+
+    /** Asks for a page, even an empty one, as soon as the stream is complete up to a stamp. Raises no stamp. */
+    @Tag(39)
+    public record Await(int id, long stamp) implements Message {}
+
+    @Tag(40)
+    public record Unsubscribe(int id) implements Message {}
+
+    /** The node has ended a subscription. If the failure is retryable, another node may do better. */
+    @Tag(41)
+    public record Ended(int id, Failure failure) implements Message {}
+}

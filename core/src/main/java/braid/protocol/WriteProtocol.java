@@ -1,0 +1,82 @@
+package braid.protocol;
+
+import braid.link.LinkProtocol.Failure;
+import braid.link.Request;
+import braid.model.BraidException;
+import braid.wire.Bytes;
+import braid.wire.Message;
+import braid.wire.Tag;
+import braid.wire.Vocabulary;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writing. Tags 10 to 29.
+ *
+ * <p>A writer keeps a <em>lane</em> to each shard: a random id and densely numbered batches. It sends the batches of
+ * many lanes to one <em>gateway</em>, a node that passes them on to the shards' leaders along with those of other
+ * writers. After any refusal or doubt it sends every unacknowledged batch of the lane again, unchanged and in order,
+ * through any gateway; the shard saves each once.
+ */
+public final class WriteProtocol implements Vocabulary.Protocol {
+    @Tag(10)
+    public record GetRoutes() implements Request<Routes> {}
+
+    /**
+     * Where and when to send.
+     *
+     * @param districts rising by first shard, from 0
+     * @param tickMicros the tick for a writer's {@link braid.link.Pacer}, at phase 0
+     */
+    @Tag(11)
+    public record Routes(List<District> districts, long tickMicros) implements Message {}
+
+    /** The shards from {@code firstShard} up to the next district's, and the addresses of their best gateways. */
+    public record District(int firstShard, List<String> gateways) {}
+
+    /** Asks for the stamp that a new lane's batches must carry. */
+    @Tag(12)
+    public record OpenLane(int shard) implements Request<LaneOpened> {}
+
+    @Tag(13)
+    public record LaneOpened(long since) implements Message {}
+
+    @Tag(14)
+    public record Write(List<Batch> batches) implements Message {}
+
+    /**
+     * Changes for one shard, saved together.
+     *
+     * @param since from {@link LaneOpened}; it lets the shard tell a new lane from one that it has forgotten
+     * @param number 1 for a lane's first batch
+     * @param acknowledged the writer has the acknowledgement of every batch up to this number
+     * @param changes for each change, its partition's id as a varint, then the change in {@link
+     *     braid.model.ChangeFormat}
+     */
+    public record Batch(int shard, long lane, long since, long number, long acknowledged, Bytes changes) {}
+
+    @Tag(15)
+    public record Written(List<Ack> acks) implements Message {}
+
+    /**
+     * The outcome of one batch.
+     *
+     * @param sequences each change's sequence number in its partition; the same again if the batch is repeated
+     * @param failure if set and retryable, the batch may or may not be saved, and the lane must be sent again
+     */
+    public record Ack(
+            int shard,
+            long lane,
+            long number,
+            long stamp,
+            long[] sequences,
+            @Nullable Failure failure) {
+        public static Ack refusing(Batch batch, BraidException why) {
+            return new Ack(batch.shard, batch.lane, batch.number, 0, new long[0], Failure.of(why));
+        }
+    }
+
+    /** The gateway lost its way to these shards, so batches sent to them may never be answered. */
+    @Tag(16)
+    public record Resend(List<Integer> shards) implements Message {}
+}

@@ -1,0 +1,104 @@
+package braid.wire;
+
+/** Reads what a {@link ByteWriter} wrote. Reading past the end throws {@link MalformedException}. */
+public final class ByteReader {
+    private final byte[] array;
+    private int position;
+    private int limit;
+
+    public ByteReader(byte[] array, int offset, int length) {
+        this.array = array;
+        this.position = offset;
+        this.limit = offset + length;
+    }
+
+    public byte[] array() {
+        return array;
+    }
+
+    /** Returns the index in {@link #array()} of the next byte. */
+    public int position() {
+        return position;
+    }
+
+    public int remaining() {
+        return limit - position;
+    }
+
+    public boolean hasRemaining() {
+        return position < limit;
+    }
+
+    public void skip(int length) {
+        require(length);
+        position += length;
+    }
+
+    /** Returns the next byte, from 0 to 255. */
+    public int readByte() {
+        require(1);
+        return array[position++] & 0xFF;
+    }
+
+    public long readFixed(int width) {
+        require(width);
+        long value = 0;
+        for (int i = 0; i < width; i++) {
+            value = (value << 8) | (array[position++] & 0xFF);
+        }
+        return value;
+    }
+
+    public long readVarint() {
+        long value = 0;
+        for (int shift = 0; shift < 64; shift += 7) {
+            int next = readByte();
+            value |= (long) (next & 0x7F) << shift;
+            if (next < 0x80) {
+                return value;
+            }
+        }
+        throw new MalformedException("A number is longer than ten bytes");
+    }
+
+    public long readSigned() {
+        long value = readVarint();
+        return (value >>> 1) ^ -(value & 1);
+    }
+
+    /** Reads a length, or a count of things that take a byte or more each, and checks that so much is left. */
+    public int readLength() {
+        long length = readVarint();
+        require(length);
+        return (int) length;
+    }
+
+    /** Returns the next bytes, without copying them. */
+    public Bytes readRaw(int length) {
+        skip(length);
+        return new Bytes(array, position - length, length);
+    }
+
+    public Bytes readSized() {
+        return readRaw(readLength());
+    }
+
+    /** Narrows the reader to the next sized part, and returns what {@link #leave} needs to widen it again. */
+    int enter() {
+        int length = readLength();
+        int outer = limit;
+        limit = position + length;
+        return outer;
+    }
+
+    void leave(int outer) {
+        position = limit;
+        limit = outer;
+    }
+
+    private void require(long length) {
+        if (length < 0 || length > limit - position) {
+            throw new MalformedException("Expected " + length + " more bytes, but " + remaining() + " are left");
+        }
+    }
+}

@@ -1,0 +1,64 @@
+package braid.wire;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/** A part of an array that nobody changes any more, so that it can be shared without copying. */
+public record Bytes(byte[] array, int offset, int length) {
+    public static final Bytes EMPTY = of(new byte[0]);
+
+    public static Bytes of(byte[] array) {
+        return new Bytes(array, 0, array.length);
+    }
+
+    public static Bytes utf8(String text) {
+        return of(text.getBytes(UTF_8));
+    }
+
+    public Bytes slice(int from, int size) {
+        Objects.checkFromIndexSize(from, size, length);
+        return new Bytes(array, offset + from, size);
+    }
+
+    public byte[] copy() {
+        return Arrays.copyOfRange(array, offset, offset + length);
+    }
+
+    public ByteReader reader() {
+        return new ByteReader(array, offset, length);
+    }
+
+    public boolean startsWith(Bytes prefix) {
+        return length >= prefix.length && slice(0, prefix.length).equals(prefix);
+    }
+
+    public String text() {
+        return new String(array, offset, length, UTF_8);
+    }
+
+    public int checksum() {
+        CRC32C crc = new CRC32C();
+        crc.update(array, offset, length);
+        return (int) crc.getValue();
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Bytes that
+                && Arrays.equals(array, offset, offset + length, that.array, that.offset, that.offset + that.length);
+    }
+
+    @Override
+    public int hashCode() {
+        return checksum();
+    }
+
+    @Override
+    public String toString() {
+        return length + " bytes";
+    }
+}

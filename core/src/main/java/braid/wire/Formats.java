@@ -1,0 +1,131 @@
+package braid.wire;
+
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.Type;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+
+/** The format of each type that {@link Records} supports. */
+final class Formats {
+    private static final ClassValue<Format> BY_CLASS = new ClassValue<>() {
+        @Override
+        protected Format computeValue(Class<?> type) {
+            return create(type);
+        }
+    };
+
+    private Formats() {}
+
+    static Format of(Type type) {
+        if (type instanceof ParameterizedType list && list.getRawType() == List.class) {
+            return listOf(of(list.getActualTypeArguments()[0]));
+        }
+        return BY_CLASS.get((Class<?>) type);
+    }
+
+    private static Format create(Class<?> type) {
+        if (type == long.class || type == Long.class) {
+            return new Plain(0L, (out, value) -> out.writeSigned((Long) value), ByteReader::readSigned);
+        } else if (type == int.class || type == Integer.class) {
+            return new Plain(0, (out, value) -> out.writeSigned((Integer) value), in -> (int) in.readSigned());
+        } else if (type == boolean.class) {
+            return new Plain(false, (out, value) -> out.writeByte((Boolean) value ? 1 : 0), in -> in.readByte() != 0);
+        } else if (type == Bytes.class) {
+            return new Plain(Bytes.EMPTY, (out, value) -> out.writeSized((Bytes) value), ByteReader::readSized);
+        } else if (type == String.class) {
+            return new Plain("", (out, value) -> writeText(out, (String) value), Formats::readText);
+        } else if (type == long[].class) {
+            return new Plain(new long[0], (out, value) -> writeLongs(out, (long[]) value), Formats::readLongs);
+        } else if (type == int[].class) {
+            return new Plain(
+                    new int[0],
+                    (out, value) -> writeLongs(
+                            out, Arrays.stream((int[]) value).asLongStream().toArray()),
+                    in -> Arrays.stream(readLongs(in)).mapToInt(n -> (int) n).toArray());
+        } else if (type.isEnum()) {
+            return enumOf(type.getEnumConstants());
+        } else if (type.isRecord()) {
+            return new RecordFormat(type);
+        } else if (type.isSealed()) {
+            return new TaggedFormat(List.of(type.getPermittedSubclasses()));
+        }
+        throw new IllegalArgumentException("No format for " + type);
+    }
+
+    private static Format listOf(Format element) {
+        return new Plain(
+                List.of(),
+                (out, value) -> {
+                    List<?> list = (List<?>) value;
+                    out.writeVarint(list.size());
+                    for (Object each : list) {
+                        element.write(out, each);
+                    }
+                },
+                in -> {
+                    int count = in.readLength();
+                    List<Object> list = new ArrayList<>(Math.min(count, 1024));
+                    for (int i = 0; i < count; i++) {
+                        list.add(element.read(in));
+                    }
+                    return list;
+                });
+    }
+
+    /** Constants go by name, so that their order is free to change. */
+    private static Format enumOf(Object[] constants) {
+        Map<String, Object> byName = new HashMap<>();
+        for (Object constant : constants) {
+            byName.put(((Enum<?>) constant).name(), constant);
+        }
+        return new Plain(constants[0], (out, value) -> writeText(out, ((Enum<?>) value).name()), in -> {
+            Object constant = byName.get(readText(in));
+            if (constant == null) {
+                throw new MalformedException(
+                        "Unknown " + constants[0].getClass().getSimpleName());
+            }
+            return constant;
+        });
+    }
+
+    private static void writeText(ByteWriter out, String text) {
+        out.writeSized(Bytes.utf8(text));
+    }
+
+    private static String readText(ByteReader in) {
+        return in.readSized().text();
+    }
+
+    private static void writeLongs(ByteWriter out, long[] values) {
+        out.writeVarint(values.length);
+        for (long value : values) {
+            out.writeSigned(value);
+        }
+    }
+
+    private static long[] readLongs(ByteReader in) {
+        long[] values = new long[in.readLength()];
+        for (int i = 0; i < values.length; i++) {
+            values[i] = in.readSigned();
+        }
+        return values;
+    }
+
+    private record Plain(Object absent, BiConsumer<ByteWriter, Object> writer, Function<ByteReader, Object> reader)
+            implements Format {
+        @Override
+        public void write(ByteWriter out, Object value) {
+            writer.accept(out, value);
+        }
+
+        @Override
+        public Object read(ByteReader in) {
+            return reader.apply(in);
+        }
+    }
+}

@@ -1,0 +1,85 @@
+package braid.wire;
+
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Field;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.RecordComponent;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A record: its length, then its fields. */
+final class RecordFormat implements Format {
+    private final Constructor<?> constructor;
+    private final Field[] fields;
+    private final Format[] formats;
+    private final boolean[] nullable;
+    /** Room left for the length: more for records that may be large, whose content should not have to move. */
+    private final int lengthWidth;
+
+    RecordFormat(Class<?> type) {
+        RecordComponent[] components = type.getRecordComponents();
+        fields = new Field[components.length];
+        formats = new Format[components.length];
+        nullable = new boolean[components.length];
+        Class<?>[] types = new Class<?>[components.length];
+        boolean large = false;
+        try {
+            for (int i = 0; i < components.length; i++) {
+                types[i] = components[i].getType();
+                fields[i] = type.getDeclaredField(components[i].getName());
+                fields[i].setAccessible(true);
+                formats[i] = Formats.of(components[i].getGenericType());
+                nullable[i] = components[i].getAnnotatedType().isAnnotationPresent(Nullable.class);
+                large |= types[i] == Bytes.class
+                        || types[i] == List.class
+                        || (formats[i] instanceof RecordFormat inner && inner.lengthWidth > 1);
+            }
+            constructor = type.getDeclaredConstructor(types);
+            constructor.setAccessible(true);
+        } catch (ReflectiveOperationException e) {
+            throw new IllegalArgumentException("Cannot encode " + type, e);
+        }
+        lengthWidth = large ? 3 : 1;
+    }
+
+    @Override
+    public void write(ByteWriter out, Object record) {
+        int start = out.beginSized(lengthWidth);
+        try {
+            for (int i = 0; i < fields.length; i++) {
+                Object value = fields[i].get(record);
+                if (nullable[i]) {
+                    out.writeByte(value == null ? 0 : 1);
+                }
+                if (value != null || !nullable[i]) {
+                    formats[i].write(out, value);
+                }
+            }
+        } catch (IllegalAccessException e) {
+            throw new IllegalStateException(e);
+        }
+        out.endSized(start, lengthWidth);
+    }
+
+    @Override
+    public Object read(ByteReader in) {
+        int outer = in.enter();
+        Object[] values = new Object[fields.length];
+        for (int i = 0; i < fields.length; i++) {
+            if (!in.hasRemaining()) {
+                values[i] = nullable[i] ? null : formats[i].absent();
+            } else if (!nullable[i] || in.readByte() != 0) {
+                values[i] = formats[i].read(in);
+            }
+        }
+        in.leave(outer);
+        try {
+            return constructor.newInstance(values);
+        } catch (InvocationTargetException e) {
+            throw new MalformedException(
+                    "Invalid " + constructor.getDeclaringClass().getSimpleName(), e);
+        } catch (ReflectiveOperationException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+}

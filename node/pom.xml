@@ -1,0 +1,45 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+    <modelVersion>4.0.0</modelVersion>
+    <parent>
+        <groupId>braid</groupId>
+        <artifactId>braid-parent</artifactId>
+        <version>0.1.0</version>
+    </parent>
+    <artifactId>braid-node</artifactId>
+    <description>A node: shards, mergers, fan-out, groups and the catalog.</description>
+
+    <dependencies>
+        <dependency>
+            <groupId>braid</groupId>
+            <artifactId>braid-core</artifactId>
+            <version>${project.version}</version>
+        </dependency>
+        <dependency>
+            <groupId>braid</groupId>
+            <artifactId>braid-replication</artifactId>
+            <version>${project.version}</version>
+        </dependency>
+        <dependency>
+            <groupId>braid</groupId>
+            <artifactId>braid-storage</artifactId>
+            <version>${project.version}</version>
+        </dependency>
+        <dependency>
+            <groupId>braid</groupId>
+            <artifactId>braid-client</artifactId>
+            <version>${project.version}</version>
+            <scope>test</scope>
+        </dependency>
+        <dependency>
+            <groupId>braid</groupId>
+            <artifactId>braid-testing</artifactId>
+            <version>${project.version}</version>
+            <scope>test</scope>
+        </dependency>
+        <dependency>
+            <groupId>org.agrona</groupId>
+            <artifactId>agrona</artifactId>
+        </dependency>
+    </dependencies>
+</project>

@@ -1,0 +1,19 @@
+package braid.replication;
+
+import braid.wire.Bytes;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One entry of a shard's log.
+ *
+ * @param stamp above every earlier entry's
+ * @param payload the state machine's command; empty in an entry that only closes a stamp, starts a term or changes
+ *     the members
+ * @param members the shard's members from this entry on, if it changes them
+ */
+public record Entry(
+        long index,
+        long term,
+        long stamp,
+        Bytes payload,
+        @Nullable Members members) {}

@@ -1,0 +1,47 @@
+package braid.replication;
+
+import braid.wire.Bytes;
+import java.util.concurrent.CompletableFuture;
+
+/** This node's copy of one shard's log, as its state machine sees it. Used only on the loop. */
+public interface Replica {
+    int NO_LEADER = -1;
+
+    int shard();
+
+    long term();
+
+    /** Returns whether this replica leads, and has applied every entry of earlier terms, and takes proposals. */
+    boolean isLeader();
+
+    /** Returns the node believed to lead, or {@link #NO_LEADER}. */
+    int leader();
+
+    /** Returns whether this replica has caught up since its node started. Until then it must answer no reader. */
+    boolean isTrusted();
+
+    /** Returns whether it is a leader that hears from a majority, or a follower that hears from such a leader. */
+    boolean isInTouch();
+
+    Members members();
+
+    /** Returns the stamp of the last entry in the log, committed or not. */
+    long lastStamp();
+
+    /** Returns the payload bytes in the log that are not applied yet, by which a leader pushes back. */
+    long unappliedBytes();
+
+    /**
+     * Appends an entry, while {@link #isLeader()}. The proposal took effect if an entry with the returned index and
+     * the present term is applied; once leadership is lost, its fate is unknown.
+     *
+     * @param stamp above {@link #lastStamp()}
+     */
+    long propose(long stamp, Bytes payload);
+
+    /** Saves the state as it was after an applied entry, so that the log up to there can go. Completes when durable. */
+    CompletableFuture<Void> checkpoint(long index, Bytes state);
+
+    /** Says whether readers wait here, so that the leader should report each commit at once, not with its next entry. */
+    void wantPromptCommits(boolean wanted);
+}

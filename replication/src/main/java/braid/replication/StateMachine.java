@@ -1,0 +1,33 @@
+package braid.replication;
+
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** What a replica's committed log drives. Called on the loop, never from inside a call to the {@link Replica}. */
+public interface StateMachine {
+    /** Makes the state machine of a replica that starts, from its last checkpoint if it has one. */
+    interface Factory {
+        StateMachine create(Replica replica, @Nullable Checkpoint checkpoint);
+    }
+
+    /** Applies the next committed entry. Every entry comes, also those with no payload. */
+    void apply(Entry entry);
+
+    /** Follows one or more calls of {@link #apply}. */
+    void onApplied();
+
+    /** Something that {@link Replica} reports has changed: leadership, the leader, trust or being in touch. */
+    void onStatusChanged();
+
+    /**
+     * Copies from another node whatever a checkpoint refers to, and makes it durable. No entry is applied meanwhile.
+     * If it fails with a {@link braid.model.BraidException}, the state is as before.
+     */
+    CompletableFuture<Void> fetch(Checkpoint checkpoint, int fromNode);
+
+    /** Replaces the whole state by a checkpoint that has been fetched. */
+    void restore(Checkpoint checkpoint);
+
+    /** The replica has been removed from this node: delete what it stored. */
+    void onRemoved();
+}

@@ -1,0 +1,29 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+    <modelVersion>4.0.0</modelVersion>
+    <parent>
+        <groupId>braid</groupId>
+        <artifactId>braid-parent</artifactId>
+        <version>0.1.0</version>
+    </parent>
+    <artifactId>braid-simulation</artifactId>
+    <description>Whole clusters under seeded faults.</description>
+
+    <dependencies>
+        <dependency>
+            <groupId>braid</groupId>
+            <artifactId>braid-node</artifactId>
+            <version>${project.version}</version>
+        </dependency>
+        <dependency>
+            <groupId>braid</groupId>
+            <artifactId>braid-client</artifactId>
+            <version>${project.version}</version>
+        </dependency>
+        <dependency>
+            <groupId>braid</groupId>
+            <artifactId>braid-testing</artifactId>
+            <version>${project.version}</version>
+        </dependency>
+    </dependencies>
+</project>
