@@ -1,0 +1,12 @@
+package braid.partition;
+
+import braid.model.Run;
+import java.util.List;
+
+/**
+ * The answer to a read.
+ *
+ * @param runs in stream order: every run that ends after the reader's position, up to {@code through}
+ * @param through a stamp of which nothing is left out
+ */
+public record Slice(List<Run> runs, long through) {}
