@@ -1,5 +1,6 @@
 package braid.replication;
 
+import braid.raft.Members;
 import braid.wire.Bytes;
 import java.util.concurrent.CompletableFuture;
 

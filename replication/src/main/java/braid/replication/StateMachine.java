@@ -1,5 +1,7 @@
 package braid.replication;
 
+import braid.raft.Checkpoint;
+import braid.raft.Entry;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 

@@ -1,4 +1,4 @@
-package braid.replication;
+package braid.raft;
 
 import java.util.List;
 

@@ -1,4 +1,4 @@
-package braid.replication;
+package braid.raft;
 
 import braid.wire.Bytes;
 import org.jspecify.annotations.Nullable;

@@ -1,0 +1,4 @@
+@NullMarked
+package braid.raft;
+
+import org.jspecify.annotations.NullMarked;

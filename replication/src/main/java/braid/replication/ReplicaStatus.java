@@ -1,0 +1,46 @@
+package braid.replication;
+
+import braid.raft.Members;
+import braid.raft.Role;
+import java.util.List;
+
+/**
+ * What an operator can see of one replica.
+ *
+ * @param leader the node believed to lead, or {@link Replica#NO_LEADER}
+ * @param lastIndex with {@code lastTerm} and {@code lastStamp}, what a forced recovery from this replica would keep
+ * @param followers on a leader, every other member; otherwise empty
+ * @param waitingFor while the shard is stuck as seen from here, the voters whose return would help; otherwise empty
+ */
+public record ReplicaStatus(
+        int shard,
+        Role role,
+        int leader,
+        long term,
+        boolean trusted,
+        boolean inTouch,
+        Members members,
+        long lastIndex,
+        long lastTerm,
+        long lastStamp,
+        long commitIndex,
+        List<Follower> followers,
+        List<Integer> waitingFor) {
+
+    /**
+     * A member as its leader sees it.
+     *
+     * @param savedIndex how much of the log it has made durable
+     */
+    public record Follower(int node, long savedIndex, boolean trusted, boolean reachable) {}
+
+    /** Returns whether this is a leader whose shard would keep a trusted majority without that node. */
+    public boolean survivesLossOf(int node) {
+        long others = followers.stream()
+                .filter(each -> each.node != node && each.trusted && each.reachable)
+                .filter(each -> members.voters().contains(each.node))
+                .count();
+        return role == Role.LEADER
+                && others + (node == leader ? 0 : 1) > members.voters().size() / 2;
+    }
+}

@@ -1,0 +1,11 @@
+package braid.replication;
+
+import braid.wire.Message;
+
+/** Carries messages to other nodes. It may lose, delay or repeat them. */
+public interface Transport {
+    void send(int node, Message message);
+
+    /** Returns false while so much is queued for a node that entries should wait. */
+    boolean isWritable(int node);
+}

@@ -1,0 +1,4 @@
+@NullMarked
+package braid.replication;
+
+import org.jspecify.annotations.NullMarked;
