@@ -1,0 +1,182 @@
+package braid.host.real;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import braid.host.Disk;
+import braid.wire.Bytes;
+import java.io.Closeable;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+
+/** A folder of real files, which only one node can use at a time. Safe on any thread. */
+public final class FileDisk implements Disk, Closeable {
+    /** The JDK copies each transfer through a direct buffer of its size, which the thread then keeps. */
+    private static final int TRANSFER_BYTES = 1 << 20;
+
+    private final Path folder;
+    private final FileStore store;
+    private final FolderLock lock;
+    private final Set<OpenFile> open = ConcurrentHashMap.newKeySet();
+
+    /** Makes the folder if need be and locks it, or throws {@code FOLDER_IN_USE}. */
+    public FileDisk(Path folder) throws IOException {
+        this.folder = folder.toAbsolutePath();
+        createDurably(this.folder);
+        this.store = Files.getFileStore(folder);
+        this.lock = FolderLock.acquire(folder);
+    }
+
+    @Override
+    public File open(String name) throws IOException {
+        return new OpenFile(name, READ, WRITE);
+    }
+
+    @Override
+    public File create(String name) throws IOException {
+        try {
+            return new OpenFile(name, READ, WRITE, CREATE);
+        } catch (IOException e) {
+            throw explained(e);
+        }
+    }
+
+    @Override
+    public List<String> list(String prefix) throws IOException {
+        try (Stream<Path> files = Files.list(folder)) {
+            return files.map(file -> file.getFileName().toString())
+                    .filter(name -> name.startsWith(prefix) && !name.equals(FolderLock.FILE))
+                    .sorted()
+                    .toList();
+        }
+    }
+
+    @Override
+    public void rename(String from, String to) throws IOException {
+        try {
+            Files.move(folder.resolve(from), folder.resolve(to), StandardCopyOption.ATOMIC_MOVE);
+        } catch (IOException e) {
+            throw explained(e);
+        }
+    }
+
+    @Override
+    public void delete(String name) throws IOException {
+        Files.deleteIfExists(folder.resolve(name));
+    }
+
+    @Override
+    public void syncFolder() throws IOException {
+        sync(folder);
+    }
+
+    @Override
+    public long freeBytes() throws IOException {
+        return store.getUsableSpace();
+    }
+
+    /** Closes every file that is still open, and gives the folder up. */
+    @Override
+    public void close() throws IOException {
+        try (lock) {
+            for (OpenFile file : open) {
+                file.close();
+            }
+        }
+    }
+
+    /** Java reports ENOSPC only as text, in the machine's language, so the free space is asked as well. */
+    private IOException explained(IOException failure) throws IOException {
+        String message = String.valueOf(failure.getMessage());
+        boolean full = message.contains("No space left") || message.contains("quota exceeded") || freeBytes() == 0;
+        return full ? new FullException("The disk of " + folder + " is full") : failure;
+    }
+
+    /** A folder's name is in its parent, so without this a power cut could take all the synced files with it. */
+    private static void createDurably(Path path) throws IOException {
+        Path parent = path.getParent();
+        if (parent != null && !Files.isDirectory(path)) {
+            createDurably(parent);
+            Files.createDirectories(path);
+            sync(parent);
+        }
+    }
+
+    private static void sync(Path directory) throws IOException {
+        try (FileChannel channel = FileChannel.open(directory, READ)) {
+            channel.force(true);
+        }
+    }
+
+    private final class OpenFile implements File {
+        private final String name;
+        private final FileChannel channel;
+
+        OpenFile(String name, OpenOption... options) throws IOException {
+            this.name = name;
+            this.channel = FileChannel.open(folder.resolve(name), options);
+            open.add(this);
+        }
+
+        @Override
+        public long size() throws IOException {
+            return channel.size();
+        }
+
+        @Override
+        public void read(long position, byte[] into, int offset, int length) throws IOException {
+            for (int done = 0; done < length; ) {
+                int count = channel.read(part(into, offset + done, length - done), position + done);
+                if (count < 0) {
+                    throw new EOFException(name + " ends before byte " + (position + length));
+                }
+                done += count;
+            }
+        }
+
+        @Override
+        public void write(long position, Bytes bytes) throws IOException {
+            try {
+                for (int done = 0; done < bytes.length(); ) {
+                    ByteBuffer part = part(bytes.array(), bytes.offset() + done, bytes.length() - done);
+                    done += channel.write(part, position + done);
+                }
+            } catch (IOException e) {
+                throw explained(e);
+            }
+        }
+
+        @Override
+        public void truncate(long size) throws IOException {
+            channel.truncate(size);
+        }
+
+        /** Never reports a full disk, because after any failed sync the kernel may have dropped the data. */
+        @Override
+        public void sync() throws IOException {
+            channel.force(false);
+        }
+
+        @Override
+        public void close() throws IOException {
+            open.remove(this);
+            channel.close();
+        }
+
+        private static ByteBuffer part(byte[] array, int offset, int length) {
+            return ByteBuffer.wrap(array, offset, Math.min(length, TRANSFER_BYTES));
+        }
+    }
+}

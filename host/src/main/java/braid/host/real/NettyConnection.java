@@ -1,0 +1,248 @@
+package braid.host.real;
+
+import static java.util.Objects.requireNonNullElse;
+
+import braid.host.Connection;
+import braid.wire.Bytes;
+import braid.wire.Envelope;
+import braid.wire.MalformedException;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.SocketChannel;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One TCP connection. Frames gather in direct buffers, which go to the socket together at the end of the turn. */
+@SuppressWarnings("FutureReturnValueIgnored") // Whatever fails here ends in a closed channel, which is heard of.
+final class NettyConnection implements Connection {
+    static final int HIGH_WATER_BYTES = 1 << 20;
+    /** A sender that ignores {@link #isWritable()} loses the connection here, rather than its memory. */
+    static final int MAX_BACKLOG_BYTES = 64 << 20;
+
+    private static final Logger LOG = LoggerFactory.getLogger(NettyConnection.class);
+    private static final int LOW_WATER_BYTES = HIGH_WATER_BYTES / 2;
+    private static final int CHUNK_BYTES = 32 << 10;
+    private static final long LINGER_MICROS = 2_000_000;
+
+    private enum State {
+        OPEN,
+        /** This side has closed, and still tries to deliver what it sent. */
+        CLOSING,
+        CLOSED
+    }
+
+    private final NettyLoop loop;
+    private final Frames.Encoder encoder;
+    private final Frames.Decoder decoder = new Frames.Decoder();
+    private final Consumer<NettyConnection> flushLater;
+    private final Deque<ByteBuf> chunks = new ArrayDeque<>();
+    private @Nullable SocketChannel channel;
+    private @Nullable Listener listener;
+    private State state = State.OPEN;
+    private long backlogBytes;
+    private boolean blocked;
+    private boolean flushWanted;
+    private int writesOpen;
+
+    NettyConnection(NettyLoop loop, Frames.Encoder encoder, Consumer<NettyConnection> flushLater) {
+        this.loop = loop;
+        this.encoder = encoder;
+        this.flushLater = flushLater;
+        queue(Frames.PREAMBLE);
+    }
+
+    void setListener(Listener heard) {
+        if (state != State.CLOSING) {
+            listener = heard;
+        }
+    }
+
+    /** Takes over a registered channel, or closes it and returns false if it has come too late. */
+    boolean attach(SocketChannel socket) {
+        if (state == State.CLOSED) {
+            socket.close();
+            return false;
+        }
+        channel = socket;
+        socket.pipeline().addLast(new Events());
+        return true;
+    }
+
+    @Override
+    public void send(Envelope envelope) {
+        if (state != State.OPEN) {
+            return;
+        }
+        if (backlogBytes > MAX_BACKLOG_BYTES) {
+            abort("the other side has left " + (MAX_BACKLOG_BYTES >> 20) + " MiB unread");
+            return;
+        }
+        try {
+            queue(encoder.encode(envelope));
+        } catch (MalformedException tooLong) {
+            LOG.error("Cannot send {}: {}", envelope.message().getClass().getSimpleName(), tooLong.getMessage());
+            abort(String.valueOf(tooLong.getMessage()));
+        }
+    }
+
+    @Override
+    public boolean isWritable() {
+        return !blocked;
+    }
+
+    @Override
+    public void close() {
+        listener = null;
+        if (state == State.OPEN) {
+            state = State.CLOSING;
+            loop.schedule(LINGER_MICROS, () -> abort("closed by this side"));
+            shutDownIfDone();
+        }
+    }
+
+    void flush() {
+        flushWanted = false;
+        SocketChannel socket = channel;
+        // While the socket is full, frames stay here, so that many small ones do not each hold a chunk.
+        if (socket == null || !socket.isActive() || writesOpen > 0) {
+            return;
+        }
+        for (ByteBuf chunk = chunks.poll(); chunk != null; chunk = chunks.poll()) {
+            int bytes = chunk.readableBytes();
+            writesOpen++;
+            socket.write(chunk).addListener(write -> {
+                if (write.isSuccess()) {
+                    onWritten(bytes);
+                } else {
+                    abort(write.cause());
+                }
+            });
+        }
+        socket.flush();
+    }
+
+    void abortUnless(ChannelFuture step) {
+        step.addListener(done -> {
+            if (!done.isSuccess()) {
+                abort(done.cause());
+            }
+        });
+    }
+
+    /** Ends the connection now, and tells the listener in a later task. */
+    void abort(String reason) {
+        if (state == State.CLOSED) {
+            return;
+        }
+        state = State.CLOSED;
+        chunks.forEach(ByteBuf::release);
+        chunks.clear();
+        if (channel != null) {
+            channel.close();
+        }
+        tellLater(heard -> heard.onClosed(reason));
+    }
+
+    private void abort(Throwable cause) {
+        if (cause instanceof Error fatal) {
+            loop.fail(fatal);
+        }
+        // Netty's messages run like "finishConnect(..) failed with error(-111): Connection refused: /127.0.0.1:7400".
+        String message = requireNonNullElse(cause.getMessage(), "closed");
+        abort(message.replaceFirst("^\\w+\\(\\.\\.\\) failed[^:]*: ", "").replaceFirst(": \\S*/\\S+$", ""));
+    }
+
+    private void queue(Bytes frame) {
+        ByteBuf last = chunks.peekLast();
+        if (last == null || last.writableBytes() < frame.length()) {
+            last = PooledByteBufAllocator.DEFAULT.directBuffer(Math.max(CHUNK_BYTES, frame.length()));
+            chunks.add(last);
+        }
+        last.writeBytes(frame.array(), frame.offset(), frame.length());
+        backlogBytes += frame.length();
+        blocked |= backlogBytes > HIGH_WATER_BYTES;
+        requestFlush();
+    }
+
+    private void requestFlush() {
+        if (!flushWanted) {
+            flushWanted = true;
+            flushLater.accept(this);
+        }
+    }
+
+    private void onWritten(int bytes) {
+        backlogBytes -= bytes;
+        if (--writesOpen == 0 && !chunks.isEmpty()) {
+            requestFlush();
+        }
+        if (blocked && backlogBytes <= LOW_WATER_BYTES) {
+            blocked = false;
+            tellLater(Listener::onWritable);
+        }
+        shutDownIfDone();
+    }
+
+    /** Closes only the output: closing with input unread would send a reset, which can overtake the last frames. */
+    private void shutDownIfDone() {
+        if (state == State.CLOSING && backlogBytes == 0 && channel != null) {
+            abortUnless(channel.shutdownOutput());
+        }
+    }
+
+    private void receive(ByteBuf in) {
+        while (state == State.OPEN && listener != null) {
+            Envelope envelope;
+            try {
+                envelope = decoder.next(in);
+            } catch (MalformedException garbage) {
+                abort(String.valueOf(garbage.getMessage()));
+                return;
+            }
+            if (envelope == null) {
+                return;
+            }
+            Listener heard = listener;
+            loop.run(() -> heard.onMessage(envelope));
+        }
+    }
+
+    private void tellLater(Consumer<Listener> event) {
+        loop.execute(() -> {
+            if (listener != null) {
+                event.accept(listener);
+            }
+        });
+    }
+
+    private final class Events extends ChannelInboundHandlerAdapter {
+        @Override
+        public void channelActive(ChannelHandlerContext context) {
+            requestFlush();
+        }
+
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object input) {
+            ByteBuf in = (ByteBuf) input;
+            loop.run(() -> receive(in));
+            in.release();
+        }
+
+        @Override
+        public void channelInactive(ChannelHandlerContext context) {
+            abort("closed by the other side");
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            abort(cause);
+        }
+    }
+}

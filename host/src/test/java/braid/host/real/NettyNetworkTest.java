@@ -1,0 +1,236 @@
+package braid.host.real;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import braid.host.Connection;
+import braid.link.LinkProtocol.Failure;
+import braid.link.LinkProtocol.Ping;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.model.Limits;
+import braid.wire.Envelope;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(60)
+final class NettyNetworkTest {
+    private static final Envelope PING = new Envelope(0, new Ping());
+
+    private final List<Throwable> failures = new CopyOnWriteArrayList<>();
+    private final AtomicInteger writes = new AtomicInteger();
+    private final NettyLoop loop = new NettyLoop(
+            "test",
+            new NetworkOptions(
+                    2, channel -> {}, (channel, to) -> channel.pipeline().addLast(new WriteCounter())),
+            failures::add);
+    private final Events server = new Events();
+    private final Events client = new Events();
+    private int port;
+
+    @BeforeEach
+    void listen() throws IOException {
+        try (ServerSocket probe = loopbackServer()) {
+            port = probe.getLocalPort();
+        }
+        onLoop(this::listenOnPort);
+    }
+
+    @AfterEach
+    void nothingWasHarmed() {
+        loop.close();
+        assertThat(failures).isEmpty();
+    }
+
+    @Test
+    void messagesOfEverySizeArriveInOrderAndBeforeTheClose() throws Exception {
+        List<Envelope> sent =
+                List.of(PING, text(1), text(40_000), text(5_000_000), PING, text(Limits.FRAME_BYTES - 99));
+        onLoop(() -> {
+            Connection connection = loop.network().connect("localhost:" + port, client);
+            sent.forEach(connection::send);
+            connection.close();
+            return null;
+        });
+        for (Envelope envelope : sent) {
+            assertThat(server.next().equals(envelope)).isTrue();
+        }
+        assertThat(server.next()).isEqualTo("closed by the other side");
+        assertThat(client.heard).isEmpty();
+    }
+
+    @Test
+    void aTurnAndTheTasksItQueuesLeaveInOneWrite() throws Exception {
+        Connection connection = connect(port);
+        loop.execute(() -> connection.send(PING));
+        server.next();
+        int before = onLoop(writes::get);
+        loop.execute(() -> {
+            connection.send(PING);
+            loop.execute(() -> loop.execute(() -> connection.send(PING)));
+        });
+        server.next();
+        server.next();
+        assertThat(writes).hasValue(before + 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "474554202f20485454502f312e310d0a", // GET / HTTP/1.1
+                "4252414944000002", // a later frame format
+                "4252414944000001ffffffff", // a negative length
+                "425241494400000101000001", // one byte over the limit
+                "425241494400000100000000", // an empty frame
+                "425241494400000100000004" + "00ff7f00", // an unknown tag
+            })
+    void garbageClosesItsConnectionAndNoOther(String hex) throws Exception {
+        Connection healthy = connect(port);
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+            socket.getOutputStream().write(HexFormat.of().parseHex(hex));
+            assertThat(server.next()).asString().doesNotContain("closed by");
+        }
+        loop.execute(() -> healthy.send(PING));
+        assertThat(server.next()).isEqualTo(PING);
+    }
+
+    @Test
+    void aSlowReaderPushesBackUntilItReads() throws Exception {
+        try (ServerSocket slow = loopbackServer()) {
+            Connection connection = connect(slow.getLocalPort());
+            boolean writable = onLoop(() -> {
+                connection.send(text(12 * NettyConnection.HIGH_WATER_BYTES));
+                return connection.isWritable();
+            });
+            assertThat(writable).isFalse();
+            try (Socket socket = slow.accept()) {
+                socket.getInputStream().readNBytes(12 * NettyConnection.HIGH_WATER_BYTES);
+                assertThat(client.next()).isEqualTo("writable");
+                assertThat(onLoop(connection::isWritable)).isTrue();
+            }
+        }
+    }
+
+    @Test
+    void aReaderThatNeverReadsCostsBoundedMemory() throws Exception {
+        try (ServerSocket deaf = loopbackServer()) {
+            Connection connection = connect(deaf.getLocalPort());
+            Envelope megabyte = text(1 << 20);
+            for (int i = 0; i < 2 * (NettyConnection.MAX_BACKLOG_BYTES >> 20); i++) {
+                loop.execute(() -> connection.send(megabyte));
+            }
+            Object event;
+            do {
+                event = client.next();
+            } while (event.equals("writable"));
+            assertThat(event).asString().contains("64 MiB unread");
+        }
+    }
+
+    @Test
+    void connectionsBeyondTheLimitAreRefusedWithARetryHint() throws Exception {
+        for (int i = 0; i < 2; i++) {
+            Connection connection = connect(port);
+            loop.execute(() -> connection.send(PING));
+            server.next();
+        }
+        connect(port);
+        Failure refusal = (Failure) ((Envelope) client.next()).message();
+        assertThat(refusal.code()).isEqualTo(ErrorCode.OVERLOADED);
+        assertThat(refusal.retryAfterMillis()).isPositive();
+    }
+
+    @Test
+    void aClosedPortOrABadAddressEndsTheConnection() throws Exception {
+        int closedPort;
+        try (ServerSocket probe = loopbackServer()) {
+            closedPort = probe.getLocalPort();
+        }
+        connect(closedPort);
+        assertThat(client.next()).isEqualTo("Connection refused");
+        onLoop(() -> loop.network().connect("no port", client));
+        assertThat(client.next()).asString().contains("HOST:PORT");
+    }
+
+    @Test
+    void aPortInUseIsNamed() {
+        assertThatThrownBy(() -> onLoop(this::listenOnPort))
+                .cause()
+                .isInstanceOfSatisfying(
+                        BraidException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.PORT_IN_USE))
+                .hasMessageContaining(":" + port);
+    }
+
+    private boolean listenOnPort() {
+        ((NettyNetwork) loop.network()).listen("127.0.0.1:" + port, connection -> server);
+        return true;
+    }
+
+    private Connection connect(int to) {
+        return onLoop(() -> loop.network().connect("127.0.0.1:" + to, client));
+    }
+
+    private <T> T onLoop(Supplier<T> task) {
+        return CompletableFuture.supplyAsync(task, loop).join();
+    }
+
+    private static ServerSocket loopbackServer() throws IOException {
+        return new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+    }
+
+    private static Envelope text(int length) {
+        return new Envelope(length, new Failure(ErrorCode.BUSY, "x".repeat(length), 0));
+    }
+
+    private final class WriteCounter extends ChannelOutboundHandlerAdapter {
+        @Override
+        public void flush(ChannelHandlerContext context) {
+            writes.incrementAndGet();
+            context.flush();
+        }
+    }
+
+    private static final class Events implements Connection.Listener {
+        final BlockingQueue<Object> heard = new LinkedBlockingQueue<>();
+
+        Object next() throws InterruptedException {
+            Object event = heard.poll(30, SECONDS);
+            assertThat(event).isNotNull();
+            return event;
+        }
+
+        @Override
+        public void onMessage(Envelope envelope) {
+            heard.add(envelope);
+        }
+
+        @Override
+        public void onWritable() {
+            heard.add("writable");
+        }
+
+        @Override
+        public void onClosed(String reason) {
+            heard.add(reason);
+        }
+    }
+}
