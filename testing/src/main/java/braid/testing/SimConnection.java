@@ -1,0 +1,200 @@
+package braid.testing;
+
+import static braid.model.Invariants.check;
+import static java.util.Objects.requireNonNull;
+
+import braid.host.Connection;
+import braid.model.Limits;
+import braid.wire.ByteWriter;
+import braid.wire.Bytes;
+import braid.wire.Envelope;
+import braid.wire.Vocabulary;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One end of a simulated connection, with what it has sent that has not arrived. Messages travel encoded. */
+final class SimConnection implements Connection {
+    private static final int UNWRITABLE_BYTES = 1 << 20;
+    private static final int WRITABLE_BYTES = 256 << 10;
+
+    /** Whatever is sent in one instant arrives in one. */
+    private record Packet(long sentAt, long dueAt, List<Runnable> arrivals) {}
+
+    private final SimNetwork network;
+    private final World world;
+    private final SimProcess process;
+    private final ArrayDeque<Packet> inFlight = new ArrayDeque<>();
+    private @Nullable SimConnection other;
+    private @Nullable Listener listener;
+    private boolean sending = true;
+    private boolean swallowing;
+    private boolean transmitting;
+    private boolean writable = true;
+    private long unreadBytes;
+
+    SimConnection(SimNetwork network, SimProcess process) {
+        this.network = network;
+        this.world = network.world;
+        this.process = process;
+    }
+
+    void dial(SimProcess target, String address, Listener dialler) {
+        SimConnection far = new SimConnection(network, target);
+        other = far;
+        far.other = this;
+        listener = dialler;
+        network.track(this);
+        network.track(far);
+        if (target.acceptor(address) != null) {
+            enqueue(() ->
+                    far.listener = requireNonNull(target.acceptor(address)).apply(far));
+        } else if (target.host.isPowered()) {
+            far.hangUp("connection refused");
+        }
+    }
+
+    @Override
+    public void send(Envelope envelope) {
+        SimNetwork.Interceptor interceptor = network.interceptor();
+        if (interceptor == null) {
+            encode(envelope);
+            return;
+        }
+        interceptor.onSend(process.host.name(), other().process.host.name(), envelope, (passed, delayMicros) -> {
+            if (delayMicros == 0) {
+                encode(passed);
+            } else {
+                world.schedule(delayMicros, () -> encode(passed));
+            }
+        });
+    }
+
+    @Override
+    public boolean isWritable() {
+        return writable;
+    }
+
+    @Override
+    public void close() {
+        listener = null;
+        hangUp("closed by the other side");
+    }
+
+    boolean touches(String host) {
+        return process.host.name().equals(host) || other().process.host.name().equals(host);
+    }
+
+    void reset() {
+        while (!inFlight.isEmpty() && world.random().nextBoolean()) {
+            inFlight.removeLast();
+            sending = true; // The hang-up may have been among what was lost.
+        }
+        hangUp("connection reset");
+        other().hangUp("connection reset");
+    }
+
+    void blackHole() {
+        swallowing = true;
+        inFlight.clear();
+        retireIfDone();
+    }
+
+    /** Makes sure that the first packet is on its way. */
+    void transmit() {
+        if (!transmitting && !inFlight.isEmpty()) {
+            transmitting = true;
+            world.schedule(inFlight.element().dueAt - world.nowMicros(), this::arrive);
+        }
+    }
+
+    private void encode(Envelope envelope) {
+        if (!sending || !process.isAlive()) {
+            return;
+        }
+        ByteWriter out = network.scratch;
+        out.clear();
+        Vocabulary.write(out, envelope);
+        check(
+                out.size() <= Limits.FRAME_BYTES,
+                "A message is too large",
+                envelope.message().getClass(),
+                out.size());
+        Bytes frame = Bytes.of(out.toArray());
+        network.count(frame.length());
+        world.record(frame.checksum());
+        unreadBytes += frame.length();
+        writable &= unreadBytes < UNWRITABLE_BYTES;
+        enqueue(() -> {
+            onRead(frame.length());
+            Listener receiver = other().listener;
+            if (receiver != null) {
+                receiver.onMessage(Vocabulary.read(frame.reader()));
+            }
+        });
+    }
+
+    private void onRead(int bytes) {
+        unreadBytes -= bytes;
+        if (!writable && unreadBytes <= WRITABLE_BYTES) {
+            writable = true;
+            process.execute(() -> {
+                if (listener != null) {
+                    listener.onWritable();
+                }
+            });
+        }
+    }
+
+    private void hangUp(String reason) {
+        if (sending) {
+            sending = false;
+            enqueue(() -> other().onHungUp(reason));
+            retireIfDone();
+        }
+    }
+
+    private void onHungUp(String reason) {
+        Listener last = listener;
+        close();
+        if (last != null) {
+            last.onClosed(reason);
+        }
+    }
+
+    /** Has something happen in the other process, after all that was sent before. */
+    private void enqueue(Runnable arrival) {
+        if (swallowing) {
+            return;
+        }
+        long now = world.nowMicros();
+        if (inFlight.isEmpty() || inFlight.getLast().sentAt != now) {
+            long latency = network.latencyMicros(process.host, other().process.host);
+            inFlight.add(new Packet(now, now + latency, new ArrayList<>(2)));
+        }
+        inFlight.getLast().arrivals.add(arrival);
+        transmit();
+    }
+
+    private void arrive() {
+        transmitting = false;
+        SimProcess receiver = other().process;
+        if (inFlight.isEmpty() || network.isCut(process.host, receiver.host)) {
+            return;
+        }
+        inFlight.remove().arrivals.forEach(receiver::run);
+        transmit();
+        retireIfDone();
+    }
+
+    private void retireIfDone() {
+        if (!sending && inFlight.isEmpty()) {
+            network.forget(this);
+        }
+    }
+
+    private SimConnection other() {
+        return requireNonNull(other);
+    }
+}

@@ -1,0 +1,140 @@
+package braid.testing;
+
+import braid.host.Host;
+import braid.host.Loop;
+import braid.host.Network;
+import braid.host.Worker;
+import java.time.Duration;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+
+/**
+ * A simulated machine that runs one process at a time. After {@link #crash()} or {@link #kill()} nothing that the old
+ * process scheduled ever runs; {@link #restart()} gives a fresh loop, network and workers over the same disk.
+ */
+public final class SimHost implements Host {
+    private static final long START_MICROS = World.START.toEpochMilli() * 1000;
+
+    final World world;
+    private final String name;
+    private final SplittableRandom random;
+    private final SimDisk disk;
+    private SimProcess process;
+    private boolean powered = true;
+    private long clockOffsetMicros;
+    private Consumer<Throwable> onFailure;
+
+    SimHost(World world, String name, SplittableRandom random) {
+        this.world = world;
+        this.name = name;
+        this.random = random;
+        this.disk = new SimDisk(random.split());
+        this.onFailure = cause -> world.fail(name, cause);
+        this.process = new SimProcess(this, random.split());
+    }
+
+    public String name() {
+        return name;
+    }
+
+    @Override
+    public Loop loop() {
+        return process;
+    }
+
+    @Override
+    public Network network() {
+        return process;
+    }
+
+    @Override
+    public SimDisk disk() {
+        return disk;
+    }
+
+    @Override
+    public Worker worker(String workerName) {
+        return process.worker(workerName);
+    }
+
+    public boolean isUp() {
+        return process.isAlive();
+    }
+
+    public boolean isPaused() {
+        return process.isPaused();
+    }
+
+    /** Cuts the power: unsynced writes are dropped or torn, and connections fall silent until the restart. */
+    public void crash() {
+        powered = false;
+        process.end();
+        disk.losePower();
+    }
+
+    /**
+     * Cuts the power in the middle of a worker's job, just before the disk's next write, sync or folder change but
+     * {@code operations}.
+     */
+    public void crashAfterDiskOperations(int operations) {
+        disk.losePowerAfter(operations);
+    }
+
+    /** Ends the process alone: connections are reset, and unsynced writes stay readable but are still not durable. */
+    public void kill() {
+        process.end();
+        disk.onProcessEnded();
+        world.network().resetConnections(name);
+    }
+
+    /** Starts a fresh process, after a {@link #crash()} if the last is still up. */
+    public void restart() {
+        if (isUp()) {
+            crash();
+        }
+        powered = true;
+        world.network().resetConnections(name);
+        process = new SimProcess(this, random.split());
+    }
+
+    /** Freezes the loop and the workers, as SIGSTOP does. What falls due meanwhile runs on {@link #resume()}. */
+    public void pause() {
+        process.pause();
+    }
+
+    public void resume() {
+        process.resume();
+    }
+
+    /** Sets how far this machine's wall clock is from the true time, with a step either way. */
+    public void setClockOffset(Duration offset) {
+        clockOffsetMicros = World.micros(offset);
+    }
+
+    /** Says who hears that the process failed and was killed. By default a failure ends the whole run. */
+    public void onFailure(Consumer<Throwable> listener) {
+        onFailure = listener;
+    }
+
+    @Override
+    public String toString() {
+        return name;
+    }
+
+    boolean isPowered() {
+        return powered;
+    }
+
+    SimProcess process() {
+        return process;
+    }
+
+    long wallMicros() {
+        return START_MICROS + world.nowMicros() + clockOffsetMicros;
+    }
+
+    void failed(Throwable cause) {
+        kill();
+        onFailure.accept(cause);
+    }
+}

@@ -1,0 +1,167 @@
+package braid.testing;
+
+import braid.host.Connection;
+import braid.host.Loop;
+import braid.host.Network;
+import braid.host.Worker;
+import java.io.IOException;
+import java.net.BindException;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** One life of the program on a machine, from its start to its crash. */
+final class SimProcess implements Loop, Network {
+    final SimHost host;
+    private final World world;
+    private final SplittableRandom random;
+    private final long originMicros;
+    private final Map<String, SimWorker> workers = new HashMap<>();
+    private final Map<String, Function<Connection, Connection.Listener>> acceptors = new HashMap<>();
+    private final ArrayDeque<Runnable> overdue = new ArrayDeque<>();
+    private boolean alive = true;
+    private boolean paused;
+
+    SimProcess(SimHost host, SplittableRandom random) {
+        this.host = host;
+        this.world = host.world;
+        this.random = random;
+        // Each process counts from a moment of its own, so that comparing two loops' clocks shows up as a bug.
+        this.originMicros = world.nowMicros() - random.nextLong(1_000_000_000_000L);
+    }
+
+    @Override
+    public long nowMicros() {
+        return world.nowMicros() - originMicros;
+    }
+
+    @Override
+    public long wallMicros() {
+        return host.wallMicros();
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return random;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        schedule(0, task);
+    }
+
+    @Override
+    public Timer schedule(long delayMicros, Runnable task) {
+        Task timer = new Task(task);
+        world.schedule(delayMicros, timer);
+        return timer;
+    }
+
+    @Override
+    public void fail(Throwable cause) {
+        if (alive) {
+            host.failed(cause);
+        }
+    }
+
+    @Override
+    public Connection connect(String address, Connection.Listener listener) {
+        return world.network().connect(this, address, listener);
+    }
+
+    @Override
+    public void listen(String address, Function<Connection, Connection.Listener> acceptor) throws IOException {
+        if (acceptors.putIfAbsent(address, acceptor) != null) {
+            throw new BindException(address + " is in use");
+        }
+        world.network().bind(address, host);
+    }
+
+    @Nullable
+    Function<Connection, Connection.Listener> acceptor(String address) {
+        return alive ? acceptors.get(address) : null;
+    }
+
+    Worker worker(String name) {
+        return workers.computeIfAbsent(name, unused -> new SimWorker(this, random.split()));
+    }
+
+    boolean isAlive() {
+        return alive;
+    }
+
+    boolean isPaused() {
+        return paused;
+    }
+
+    void end() {
+        alive = false;
+        paused = false;
+        overdue.clear();
+    }
+
+    void pause() {
+        paused = alive;
+    }
+
+    void resume() {
+        paused = false;
+        world.schedule(0, this::catchUp);
+    }
+
+    /** Runs a task at once, unless the process is dead, paused, or still behind after a pause. */
+    void run(Runnable task) {
+        if (paused || !overdue.isEmpty()) {
+            overdue.add(task);
+        } else if (alive) {
+            runGuarded(task);
+        }
+    }
+
+    private void catchUp() {
+        while (!paused && !overdue.isEmpty()) {
+            runGuarded(overdue.remove());
+        }
+    }
+
+    private void runGuarded(Runnable task) {
+        try {
+            task.run();
+        } catch (SimDisk.PowerCut cut) {
+            host.crash();
+        } catch (RuntimeException | Error bug) {
+            fail(bug);
+        }
+    }
+
+    /** Can be cancelled until the moment it runs, also while it is overdue. */
+    private final class Task implements Timer, Runnable {
+        private @Nullable Runnable action;
+
+        Task(Runnable action) {
+            this.action = action;
+        }
+
+        @Override
+        public void run() {
+            if (action != null) {
+                SimProcess.this.run(this::runUnlessCancelled);
+            }
+        }
+
+        private void runUnlessCancelled() {
+            if (action != null) {
+                action.run();
+            }
+        }
+
+        @Override
+        public void cancel() {
+            action = null;
+        }
+    }
+}

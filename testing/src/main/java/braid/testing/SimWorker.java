@@ -1,0 +1,67 @@
+package braid.testing;
+
+import braid.host.Worker;
+import java.util.ArrayDeque;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+
+/**
+ * Runs each job in one instant, with a wait before it and another, as long as its disk work takes, before the loop
+ * hears the result. So a crash can find a job not begun, or done but not reported.
+ */
+final class SimWorker implements Worker {
+    private static final long STALL_CHECK_MICROS = 20_000;
+
+    private final SimProcess process;
+    private final RandomGenerator random;
+    private final ArrayDeque<Job<?>> jobs = new ArrayDeque<>();
+
+    private record Job<T>(Callable<T> work, CompletableFuture<T> result) {
+        /** Does the work, and returns what reports it. */
+        Runnable perform() {
+            try {
+                T value = work.call();
+                return () -> result.complete(value);
+            } catch (Exception problem) {
+                return () -> result.completeExceptionally(problem);
+            }
+        }
+    }
+
+    SimWorker(SimProcess process, RandomGenerator random) {
+        this.process = process;
+        this.random = random;
+    }
+
+    @Override
+    public <T> CompletableFuture<T> submit(Callable<T> work) {
+        Job<T> job = new Job<>(work, new CompletableFuture<>());
+        jobs.add(job);
+        if (jobs.size() == 1) {
+            wake();
+        }
+        return job.result;
+    }
+
+    private void wake() {
+        process.schedule(random.nextLong(10, random.nextInt(50) == 0 ? 5_000 : 300), this::begin);
+    }
+
+    private void begin() {
+        SimDisk disk = process.host.disk();
+        if (disk.isStalled()) {
+            process.schedule(STALL_CHECK_MICROS, this::begin);
+            return;
+        }
+        long busyBefore = disk.busyMicros();
+        Runnable report = jobs.element().perform();
+        process.schedule(disk.busyMicros() - busyBefore, () -> {
+            jobs.remove();
+            if (!jobs.isEmpty()) {
+                wake();
+            }
+            report.run();
+        });
+    }
+}
