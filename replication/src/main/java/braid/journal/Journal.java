@@ -1,0 +1,264 @@
+package braid.journal;
+
+import static braid.model.Invariants.check;
+
+import braid.host.Disk;
+import braid.host.Host;
+import braid.host.Loop;
+import braid.host.Worker;
+import braid.link.Futures;
+import braid.model.Limits;
+import braid.wire.ByteWriter;
+import braid.wire.Bytes;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Appends records, and makes them durable in group commits of one write and one {@code fdatasync}. Owned by the loop.
+ *
+ * <p>To stay short it needs its owner's help. When {@link #releaseWanted()} rises, the owner appends again whatever it
+ * still needs from the segments below that number, syncs, and calls {@link #releaseBefore}.
+ */
+public final class Journal {
+    public static final int SEGMENT_BYTES = 4 << 20;
+
+    /** Segments that a release leaves before the open one, so that most records are obsolete by the time they go. */
+    private static final int KEPT_SEGMENTS = 2;
+
+    private static final int SEGMENTS_BETWEEN_RELEASES = 3;
+    private static final long FULL_RETRY_MICROS = 100_000;
+
+    private record Write(Disk.File file, long position, ByteWriter bytes) {}
+
+    /** What one trip to the worker saves: one write, or more if it spans segments. */
+    private record Commit(List<Write> writes, List<CompletableFuture<Void>> waiters) {
+        Commit() {
+            this(new ArrayList<>(), new ArrayList<>());
+        }
+
+        long bytes() {
+            long sum = 0;
+            for (Write write : writes) {
+                sum += write.bytes.size();
+            }
+            return sum;
+        }
+    }
+
+    private final Loop loop;
+    private final Worker worker;
+    private final Spares spares;
+    private final int segmentBytes;
+    private final NavigableMap<Long, SegmentFile> live = new TreeMap<>();
+    private SegmentHeader header;
+    private long length;
+    private long floor;
+    private long releaseWanted;
+    private long segmentWhenAsked;
+    private long segmentToAskAt;
+    private Commit next = new Commit();
+    private @Nullable Commit saving;
+    private boolean startScheduled;
+    private boolean writeRefused;
+    private int lastCommitBytes;
+
+    private Journal(Host host, int segmentBytes, SegmentHeader header, long length, long floor) {
+        this.loop = host.loop();
+        this.worker = host.worker("journal");
+        this.spares = new Spares(host, segmentBytes);
+        this.segmentBytes = segmentBytes;
+        this.header = header;
+        this.length = length;
+        this.floor = floor;
+        this.releaseWanted = floor;
+        this.segmentToAskAt = floor + KEPT_SEGMENTS + SEGMENTS_BETWEEN_RELEASES;
+    }
+
+    public static Journal open(Host host, ObjLongConsumer<Bytes> replay) throws IOException {
+        return open(host, SEGMENT_BYTES, replay);
+    }
+
+    /** Blocks to hand over each surviving record with its segment's number, in order. All of them are durable. */
+    public static Journal open(Host host, int segmentBytes, ObjLongConsumer<Bytes> replay) throws IOException {
+        Recovery found = Recovery.of(host.disk());
+        List<SegmentFile> unused = new ArrayList<>(found.unused());
+        Journal journal;
+        if (found.live().isEmpty()) {
+            SegmentFile file = unused.isEmpty() ? Spares.create(host.disk()) : unused.remove(0);
+            try {
+                file.resize(segmentBytes);
+            } catch (Disk.FullException noRoom) {
+                // The file grows as it is written instead, once there is room.
+            }
+            int salt = host.loop().random().nextInt();
+            journal = new Journal(host, segmentBytes, new SegmentHeader(1, 1, salt), 0, 1);
+            journal.live.put(1L, file);
+        } else {
+            StoredSegment last = found.live().get(found.live().size() - 1);
+            journal = new Journal(host, segmentBytes, last.header(), last.length(), last.floor());
+        }
+        host.disk().syncFolder();
+        for (StoredSegment segment : found.live()) {
+            journal.live.put(segment.number(), segment.file());
+            // A copy, or one record that is kept would keep its whole segment in memory.
+            segment.records().forEach(record -> replay.accept(Bytes.of(record.copy()), segment.number()));
+        }
+        journal.spares.giveBack(unused);
+        return journal;
+    }
+
+    /** Adds a record, which the next {@link #sync()} writes, and returns the number of its segment. */
+    public long append(Bytes record) {
+        check(record.length() <= Limits.FRAME_BYTES, "A record is too large for the journal", record.length());
+        place(new Frame(Frame.DATA, record));
+        return header.number();
+    }
+
+    /**
+     * Completes, in the order of the calls, once all appended so far is durable. On a full disk it waits for room. Any
+     * other failure goes to {@link Loop#fail}.
+     */
+    public CompletableFuture<Void> sync() {
+        CompletableFuture<Void> durable = new CompletableFuture<>();
+        Commit commit = next.writes.isEmpty() && saving != null ? saving : next;
+        commit.waiters.add(durable);
+        if (saving == null && !startScheduled) {
+            startScheduled = true;
+            loop.execute(this::startCommit);
+        }
+        return durable;
+    }
+
+    /** Returns the number below which the journal would like its segments released. It never falls. */
+    public long releaseWanted() {
+        return releaseWanted;
+    }
+
+    /** Says that nothing below this segment is needed any more. A crash soon after may bring it back. */
+    public void releaseBefore(long segment) {
+        check(segment <= header.number(), "The open segment cannot be released", segment, header.number());
+        if (segment <= floor) {
+            return;
+        }
+        floor = segment;
+        releaseWanted = Math.max(releaseWanted, floor);
+        // The more the owner had to append again, the longer until it is asked again, so that copying stays a fraction.
+        long copied = segmentWhenAsked == 0 ? 0 : header.number() - segmentWhenAsked;
+        segmentToAskAt = header.number() + SEGMENTS_BETWEEN_RELEASES + copied;
+        segmentWhenAsked = 0;
+        ByteWriter number = new ByteWriter(8);
+        number.writeFixed(segment, 8);
+        place(new Frame(Frame.RELEASE, number.view()));
+        Futures.whenDone(loop, sync(), durable -> recycleBefore(segment), loop::fail);
+    }
+
+    /** Returns whether the disk lacks room, so that new writes should be refused. Appending is still allowed. */
+    public boolean isFull() {
+        return writeRefused || spares.isFull();
+    }
+
+    /** Returns how much has been appended and is not durable yet. The owner keeps this bounded. */
+    public long unsyncedBytes() {
+        return next.bytes() + (saving == null ? 0 : saving.bytes());
+    }
+
+    private void place(Frame frame) {
+        if (length > SegmentHeader.BYTES && length + frame.size() + Frame.OVERHEAD > segmentBytes) {
+            turnOver();
+        }
+        add(frame);
+    }
+
+    /** Begins the next segment. With no file ready the open one just grows, which is slower but never stalls. */
+    private void turnOver() {
+        SegmentFile file = spares.take();
+        if (file != null) {
+            add(new Frame(Frame.END, Bytes.EMPTY));
+            header = new SegmentHeader(header.number() + 1, floor, loop.random().nextInt());
+            live.put(header.number(), file);
+            length = 0;
+        }
+        boolean due = file == null ? spares.isFull() : header.number() >= segmentToAskAt || spares.isFull();
+        if (due && releaseWanted == floor) {
+            releaseWanted = spares.isFull() ? header.number() : Math.max(floor, header.number() - KEPT_SEGMENTS);
+            segmentWhenAsked = header.number();
+        }
+    }
+
+    private void add(Frame frame) {
+        if (next.writes.isEmpty() || length == 0) {
+            ByteWriter bytes = new ByteWriter(Math.max(lastCommitBytes, frame.size()) + 256);
+            next.writes.add(new Write(live.lastEntry().getValue().file(), length, bytes));
+        }
+        Write write = next.writes.get(next.writes.size() - 1);
+        if (length == 0) {
+            header.write(write.bytes);
+        }
+        frame.write(write.bytes, header.salt());
+        length = write.position + write.bytes.size();
+    }
+
+    private void recycleBefore(long segment) {
+        var released = live.headMap(segment, false);
+        spares.giveBack(List.copyOf(released.values()));
+        released.clear();
+    }
+
+    private void startCommit() {
+        startScheduled = false;
+        if (saving != null || next.waiters.isEmpty()) {
+            return;
+        }
+        Commit commit = next;
+        next = new Commit();
+        saving = commit;
+        if (commit.writes.isEmpty()) {
+            finish(commit);
+        } else {
+            lastCommitBytes = (int) Math.min(commit.bytes(), 256 << 10);
+            save(commit);
+        }
+    }
+
+    private void save(Commit commit) {
+        List<Write> writes = commit.writes;
+        Futures.whenDone(loop, worker.submit(() -> write(writes)), saved -> onWritten(commit, saved), loop::fail);
+    }
+
+    private void onWritten(Commit commit, boolean saved) {
+        writeRefused = !saved;
+        if (saved) {
+            finish(commit);
+        } else {
+            loop.schedule(FULL_RETRY_MICROS, () -> save(commit));
+        }
+    }
+
+    private void finish(Commit commit) {
+        // By index, because a waiter may sync again, and so join this very list.
+        for (int i = 0; i < commit.waiters.size(); i++) {
+            commit.waiters.get(i).complete(null);
+        }
+        saving = null;
+        startCommit();
+    }
+
+    /** Runs on the worker, and returns false if there was no room. A segment is durable before the next is touched. */
+    private static boolean write(List<Write> writes) throws IOException {
+        for (Write write : writes) {
+            try {
+                write.file.write(write.position, write.bytes.view());
+            } catch (Disk.FullException noRoom) {
+                return false;
+            }
+            write.file.sync();
+        }
+        return true;
+    }
+}

@@ -1,0 +1,38 @@
+package braid.journal;
+
+import braid.host.Disk;
+import braid.wire.Bytes;
+import java.io.IOException;
+
+/** An open file that holds one segment after another. Its calls block. */
+record SegmentFile(String name, Disk.File file) {
+    static final String PREFIX = "journal-";
+    private static final Bytes ZEROS = Bytes.of(new byte[256 << 10]);
+
+    static SegmentFile open(Disk disk, String name) throws IOException {
+        return new SegmentFile(name, disk.create(name));
+    }
+
+    Bytes readAll() throws IOException {
+        byte[] content = new byte[Math.toIntExact(file.size())];
+        file.read(0, content, 0, content.length);
+        return Bytes.of(content);
+    }
+
+    /** Gives the file this size, all of it written, so that later syncs have no metadata to save. */
+    void resize(long size) throws IOException {
+        if (file.size() > size) {
+            file.truncate(size);
+        } else if (file.size() < size) {
+            erase(file.size(), size);
+        }
+    }
+
+    /** Writes zeros, and makes the whole file durable. */
+    void erase(long from, long to) throws IOException {
+        for (long at = from; at < to; at += ZEROS.length()) {
+            file.write(at, ZEROS.slice(0, (int) Math.min(ZEROS.length(), to - at)));
+        }
+        file.sync();
+    }
+}

@@ -1,0 +1,51 @@
+package braid.journal;
+
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.wire.ByteReader;
+import braid.wire.ByteWriter;
+import braid.wire.Bytes;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The start of a segment: {@code BRJL}, a version (4 bytes), these fields, and a CRC-32C of all that. Later versions
+ * must keep the size and the checksum, which is how this one tells them from damage.
+ *
+ * @param floor the lowest segment that had not been released when this one began
+ * @param salt random, and mixed into each record's checksum, so that no record of the file's earlier use passes
+ */
+record SegmentHeader(long number, long floor, int salt) {
+    static final int BYTES = 32;
+    private static final int MAGIC = 0x42524A4C;
+    private static final int VERSION = 1;
+
+    void write(ByteWriter out) {
+        int start = out.size();
+        out.writeFixed(MAGIC, 4);
+        out.writeFixed(VERSION, 4);
+        out.writeFixed(number, 8);
+        out.writeFixed(floor, 8);
+        out.writeFixed(salt, 4);
+        out.writeFixed(out.view().slice(start, BYTES - 4).checksum(), 4);
+    }
+
+    /** Returns the header of a file, or null if it is unused or damaged. */
+    static @Nullable SegmentHeader read(String name, Bytes file) {
+        if (file.length() < BYTES) {
+            return null;
+        }
+        ByteReader in = file.reader();
+        int checksum = (int) file.slice(BYTES - 4, 4).reader().readFixed(4);
+        if (checksum != file.slice(0, BYTES - 4).checksum() || in.readFixed(4) != MAGIC) {
+            return null;
+        }
+        long version = in.readFixed(4);
+        if (version != VERSION) {
+            throw new BraidException(
+                    ErrorCode.UNSUPPORTED_VERSION,
+                    "The file %s has format version %d, but this program reads version %d. Run the release that wrote it."
+                            .formatted(name, version, VERSION));
+        }
+        return new SegmentHeader(in.readFixed(8), in.readFixed(8), (int) in.readFixed(4));
+    }
+}

@@ -1,0 +1,116 @@
+package braid.journal;
+
+import braid.host.Disk;
+import braid.host.Host;
+import braid.host.Worker;
+import braid.link.Futures;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps files ready for the next segments, on a worker of its own, so that a commit never waits for one. */
+final class Spares {
+    private static final int WANTED = 2;
+    private static final int MOST = 6;
+    private static final long RETRY_MICROS = 250_000;
+
+    private final Host host;
+    private final Disk disk;
+    private final Worker worker;
+    private final int segmentBytes;
+    private final ArrayDeque<SegmentFile> ready = new ArrayDeque<>();
+    private final ArrayDeque<SegmentFile> returned = new ArrayDeque<>();
+    private boolean preparing;
+    private boolean retryScheduled;
+    private boolean full;
+
+    Spares(Host host, int segmentBytes) {
+        this.host = host;
+        this.disk = host.disk();
+        this.worker = host.worker("journal-spares");
+        this.segmentBytes = segmentBytes;
+    }
+
+    @Nullable
+    SegmentFile take() {
+        SegmentFile file = ready.poll();
+        replenish();
+        return file;
+    }
+
+    /** Takes back files whose content nothing depends on, also after a crash. */
+    void giveBack(List<SegmentFile> files) {
+        returned.addAll(files);
+        replenish();
+    }
+
+    /** Returns whether a file is wanted for which there is no room. */
+    boolean isFull() {
+        return full;
+    }
+
+    private void replenish() {
+        if (preparing || (returned.isEmpty() && ready.size() >= WANTED)) {
+            return;
+        }
+        preparing = true;
+        SegmentFile used = returned.poll();
+        boolean surplus = used != null && ready.size() >= MOST;
+        Futures.whenDone(
+                host.loop(),
+                worker.submit(() -> surplus ? discard(used) : prepare(used)),
+                file -> onPrepared(file, surplus),
+                host.loop()::fail);
+    }
+
+    private void onPrepared(@Nullable SegmentFile file, boolean surplus) {
+        if (file != null) {
+            ready.add(file);
+        }
+        full = ready.size() < WANTED && (full || (file == null && !surplus));
+        preparing = false;
+        if (file != null || !returned.isEmpty()) {
+            replenish();
+        } else if (!retryScheduled) {
+            retryScheduled = true;
+            host.loop().schedule(RETRY_MICROS, () -> {
+                retryScheduled = false;
+                replenish();
+            });
+        }
+    }
+
+    /** Brings a used or new file to its size, or returns null if there is no room. */
+    private @Nullable SegmentFile prepare(@Nullable SegmentFile used) throws IOException {
+        SegmentFile file = used;
+        try {
+            file = used == null ? create(disk) : used;
+            file.resize(segmentBytes);
+            if (used == null) {
+                disk.syncFolder();
+            }
+            return file;
+        } catch (Disk.FullException noRoom) {
+            return discard(file);
+        }
+    }
+
+    private @Nullable SegmentFile discard(@Nullable SegmentFile file) throws IOException {
+        if (file != null) {
+            file.file().close();
+            disk.delete(file.name());
+        }
+        return null;
+    }
+
+    /** Makes an empty file under the first free name. */
+    static SegmentFile create(Disk disk) throws IOException {
+        List<String> taken = disk.list(SegmentFile.PREFIX);
+        int slot = 0;
+        while (taken.contains(SegmentFile.PREFIX + slot)) {
+            slot++;
+        }
+        return SegmentFile.open(disk, SegmentFile.PREFIX + slot);
+    }
+}

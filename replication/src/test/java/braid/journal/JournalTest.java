@@ -1,0 +1,135 @@
+package braid.journal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import braid.host.Disk;
+import braid.model.BraidException;
+import braid.testing.SimDisk;
+import braid.testing.SimHost;
+import braid.testing.World;
+import braid.wire.ByteWriter;
+import braid.wire.Bytes;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class JournalTest {
+    private static final int SEGMENT = 2048;
+
+    private final World world = new World(1);
+    private final SimHost host = world.host("node");
+    private final SimDisk disk = host.disk();
+    private final List<String> replayed = new ArrayList<>();
+    private Journal journal;
+
+    @BeforeEach
+    void restart() throws IOException {
+        host.restart();
+        replayed.clear();
+        journal = Journal.open(host, SEGMENT, (record, segment) -> replayed.add(record.text()));
+        world.runFor(Duration.ofSeconds(1));
+    }
+
+    @Test
+    void syncedRecordsOfAnySizeSurvive() throws IOException {
+        List<String> records = List.of("first", "", "x".repeat(10 * SEGMENT), "last");
+        records.forEach(this::save);
+        restart();
+        assertThat(replayed).isEqualTo(records);
+    }
+
+    @Test
+    void oneSyncServesAllWhoAskInOneTurn() {
+        long before = disk.syncs();
+        var waiters = IntStream.range(0, 20)
+                .mapToObj(i -> {
+                    journal.append(Bytes.utf8("record"));
+                    return journal.sync();
+                })
+                .toList();
+        waiters.forEach(world::await);
+        assertThat(disk.syncs() - before).isEqualTo(1);
+    }
+
+    @Test
+    void filesAreReusedAndTheirOldRecordsStayDead() throws IOException {
+        for (int i = 0; i < 3_000; i++) {
+            save("record %5d".formatted(i));
+            journal.releaseBefore(journal.releaseWanted());
+        }
+        assertThat(disk.usedBytes()).isLessThanOrEqualTo(8 * SEGMENT);
+        restart();
+        assertThat(replayed).isSorted().doesNotHaveDuplicates().endsWith("record  2999");
+    }
+
+    @Test
+    void recordsBehindADamagedOneNeverComeBack() throws IOException {
+        List.of("aaaa", "bbbb", "cccc").forEach(this::save);
+        disk.flipBit("journal-0", SegmentHeader.BYTES + 2 * Frame.OVERHEAD + 5);
+        restart();
+        assertThat(replayed).containsExactly("aaaa");
+        save("dddd");
+        restart();
+        assertThat(replayed).containsExactly("aaaa", "dddd");
+    }
+
+    @Test
+    void aFullDiskDelaysASyncUntilThereIsRoom() throws IOException {
+        disk.fill(0);
+        String large = "x".repeat(5 * SEGMENT);
+        journal.append(Bytes.utf8(large));
+        var durable = journal.sync();
+        world.runFor(Duration.ofSeconds(5));
+        assertThat(durable).isNotDone();
+        assertThat(journal.isFull()).isTrue();
+        disk.makeRoom();
+        world.await(durable);
+        assertThat(journal.isFull()).isFalse();
+        restart();
+        assertThat(replayed).containsExactly(large);
+    }
+
+    @Test
+    void aFullDiskIsReportedWhileThereIsStillRoomToRelease() {
+        disk.fill(0);
+        boolean reported = false;
+        for (int i = 0; i < 1_000; i++) {
+            save("x".repeat(100));
+            reported |= journal.isFull();
+            journal.releaseBefore(journal.releaseWanted());
+        }
+        assertThat(reported).isTrue();
+    }
+
+    @Test
+    void aFailedSyncStopsTheNode() {
+        disk.failNextSync();
+        assertThatThrownBy(() -> save("record")).hasCauseInstanceOf(SimDisk.SyncFailure.class);
+    }
+
+    @Test
+    void aLaterFormatIsRefusedAndLeftAlone() throws IOException {
+        save("record");
+        ByteWriter header = new ByteWriter();
+        new SegmentHeader(1, 1, 0).write(header);
+        header.setFixed(4, 2, 4);
+        header.setFixed(28, header.view().slice(0, 28).checksum(), 4);
+        try (Disk.File file = disk.open("journal-0")) {
+            file.write(0, header.view());
+            file.sync();
+        }
+        long written = disk.bytesWritten();
+        assertThatThrownBy(this::restart).isInstanceOf(BraidException.class).hasMessageContaining("version 2");
+        assertThat(disk.bytesWritten()).isEqualTo(written);
+    }
+
+    private void save(String record) {
+        journal.append(Bytes.utf8(record));
+        world.await(journal.sync());
+    }
+}
