@@ -1,0 +1,153 @@
+package braid.cli;
+
+import static java.util.Objects.requireNonNullElse;
+
+import braid.link.Futures;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/** The root command: the options that all commands share, and the one place where errors become text. */
+@Command(
+        name = "braid",
+        description = "A change feed: every change of a partitioned database, through a few merged streams.",
+        versionProvider = Braid.Version.class,
+        footer = {
+            "  braid cluster up",
+            "  braid table create orders --partitions 1000",
+            "  braid put orders order-17 placed",
+            "  braid tail orders --from earliest --until-now"
+        },
+        subcommands = {
+            // One command a line, in the order of the help.
+            CommandLine.HelpCommand.class,
+        })
+public final class Braid {
+    static final int FAILED = 1;
+    static final int MISUSED = 2;
+
+    private static final int HELP_COLUMNS = 100;
+
+    final Terminal terminal;
+
+    @Option(
+            names = "--server",
+            paramLabel = "HOST:PORT,...",
+            scope = ScopeType.INHERIT,
+            description = "Any nodes of the cluster. Default: BRAID_SERVER, or 127.0.0.1:7400.")
+    @Nullable
+    String servers;
+
+    @Option(names = "--json", scope = ScopeType.INHERIT, description = "Print data and errors as JSON.")
+    boolean json;
+
+    @Option(
+            names = {"-h", "--help"},
+            usageHelp = true,
+            scope = ScopeType.INHERIT,
+            description = "Show this help.")
+    boolean help;
+
+    @Option(names = "--version", versionHelp = true, description = "Show the release.")
+    boolean version;
+
+    private Braid(Terminal terminal) {
+        this.terminal = terminal;
+    }
+
+    public static void main(String[] arguments) {
+        System.exit(run(Terminal.ofProcess(), arguments));
+    }
+
+    /** Runs one command line, and returns its exit code. */
+    public static int run(Terminal terminal, String... arguments) {
+        int exitCode = commandLine(terminal).execute(arguments);
+        terminal.out().flush();
+        return exitCode;
+    }
+
+    static CommandLine commandLine(Terminal terminal) {
+        Braid braid = new Braid(terminal);
+        CommandLine line = new CommandLine(braid)
+                .setExpandAtFiles(false) // A key or a value may start with @.
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setUsageHelpWidth(HELP_COLUMNS)
+                .setUsageHelpLongOptionsMaxWidth(28)
+                .setOut(new PrintWriter(terminal.out(), true, StandardCharsets.UTF_8))
+                .setErr(new PrintWriter(terminal.err(), true, StandardCharsets.UTF_8))
+                .setParameterExceptionHandler(braid::onMisuse)
+                .setExecutionExceptionHandler((failure, command, parsed) -> braid.onFailure(failure));
+        styleHelp(line);
+        return line;
+    }
+
+    /** Gives all help one shape, in which a command's footer is its examples. */
+    private static void styleHelp(CommandLine command) {
+        var usage = command.getCommandSpec().usageMessage();
+        usage.sortOptions(false).abbreviateSynopsis(true).optionListHeading("%nOptions:%n");
+        usage.parameterListHeading("%n").commandListHeading("%nCommands:%n");
+        if (usage.footer().length > 0) {
+            usage.footerHeading("%nExamples:%n");
+        }
+        command.getSubcommands().values().forEach(Braid::styleHelp);
+    }
+
+    private int onMisuse(ParameterException misuse, String[] arguments) {
+        json |= List.of(arguments).contains("--json"); // Parsing may have stopped before it.
+        if (misuse.getCause() instanceof BraidException refusal) {
+            report(refusal);
+            return MISUSED;
+        }
+        CommandLine command = misuse.getCommandLine();
+        if (!json && "Missing required subcommand".equals(misuse.getMessage())) {
+            command.usage(command.getErr());
+            return MISUSED;
+        }
+        String hint = misuse instanceof UnmatchedArgumentException unknown
+                        && !unknown.getSuggestions().isEmpty()
+                ? " Did you mean " + unknown.getSuggestions().get(0) + "?"
+                : "";
+        String cause = String.valueOf(misuse.getMessage()).replaceAll("^Error: |\\.$", "");
+        String name = command.getCommandSpec().qualifiedName();
+        report(new BraidException(ErrorCode.INVALID_ARGUMENT, cause + "." + hint + " See '" + name + " --help'."));
+        return MISUSED;
+    }
+
+    private int onFailure(Exception failure) {
+        Throwable cause = Futures.cause(failure);
+        if (cause instanceof BraidException refusal) {
+            report(refusal);
+        } else if (cause instanceof IOException || cause instanceof UncheckedIOException) {
+            report(new BraidException(ErrorCode.INTERNAL, "Input or output failed: " + cause));
+        } else {
+            report(new BraidException(ErrorCode.INTERNAL, "This is a bug in Braid: " + cause));
+            cause.printStackTrace(terminal.err());
+        }
+        return FAILED;
+    }
+
+    private void report(BraidException error) {
+        terminal.out().flush();
+        new Output(terminal.err(), json).error(error);
+    }
+
+    static final class Version implements IVersionProvider {
+        @Override
+        public String[] getVersion() {
+            String release = Braid.class.getPackage().getImplementationVersion();
+            return new String[] {"braid " + requireNonNullElse(release, "(not packaged)")};
+        }
+    }
+}
