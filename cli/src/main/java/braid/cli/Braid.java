@@ -32,7 +32,6 @@ import picocli.CommandLine.UnmatchedArgumentException;
         },
         subcommands = {
             // One command a line, in the order of the help.
-            CommandLine.HelpCommand.class,
         })
 public final class Braid {
     static final int FAILED = 1;

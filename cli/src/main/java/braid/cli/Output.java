@@ -28,11 +28,11 @@ final class Output {
     }
 
     void error(BraidException error) {
-        record Error(String code, String message, boolean retryable, int retryAfterMs) {}
-        record Reply(Error error) {}
+        record Failure(String code, String message, boolean retryable, int retryAfterMs) {}
+        record Reply(Failure error) {}
         String retry = error.isRetryable() ? " (Retry after " + error.retryAfterMillis() + " ms.)" : "";
         print(
-                new Reply(new Error(
+                new Reply(new Failure(
                         error.code().name(), error.getMessage(), error.isRetryable(), error.retryAfterMillis())),
                 "error " + error.code() + ": " + error.getMessage() + retry);
     }
