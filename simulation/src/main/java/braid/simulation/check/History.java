@@ -1,0 +1,174 @@
+package braid.simulation.check;
+
+import static braid.simulation.check.Promises.require;
+
+import braid.model.Feed;
+import braid.model.Header;
+import braid.model.PartitionIds;
+import braid.model.Position;
+import braid.model.Table;
+import braid.model.View;
+import braid.wire.Bytes;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that the clients of one run did and saw.
+ *
+ * <p>A write counts as saved once it is acknowledged <em>or anyone has read it</em>. So a write of unknown outcome must
+ * be seen by every reader that passes its position, or by none.
+ */
+public final class History {
+    private final List<Write> writes = new ArrayList<>();
+    private final List<Reading> readings = new ArrayList<>();
+    private final List<TeamLog> teams = new ArrayList<>();
+    private long moment;
+    private long deliveries;
+
+    /** Makes the next write: a put whose value ends in {@code filler}, or with null a delete. */
+    public Write send(String writer, Table table, String key, @Nullable String filler) {
+        Write write = new Write(writes.size(), writer, table, Bytes.utf8(key), filler, now());
+        writes.add(write);
+        return write;
+    }
+
+    public void acknowledged(Write write, int partition, long sequence, long stamp) {
+        require(!write.isAcknowledged(), "A write was acknowledged twice", write);
+        write.acknowledgedAt = now();
+        place(write, new Position(stamp, PartitionIds.of(write.table().id(), partition), sequence));
+    }
+
+    /** Begins the record of one reader of one view. */
+    public Reading read(String reader, View view) {
+        Reading reading = new Reading(this, reader, view, now());
+        readings.add(reading);
+        return reading;
+    }
+
+    /** Begins the record of a team that reads a feed from its start, with any number of workers. */
+    public TeamLog team(String name, int feed) {
+        TeamLog team = new TeamLog(name, feed);
+        teams.add(team);
+        return team;
+    }
+
+    /** Returns the write that a delivered change is, having checked its content and its position. */
+    public Write identify(Position position, Bytes key, @Nullable Bytes value, List<Header> headers) {
+        int id = Write.idIn(value, headers);
+        require(id >= 0 && id < writes.size(), "A change was delivered that nobody wrote", position, key.text());
+        Write write = writes.get(id);
+        boolean intact =
+                key.equals(write.key()) && Objects.equals(value, write.value()) && headers.equals(write.headers());
+        require(intact, "A change was corrupted", write);
+        place(write, position);
+        deliveries++;
+        return write;
+    }
+
+    public List<Write> writes() {
+        return writes;
+    }
+
+    public long deliveries() {
+        return deliveries;
+    }
+
+    /** Checks all that needs hindsight, given each feed as it is at the end. */
+    public void verify(IntFunction<Feed> feeds) {
+        List<Write> saved = writes.stream()
+                .filter(write -> write.position != null)
+                .sorted(Comparator.comparing(Write::position))
+                .toList();
+        verifyPartitions(saved);
+        Map<View, List<Write>> views = new HashMap<>();
+        for (Reading reading : readings) {
+            Feed feed = feeds.apply(reading.view.feed());
+            reading.verify(feed, views.computeIfAbsent(reading.view, view -> select(saved, feed, view)));
+        }
+        for (TeamLog team : teams) {
+            Feed feed = feeds.apply(team.feed);
+            team.verify(select(saved, feed, View.of(feed, View.WHOLE_FEED)));
+        }
+    }
+
+    /** Returns a number that orders the events of the run. */
+    long now() {
+        return ++moment;
+    }
+
+    private static void place(Write write, Position position) {
+        require(position.partition() == write.partition, "A write is in the wrong partition", write, position);
+        require(
+                write.position == null || write.position.equals(position),
+                "A write has two positions",
+                write,
+                position);
+        write.position = position;
+    }
+
+    private void verifyPartitions(List<Write> saved) {
+        Map<Long, List<Write>> partitions = new TreeMap<>();
+        saved.forEach(write -> partitions
+                .computeIfAbsent(write.partition, id -> new ArrayList<>())
+                .add(write));
+        Map<Long, Integer> unknown = new HashMap<>();
+        writes.stream()
+                .filter(write -> write.position == null)
+                .forEach(write -> unknown.merge(write.partition, 1, Integer::sum));
+        partitions.forEach((id, log) -> verifyPartition(log, unknown.getOrDefault(id, 0)));
+    }
+
+    /** Writes of unknown outcome that nobody read may fill gaps in the sequence numbers. Nothing else may. */
+    private static void verifyPartition(List<Write> log, int unknown) {
+        Map<String, Write> lastOfWriter = new HashMap<>();
+        Write lastSent = log.get(0);
+        long sequence = 0;
+        for (int i = 0; i < log.size(); i++) {
+            Write write = log.get(i);
+            require(write.position().sequence() > sequence, "Sequence numbers do not rise", write);
+            sequence = write.position().sequence();
+            require(sequence - i - 1 <= unknown, "Sequence numbers have a gap", write);
+            Write earlier = lastOfWriter.put(write.writer, write);
+            require(
+                    earlier == null || earlier.id < write.id,
+                    "One writer's writes were swapped",
+                    write,
+                    String.valueOf(earlier));
+            require(
+                    lastSent.sentAt < write.acknowledgedAt,
+                    "A write went before one already acknowledged",
+                    lastSent,
+                    write);
+            lastSent = write.sentAt > lastSent.sentAt ? write : lastSent;
+        }
+    }
+
+    private static List<Write> select(List<Write> saved, Feed feed, View view) {
+        return saved.stream().filter(write -> isIn(write, feed, view)).toList();
+    }
+
+    private static boolean isIn(Write write, Feed feed, View view) {
+        if (!feed.tables().contains(write.table())) {
+            return false;
+        }
+        if (!feed.prefixes().isEmpty()
+                && feed.prefixes().stream().noneMatch(write.key().text()::startsWith)) {
+            return false;
+        }
+        if (view.stream() < 0) {
+            return view.stream() == View.WHOLE_FEED
+                    || view.stream() == View.partition(PartitionIds.partition(write.partition));
+        }
+        return view.stream()
+                == feed.streamOf(
+                        write.partition,
+                        view.firstLayout() ? 0 : write.position().stamp());
+    }
+}

@@ -1,0 +1,151 @@
+package braid.simulation.check;
+
+import static braid.simulation.check.Promises.require;
+
+import braid.model.Feed;
+import braid.model.HandOff;
+import braid.model.Position;
+import braid.model.View;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one reader was given of one view. Between where it began and where it got to, that must be exactly the view's
+ * saved changes and hand-offs, in order.
+ */
+public final class Reading {
+    final View view;
+    private final History history;
+    private final String reader;
+    private final long openedAt;
+    private final List<Write> delivered = new ArrayList<>();
+    private final List<HandOff> handOffs = new ArrayList<>();
+    private @Nullable Position from;
+    private @Nullable Position reached;
+    private long mayMissThroughStamp = -1;
+    private long mayMissSentBefore;
+    private boolean endedAtNow;
+    private long expiredThroughStamp = -1;
+
+    Reading(History history, String reader, View view, long openedAt) {
+        this.history = history;
+        this.reader = reader;
+        this.view = view;
+        this.openedAt = openedAt;
+    }
+
+    /** The reader asked for everything after a position. */
+    public void startsAfter(Position position) {
+        from = position;
+        reached = position;
+    }
+
+    /** The reader asked for the earliest change, and retention cannot have taken any above this stamp. */
+    public void startsAtEarliest(long trimmableStamp) {
+        mayMissThroughStamp = trimmableStamp;
+    }
+
+    /** The reader asked for the latest, and has just been told that it is in place. */
+    public void startsAtLatest() {
+        mayMissSentBefore = history.now();
+    }
+
+    public void onChange(Write write) {
+        advancePast(write.position(), "A change came at or below a cursor already given");
+        delivered.add(write);
+    }
+
+    public void onHandOff(HandOff handOff) {
+        advancePast(Position.passed(handOff.stamp()), "A hand-off came at or below a cursor already given");
+        handOffs.add(handOff);
+    }
+
+    public void onCursor(Position position) {
+        require(reached == null || !position.isBefore(reached), "A cursor went backwards", this, position);
+        if (reached == null) {
+            from = position;
+        }
+        reached = position;
+    }
+
+    /** The reader asked to stop at "now", and has. */
+    public void onEndedAtNow() {
+        endedAtNow = true;
+    }
+
+    /** The reader was told that its cursor has expired, when retention cannot have taken anything above this stamp. */
+    public void onExpired(long trimmableStamp) {
+        expiredThroughStamp = trimmableStamp;
+    }
+
+    @Override
+    public String toString() {
+        return "%s of stream %d of feed %d, from %s, now at %s"
+                .formatted(reader, view.stream(), view.feed(), from, reached);
+    }
+
+    void verify(Feed feed, List<Write> expected) {
+        int next = 0;
+        boolean expiryJustified = expiredThroughStamp < 0;
+        for (Write write : expected) {
+            if (next < delivered.size() && delivered.get(next).id == write.id) {
+                next++;
+            } else if (reached == null || reached.isBefore(write.position())) {
+                require(
+                        !endedAtNow || write.acknowledgedAt > openedAt || isExcused(write),
+                        "Reading until now missed a write",
+                        this,
+                        write);
+                expiryJustified |= write.position().stamp() <= expiredThroughStamp;
+            } else {
+                require(isBeforeStart(write) && isExcused(write), "A change was skipped", this, write);
+            }
+        }
+        require(
+                next == delivered.size(),
+                "A change is in the wrong stream",
+                this,
+                delivered.subList(next, delivered.size()));
+        require(
+                expiryJustified || mayHaveLostUnknownWrite(),
+                "A cursor expired though nothing after it was trimmed",
+                this);
+        verifyHandOffs(feed);
+    }
+
+    private boolean isBeforeStart(Write write) {
+        return from != null && !from.isBefore(write.position());
+    }
+
+    private boolean isExcused(Write write) {
+        if (mayMissSentBefore > 0) {
+            return write.sentAt < mayMissSentBefore;
+        }
+        return mayMissThroughStamp < 0 ? isBeforeStart(write) : write.position().stamp() <= mayMissThroughStamp;
+    }
+
+    private boolean mayHaveLostUnknownWrite() {
+        return expiredThroughStamp > 0 && history.writes().stream().anyMatch(write -> write.position == null);
+    }
+
+    private void verifyHandOffs(Feed feed) {
+        List<HandOff> due = new ArrayList<>();
+        if (view.followsLayouts() && from != null && reached != null) {
+            for (HandOff handOff : feed.handOffsAfter(view.stream(), from)) {
+                if (!reached.isBefore(Position.passed(handOff.stamp()))) {
+                    due.add(handOff);
+                }
+            }
+        }
+        require(handOffs.equals(due), "The hand-offs differ from the feed's layouts", this, handOffs, due);
+    }
+
+    private void advancePast(Position position, String otherwise) {
+        require(reached == null || reached.isBefore(position), otherwise, this, position);
+        if (reached == null) {
+            from = new Position(position.stamp(), position.partition(), position.sequence() - 1);
+        }
+        reached = position;
+    }
+}

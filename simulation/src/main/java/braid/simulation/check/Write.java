@@ -1,0 +1,86 @@
+package braid.simulation.check;
+
+import static java.util.Objects.requireNonNull;
+
+import braid.model.Header;
+import braid.model.PartitionIds;
+import braid.model.Position;
+import braid.model.Table;
+import braid.wire.Bytes;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One put or delete, and what has become known of it. It carries its id in its value, or else in a header. */
+public final class Write {
+    static final long NEVER = Long.MAX_VALUE;
+
+    final int id;
+    final String writer;
+    final long partition;
+    final long sentAt;
+    long acknowledgedAt = NEVER;
+
+    /** Set by the acknowledgement or by the first reader, whichever comes first. */
+    @Nullable
+    Position position;
+
+    private final Table table;
+    private final Bytes key;
+    private final @Nullable Bytes value;
+    private final List<Header> headers;
+
+    Write(int id, String writer, Table table, Bytes key, @Nullable String filler, long sentAt) {
+        this.id = id;
+        this.writer = writer;
+        this.table = table;
+        this.partition = PartitionIds.of(table.id(), table.partitionOf(key));
+        this.key = key;
+        this.value = filler == null ? null : Bytes.utf8(id + ":" + filler);
+        this.headers = filler == null ? List.of(new Header("id", Bytes.utf8(id + ":"))) : List.of();
+        this.sentAt = sentAt;
+    }
+
+    /** Returns the id that a delivered change carries, or -1. */
+    static int idIn(@Nullable Bytes value, List<Header> headers) {
+        Bytes carrier = value != null
+                ? value
+                : headers.isEmpty() ? Bytes.EMPTY : headers.get(0).value();
+        String start = carrier.slice(0, Math.min(10, carrier.length())).text();
+        try {
+            return Integer.parseInt(start, 0, Math.max(0, start.indexOf(':')), 10);
+        } catch (NumberFormatException garbled) {
+            return -1;
+        }
+    }
+
+    public Table table() {
+        return table;
+    }
+
+    public Bytes key() {
+        return key;
+    }
+
+    public @Nullable Bytes value() {
+        return value;
+    }
+
+    public List<Header> headers() {
+        return headers;
+    }
+
+    public boolean isAcknowledged() {
+        return acknowledgedAt != NEVER;
+    }
+
+    /** Returns where the write was saved, once it has been acknowledged or read. */
+    public Position position() {
+        return requireNonNull(position);
+    }
+
+    @Override
+    public String toString() {
+        return "write %d of %s to %s %s%s at %s"
+                .formatted(id, writer, table.name(), key.text(), isAcknowledged() ? "" : " (unacknowledged)", position);
+    }
+}

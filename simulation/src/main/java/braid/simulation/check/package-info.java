@@ -1,0 +1,9 @@
+/**
+ * Judges a run by what its clients saw, and knows nothing of nodes. Writers and readers report to a {@link
+ * braid.simulation.check.History}, which throws an {@link java.lang.AssertionError} that names the broken promise.
+ * Depends on {@code braid.model} and {@code braid.wire}.
+ */
+@NullMarked
+package braid.simulation.check;
+
+import org.jspecify.annotations.NullMarked;

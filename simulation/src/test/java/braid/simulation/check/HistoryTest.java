@@ -1,0 +1,169 @@
+package braid.simulation.check;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import braid.model.Feed;
+import braid.model.HandOff;
+import braid.model.Position;
+import braid.model.Table;
+import braid.model.View;
+import braid.wire.Bytes;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Feeds the checker each kind of wrong answer. */
+class HistoryTest {
+    private final Table table = new Table(1, "orders", 1, "", 1);
+    private final Feed feed = Feed.create(1, 77, "orders", List.of(table), List.of(), 1);
+    private final History history = new History();
+    private final Write first = saved(1);
+    private final Write second = saved(2);
+    private final Reading reading = history.read("reader", View.of(feed, 0));
+
+    @Test
+    void aRightHistoryPasses() {
+        reading.startsAfter(Position.START);
+        deliver(first, second);
+        reading.onCursor(Position.passed(99));
+        reading.onEndedAtNow();
+        assertThatCode(this::verify).doesNotThrowAnyException();
+    }
+
+    @Test
+    void aLostChangeIsCaught() {
+        reading.startsAfter(Position.START);
+        deliver(second);
+        assertBroken(this::verify, "skipped");
+    }
+
+    @Test
+    void aRepeatedChangeIsCaught() {
+        assertBroken(() -> deliver(first, first), "at or below a cursor");
+    }
+
+    @Test
+    void swappedChangesAreCaught() {
+        assertBroken(() -> deliver(second, first), "at or below a cursor");
+    }
+
+    @Test
+    void aChangeBelowAProgressMarkIsCaught() {
+        reading.onCursor(Position.passed(first.position().stamp()));
+        assertBroken(() -> deliver(first), "at or below a cursor");
+    }
+
+    @Test
+    void aCorruptedChangeIsCaught() {
+        assertBroken(() -> history.identify(first.position(), first.key(), Bytes.utf8("0:y"), List.of()), "corrupted");
+    }
+
+    @Test
+    void aWriteSavedTwiceIsCaught() {
+        assertBroken(() -> history.identify(at(3), first.key(), first.value(), List.of()), "two positions");
+    }
+
+    @Test
+    void aSequenceNumberGivenTwiceIsCaught() {
+        saved(2);
+        assertBroken(this::verify, "do not rise");
+    }
+
+    @Test
+    void aGapInSequenceNumbersIsCaught() {
+        saved(4);
+        assertBroken(this::verify, "gap");
+    }
+
+    @Test
+    void aRetryThatSwapsTwoWritesIsCaught() {
+        Write third = history.send("writer", table, "key", "x");
+        saved(3);
+        history.acknowledged(third, 0, 4, 40);
+        assertBroken(this::verify, "swapped");
+    }
+
+    @Test
+    void aWriteOfUnknownOutcomeThatOnlySomeSeeIsCaught() {
+        Write unknown = history.send("writer", table, "key", null);
+        history.identify(at(3), unknown.key(), null, unknown.headers());
+        reading.startsAfter(second.position());
+        reading.onCursor(Position.passed(99));
+        assertBroken(this::verify, "skipped");
+    }
+
+    @Test
+    void latestThatMissesALaterWriteIsCaught() {
+        reading.startsAtLatest();
+        saved(3);
+        reading.onCursor(Position.passed(99));
+        assertBroken(this::verify, "skipped");
+    }
+
+    @Test
+    void earliestThatMissesAKeptChangeIsCaught() {
+        reading.startsAtEarliest(0);
+        deliver(second);
+        assertBroken(this::verify, "skipped");
+    }
+
+    @Test
+    void untilNowThatStopsShortIsCaught() {
+        reading.startsAfter(Position.START);
+        deliver(first);
+        reading.onEndedAtNow();
+        assertBroken(this::verify, "until now");
+    }
+
+    @Test
+    void anExpiryWithNothingTrimmedAfterTheCursorIsCaught() {
+        reading.startsAfter(first.position());
+        reading.onExpired(first.position().stamp());
+        assertBroken(this::verify, "expired");
+    }
+
+    @Test
+    void aHandOffThatNoLayoutExplainsIsCaught() {
+        reading.startsAfter(second.position());
+        reading.onHandOff(new HandOff(1, 50, List.of(), 1, false));
+        assertBroken(this::verify, "hand-offs");
+    }
+
+    @Test
+    void aTeamMayRepeatButNotRunAhead() {
+        List.of(first, first, second, first).forEach(history.team("repeating", 1)::onProcessed);
+        verify();
+        List.of(second, first, second).forEach(history.team("hasty", 1)::onProcessed);
+        assertBroken(this::verify, "too early");
+    }
+
+    @Test
+    void aTeamThatStopsShortIsCaught() {
+        history.team("stuck", 1).onProcessed(first);
+        assertBroken(this::verify, "never got");
+    }
+
+    private Write saved(long sequence) {
+        Write write = history.send("writer", table, "key", "x");
+        history.acknowledged(write, 0, sequence, at(sequence).stamp());
+        return write;
+    }
+
+    private Position at(long sequence) {
+        return new Position(10 * sequence, 1L << 24, sequence);
+    }
+
+    private void deliver(Write... writes) {
+        for (Write write : writes) {
+            reading.onChange(history.identify(write.position(), write.key(), write.value(), write.headers()));
+        }
+    }
+
+    private void verify() {
+        history.verify(id -> feed);
+    }
+
+    private static void assertBroken(Runnable step, String promise) {
+        assertThatThrownBy(step::run).isInstanceOf(AssertionError.class).hasMessageContaining(promise);
+    }
+}
