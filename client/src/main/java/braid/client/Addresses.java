@@ -1,0 +1,25 @@
+package braid.client;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Lists of nodes as users write them. */
+final class Addresses {
+    private static final Pattern ADDRESS = Pattern.compile("[^\\s/]+:([0-9]{1,5})");
+
+    private Addresses() {}
+
+    static List<String> parse(String text) {
+        List<String> addresses =
+                Arrays.stream(text.split(",", -1)).map(String::strip).distinct().toList();
+        for (String address : addresses) {
+            Matcher parts = ADDRESS.matcher(address);
+            ReadOptions.require(
+                    parts.matches() && Integer.parseInt(parts.group(1)) <= 0xFFFF,
+                    "'" + address + "' is not a node's address. Write HOST:PORT, with commas between several.");
+        }
+        return addresses;
+    }
+}

@@ -1,0 +1,6 @@
+package braid.client;
+
+/** Manages tables, feeds and nodes. */
+public final class Admin {
+    Admin(BraidClient client) {}
+}

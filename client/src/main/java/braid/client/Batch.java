@@ -1,0 +1,96 @@
+package braid.client;
+
+import braid.model.Cursor;
+import braid.model.HandOff;
+import braid.model.Page;
+import braid.model.Position;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The next changes of one stream, in order. It may have none, and then only moves the cursor or shows a hand-off. */
+public final class Batch implements Iterable<Change> {
+    private final Scan scan;
+    private final int stream;
+    private final long epoch;
+    private final Position after;
+    private final Page page;
+    private boolean handOffSeen;
+
+    Batch(Scan scan, int stream, long epoch, Position after, Page page) {
+        this.scan = scan;
+        this.stream = stream;
+        this.epoch = epoch;
+        this.after = after;
+        this.page = page;
+    }
+
+    /** Returns the stream's number, or for other readers what {@link braid.model.View#stream()} describes. */
+    public int stream() {
+        return stream;
+    }
+
+    /** Returns a cursor that resumes after this batch. At a hand-off it has arrived, but not passed. */
+    public Cursor cursor() {
+        return new Cursor(scan.feed().identity(), stream, end(), page.recoveries());
+    }
+
+    /** Returns the stamp up to which the stream is complete: no later batch has a change at or below it. */
+    public long completeStamp() {
+        return end().completeStamp();
+    }
+
+    /** Returns the hand-off that the stream has reached, if this batch shows one. See {@link Reader#pass}. */
+    public @Nullable HandOff handOff() {
+        handOffSeen = true;
+        return page.handOff();
+    }
+
+    /** Returns the epoch under which a group's worker holds the stream, or 0 outside a group. */
+    public long epoch() {
+        return epoch;
+    }
+
+    /** Returns the changes as objects, which may be kept and passed to other threads. */
+    public List<Change> changes() {
+        List<Change> changes = new ArrayList<>();
+        Scan own = new Scan(scan.feed()).open(stream, page, after);
+        while (own.next()) {
+            changes.add(own.toChange());
+        }
+        return changes;
+    }
+
+    @Override
+    public Iterator<Change> iterator() {
+        return changes().iterator();
+    }
+
+    /** Returns the changes without allocating for each. Only for the thread that polls. */
+    public Scan scan() {
+        return scan.open(stream, page, after);
+    }
+
+    /** Returns the compressed page. What it holds up to {@link #after()} is not part of the batch. */
+    public Page page() {
+        return page;
+    }
+
+    /** Returns where the stream was before this batch. */
+    public Position after() {
+        return after;
+    }
+
+    Position end() {
+        return holdsStream() ? page.from() : page.to();
+    }
+
+    boolean holdsStream() {
+        return page.handOff() != null;
+    }
+
+    boolean hasUnseenHandOff() {
+        return holdsStream() && !handOffSeen;
+    }
+}

@@ -1,0 +1,208 @@
+package braid.client;
+
+import braid.host.Loop;
+import braid.host.Network;
+import braid.host.real.NettyLoop;
+import braid.link.Request;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.model.Feed;
+import braid.protocol.ReadProtocol.Describe;
+import braid.protocol.ReadProtocol.Described;
+import braid.wire.Message;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A connection to a cluster, for any number of threads.
+ *
+ * <pre>{@code
+ * try (BraidClient braid = BraidClient.connect("localhost:7400");
+ *         Reader reader = braid.reader(ReadOptions.feed("orders").untilNow())) {
+ *     while (!reader.isFinished()) {
+ *         Batch batch = reader.poll(Duration.ofSeconds(1));
+ *         if (batch != null) {
+ *             batch.forEach(change -> System.out.println(change.keyText()));
+ *         }
+ *     }
+ * }
+ * }</pre>
+ */
+public final class BraidClient implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(BraidClient.class);
+
+    private final @Nullable NettyLoop ownLoop;
+    private final long timeoutMicros;
+    private final LoopGate gate;
+    private final Nodes nodes;
+    private final Switchboard switchboard;
+    private final Writer writer;
+    private final CompletableFuture<Void> stopped = new CompletableFuture<>();
+
+    private BraidClient(Builder builder, Loop loop, Network network, @Nullable NettyLoop ownLoop) {
+        this.ownLoop = ownLoop;
+        this.timeoutMicros = TimeUnit.MICROSECONDS.convert(builder.timeout);
+        this.gate = new LoopGate(loop);
+        this.nodes = new Nodes(loop, network, builder.servers, builder.token, timeoutMicros);
+        this.switchboard = new Switchboard(nodes);
+        this.writer = new Writer(gate, nodes, builder.writeBufferBytes, builder.waitsWhenFull);
+    }
+
+    /** Returns a client of the cluster that has any of these nodes: {@code host:port,...}. It dials on first use. */
+    public static BraidClient connect(String servers) {
+        return builder().servers(servers).build();
+    }
+
+    public static Builder builder() {
+        return new Builder();
+    }
+
+    /** Returns the client's one writer. */
+    public Writer writer() {
+        return writer;
+    }
+
+    /** Opens a reader, and waits until its start is fixed. */
+    public Reader reader(ReadOptions options) {
+        gate.checkMayBlock();
+        return gate.await(openReader(options));
+    }
+
+    /** Opens a reader without waiting. */
+    public CompletableFuture<Reader> openReader(ReadOptions options) {
+        return gate.submit(new Opener(gate, switchboard, options)::openReader);
+    }
+
+    /** Looks up a table or a feed. */
+    public CompletableFuture<Feed> describe(String name) {
+        return call(new Describe(name)).thenApply(Described::feed);
+    }
+
+    public Admin admin() {
+        return new Admin(this);
+    }
+
+    /** Sends a request to any node, and after a passing failure again to others, so it must be safe to repeat. */
+    public <R extends Message> CompletableFuture<R> call(Request<R> request) {
+        return gate.submit(() -> nodes.call(request));
+    }
+
+    /** Waits for a result of this client, and throws a failure as the {@link BraidException} that it is. */
+    public <T> T await(CompletableFuture<T> result) {
+        return gate.await(result);
+    }
+
+    /**
+     * Gives unsaved writes up to the timeout to finish, and then ends everything. On the loop it cannot wait, and does
+     * what {@link #abort()} does.
+     */
+    @Override
+    public void close() {
+        if (!gate.mayBlock()) {
+            abort();
+            return;
+        }
+        // Each write's own result tells of its failure.
+        writer.flush()
+                .exceptionally(failure -> null)
+                .completeOnTimeout(null, timeoutMicros, TimeUnit.MICROSECONDS)
+                .join();
+        abort();
+        stopped.completeOnTimeout(null, timeoutMicros, TimeUnit.MICROSECONDS).join();
+    }
+
+    /** Ends everything without waiting, as a crash would. Unsaved writes fail, and workers do not leave their groups. */
+    public void abort() {
+        gate.execute(() -> stop(new BraidException(ErrorCode.CLOSED, "The client was closed.")));
+    }
+
+    private void stop(BraidException reason) {
+        if (stopped.isDone()) {
+            return;
+        }
+        writer.close(reason);
+        switchboard.close(reason);
+        nodes.close(reason);
+        gate.close(reason);
+        stopped.complete(null);
+        if (ownLoop != null) {
+            ownLoop.close();
+        }
+    }
+
+    private void onBug(Throwable bug) {
+        LOG.error("The client has stopped", bug);
+        stop(new BraidException(ErrorCode.INTERNAL, "The client has stopped because of a bug: " + bug));
+    }
+
+    /** The settings of a client. */
+    public static final class Builder {
+        private List<String> servers = List.of();
+        private String token = "";
+        private Duration timeout = Duration.ofSeconds(15);
+        private long writeBufferBytes = 64 << 20;
+        private boolean waitsWhenFull = true;
+        private @Nullable Loop loop;
+        private @Nullable Network network;
+
+        private Builder() {}
+
+        /** Names any of the cluster's nodes: {@code host:port,...}. */
+        public Builder servers(String addresses) {
+            servers = Addresses.parse(addresses);
+            return this;
+        }
+
+        public Builder servers(List<String> addresses) {
+            return servers(String.join(",", addresses));
+        }
+
+        public Builder token(String credential) {
+            token = credential;
+            return this;
+        }
+
+        /** Sets how long a request is retried; 15 s by default. Writes and open readers retry for ever. */
+        public Builder timeout(Duration retryFor) {
+            ReadOptions.require(!retryFor.isNegative(), "The timeout cannot be negative.");
+            timeout = retryFor.compareTo(Duration.ofDays(365)) < 0 ? retryFor : Duration.ofDays(365);
+            return this;
+        }
+
+        /** Bounds the writes that are not saved yet; 64 MiB by default. One shard may take half. */
+        public Builder writeBufferBytes(long bytes) {
+            ReadOptions.require(bytes > 0, "The buffer must have a positive size.");
+            writeBufferBytes = bytes;
+            return this;
+        }
+
+        /** Makes a write throw {@code OVERLOADED} when the buffer is full, instead of waiting. */
+        public Builder refuseWhenFull() {
+            waitsWhenFull = false;
+            return this;
+        }
+
+        /** Runs the client on a loop that the caller owns and may share, instead of on a thread of its own. */
+        public Builder loop(Loop shared, Network itsNetwork) {
+            loop = shared;
+            network = itsNetwork;
+            return this;
+        }
+
+        public BraidClient build() {
+            ReadOptions.require(!servers.isEmpty(), "Name at least one node of the cluster.");
+            if (loop != null && network != null) {
+                return new BraidClient(this, loop, network, null);
+            }
+            CompletableFuture<BraidClient> built = new CompletableFuture<>();
+            NettyLoop own = new NettyLoop("braid-client", bug -> built.join().onBug(bug));
+            built.complete(new BraidClient(this, own, own.network(), own));
+            return built.join();
+        }
+    }
+}

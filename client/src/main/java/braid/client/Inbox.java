@@ -1,0 +1,202 @@
+package braid.client;
+
+import braid.model.BraidException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Carries batches from the loop to the thread that polls. Streams take turns, and each can be held at a hand-off. */
+final class Inbox {
+    /** One stream's batches. */
+    final class Slot {
+        private final ArrayDeque<Batch> batches = new ArrayDeque<>();
+        private final Runnable onRoom;
+        private int bytes;
+        private int bytesUntilRoom = Integer.MAX_VALUE;
+        private boolean held;
+        private boolean inTurn;
+        private boolean removed;
+
+        private Slot(Runnable onRoom) {
+            this.onRoom = onRoom;
+        }
+
+        void add(Batch batch) {
+            synchronized (Inbox.this) {
+                if (!removed) {
+                    batches.add(batch);
+                    bytes += batch.page().weight();
+                    waiting++;
+                    offer();
+                }
+            }
+        }
+
+        /** Returns the bytes that wait, and asks for {@code onRoom} to run once {@code step} bytes have been taken. */
+        int bytesWaiting(int step) {
+            synchronized (Inbox.this) {
+                bytesUntilRoom = step;
+                return bytes;
+            }
+        }
+
+        /** Lets the stream go on, and returns whether it was held. */
+        boolean pass() {
+            synchronized (Inbox.this) {
+                boolean wasHeld = held;
+                held = false;
+                offer();
+                return wasHeld;
+            }
+        }
+
+        void remove() {
+            synchronized (Inbox.this) {
+                removed = true;
+                waiting -= batches.size();
+                batches.clear();
+                turns.remove(this);
+            }
+        }
+
+        private void offer() {
+            if (!inTurn && !held && !batches.isEmpty()) {
+                inTurn = true;
+                turns.add(this);
+                wake();
+            }
+        }
+
+        private Batch take() {
+            Batch batch = batches.remove();
+            waiting--;
+            bytes -= batch.page().weight();
+            bytesUntilRoom -= batch.page().weight();
+            if (bytesUntilRoom <= 0) {
+                bytesUntilRoom = Integer.MAX_VALUE;
+                gate.execute(onRoom);
+            }
+            held = batch.holdsStream();
+            inTurn = false;
+            offer();
+            return batch;
+        }
+    }
+
+    private final LoopGate gate;
+    private final ArrayDeque<Slot> turns = new ArrayDeque<>();
+    private Runnable onReady = () -> {};
+    private int waiting;
+    /** Whether the consumer found nothing, and has not been told of anything since. */
+    private boolean asleep;
+
+    private boolean nudged;
+    private boolean complete;
+    private @Nullable BraidException failure;
+
+    Inbox(LoopGate gate) {
+        this.gate = gate;
+    }
+
+    /** Returns a slot whose callback runs on the loop. */
+    Slot newSlot(Runnable onRoom) {
+        return new Slot(onRoom);
+    }
+
+    /** Returns the next batch or null. Throws a failure once the batches that came before it are taken. */
+    synchronized @Nullable Batch take() {
+        if (!turns.isEmpty()) {
+            asleep = false;
+            return turns.remove().take();
+        }
+        if (failure != null) {
+            throw failure;
+        }
+        sleep();
+        return null;
+    }
+
+    /** Notes that the consumer has nothing to do. */
+    synchronized void sleep() {
+        asleep = true;
+        if (nudged) {
+            nudged = false;
+            wake();
+        }
+    }
+
+    /** Repeats a poll that does not wait, until it has a batch or time is up. */
+    @Nullable
+    Batch await(Source source, Duration timeout) {
+        gate.checkMayBlock();
+        long deadline = System.nanoTime() + Math.min(TimeUnit.NANOSECONDS.convert(timeout), Long.MAX_VALUE / 2);
+        Batch batch = source.poll();
+        while (batch == null && !source.isFinished() && awaitWakeUp(deadline)) {
+            batch = source.poll();
+        }
+        return batch;
+    }
+
+    synchronized void onReady(Runnable callback) {
+        onReady = callback;
+        asleep = true;
+        wake();
+    }
+
+    /** Makes the consumer poll again, though no batch has come. */
+    synchronized void nudge() {
+        nudged = !asleep;
+        wake();
+    }
+
+    /** Says that no more batches will be added. */
+    synchronized void complete() {
+        complete = true;
+        nudge();
+    }
+
+    synchronized boolean isFinished() {
+        return complete && waiting == 0;
+    }
+
+    synchronized void fail(BraidException why) {
+        if (failure == null) {
+            failure = why;
+            nudge();
+            notifyAll(); // The loop may be about to stop.
+        }
+    }
+
+    private synchronized boolean awaitWakeUp(long deadline) {
+        try {
+            while (asleep) {
+                long left = deadline - System.nanoTime();
+                if (left <= 0) {
+                    return false;
+                }
+                TimeUnit.NANOSECONDS.timedWait(this, left);
+            }
+            return true;
+        } catch (InterruptedException e) {
+            throw LoopGate.interrupted();
+        }
+    }
+
+    /** Wakes the consumer after the loop's present turn, so that all pages that came together cost one wake-up. */
+    private void wake() {
+        if (asleep) {
+            asleep = false;
+            gate.execute(this::tellConsumer);
+        }
+    }
+
+    private void tellConsumer() {
+        Runnable callback;
+        synchronized (this) {
+            notifyAll();
+            callback = onReady;
+        }
+        callback.run();
+    }
+}

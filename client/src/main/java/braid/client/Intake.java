@@ -1,0 +1,154 @@
+package braid.client;
+
+import braid.host.Loop;
+import braid.link.Futures;
+import braid.model.BraidException;
+import braid.model.Cursor;
+import braid.model.ErrorCode;
+import braid.model.Feed;
+import braid.model.View;
+import braid.protocol.ReadProtocol.FindRelays;
+import braid.protocol.ReadProtocol.Relay;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * The subscriptions that fill one consumer's inbox, within one budget of bytes. Made and owned by the loop; {@link
+ * #open} and {@link #drop} are for any thread.
+ */
+final class Intake {
+    static final long NEVER = Long.MAX_VALUE;
+
+    private static final long REVIEW_MICROS = 3_000_000;
+    private static final int MAX_WINDOW_BYTES = 4 << 20;
+
+    final Inbox inbox;
+    final Scan scan;
+    /** A subscription ends once it is complete up to here. */
+    final long lastStamp;
+
+    private final LoopGate gate;
+    private final Switchboard switchboard;
+    private final Feed feed;
+    private final boolean firstLayout;
+    private final List<String> via;
+    private final int bufferBytes;
+    private final Set<Subscription> subscriptions = new LinkedHashSet<>();
+    private final Loop.Timer reviewer;
+    private Runnable onAllComplete = () -> {};
+    private Consumer<BraidException> onFailure = why -> {};
+    private boolean placing;
+    private boolean failed;
+
+    Intake(LoopGate gate, Switchboard switchboard, Feed feed, ReadOptions options, long lastStamp) {
+        this.gate = gate;
+        this.switchboard = switchboard;
+        this.feed = feed;
+        this.firstLayout = options.firstLayout;
+        this.via = options.via;
+        this.bufferBytes = options.bufferBytes;
+        this.lastStamp = lastStamp;
+        this.inbox = new Inbox(gate);
+        this.scan = new Scan(feed);
+        this.reviewer = switchboard.nodes.loop.every(
+                REVIEW_MICROS, () -> List.copyOf(subscriptions).forEach(Subscription::review));
+        switchboard.intakes.add(this);
+    }
+
+    void onAllComplete(Runnable callback) {
+        onAllComplete = callback;
+    }
+
+    void onFailure(Consumer<BraidException> callback) {
+        onFailure = callback;
+    }
+
+    /** Starts to read the stream of a cursor. */
+    Subscription open(Cursor after, long epoch) {
+        checkFeedOf(after, feed);
+        View view = new View(feed.id(), feed.identity(), after.stream(), firstLayout);
+        Subscription subscription = new Subscription(this, switchboard, view, after, epoch);
+        gate.execute(() -> add(subscription));
+        return subscription;
+    }
+
+    /** Stops reading a stream. None of its batches is taken after this call. */
+    void drop(Subscription subscription) {
+        subscription.slot.remove();
+        gate.execute(() -> {
+            subscription.stop();
+            subscriptions.remove(subscription);
+            onStreamComplete();
+        });
+    }
+
+    int windowBytes() {
+        return Math.max(2, Math.min(MAX_WINDOW_BYTES, bufferBytes / Math.max(1, subscriptions.size())));
+    }
+
+    void onStreamComplete() {
+        if (lastStamp != NEVER && !failed && subscriptions.stream().allMatch(Subscription::isStopped)) {
+            onAllComplete.run();
+        }
+    }
+
+    void fail(BraidException why) {
+        if (!failed) {
+            failed = true;
+            reviewer.cancel();
+            switchboard.intakes.remove(this);
+            subscriptions.forEach(Subscription::stop);
+            inbox.fail(why);
+            onFailure.accept(why);
+        }
+    }
+
+    static void checkFeedOf(Cursor cursor, Feed feed) {
+        if (cursor.feedIdentity() != feed.identity()) {
+            throw new BraidException(
+                    ErrorCode.CURSOR_FOREIGN,
+                    "The cursor is not from '%s' of this cluster, but from another feed, or one that was made anew."
+                            .formatted(feed.name()));
+        }
+    }
+
+    private void add(Subscription subscription) {
+        if (failed) {
+            return;
+        }
+        subscriptions.add(subscription);
+        if (!placing) {
+            placing = true;
+            gate.execute(this::place); // After the other streams that are being opened.
+        }
+    }
+
+    private void place() {
+        placing = false;
+        List<Subscription> current = List.copyOf(subscriptions);
+        if (!via.isEmpty()) {
+            current.forEach(subscription -> subscription.follow(via, true));
+            return;
+        }
+        Nodes nodes = switchboard.nodes;
+        List<Integer> streams = current.stream().map(Subscription::stream).toList();
+        Futures.whenDone(
+                nodes.loop,
+                nodes.call(new FindRelays(feed.id(), streams)),
+                found -> found.relays().forEach(relay -> follow(relay, current)),
+                // Any node can serve any stream, and will say so if the trouble is final.
+                refusal -> follow(new Relay(streams, nodes.known()), current));
+    }
+
+    private void follow(Relay relay, List<Subscription> candidates) {
+        switchboard.nodes.learn(relay.addresses());
+        List<String> addresses = relay.addresses().isEmpty() ? switchboard.nodes.known() : relay.addresses();
+        for (Subscription subscription : candidates) {
+            if (relay.streams().contains(subscription.stream())) {
+                subscription.follow(addresses, false);
+            }
+        }
+    }
+}

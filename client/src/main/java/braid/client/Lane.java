@@ -1,0 +1,288 @@
+package braid.client;
+
+import braid.host.Loop;
+import braid.link.Futures;
+import braid.link.Link;
+import braid.model.BraidException;
+import braid.model.Limits;
+import braid.protocol.WriteProtocol.Ack;
+import braid.protocol.WriteProtocol.Batch;
+import braid.protocol.WriteProtocol.LaneOpened;
+import braid.protocol.WriteProtocol.OpenLane;
+import braid.wire.ByteWriter;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A writer's way to one shard. Writes become numbered batches, which never change and are sent until acknowledged.
+ *
+ * <p>Only a refusal of the oldest batch is acted on, since a later one is refused merely for following it. So one
+ * fault causes one resend, however many batches it caught.
+ */
+final class Lane {
+    /** The shard keeps the outcome of every batch in flight. With the window full, batches grow instead. */
+    private static final int WINDOW_BATCHES = 16;
+
+    private static final int WINDOW_BYTES = 4 << 20;
+    private static final long STALL_MICROS = 800_000;
+    private static final int MAX_STALL_DOUBLINGS = 2;
+    private static final long MIN_PAUSE_MICROS = 10_000;
+    /** Well within the time for which a shard remembers a silent lane. */
+    private static final long IDLE_MICROS = 300_000_000;
+
+    private static final class InFlight {
+        final Batch batch;
+        final List<PendingWrite> writes;
+        boolean sent;
+
+        @Nullable
+        Ack answer;
+
+        InFlight(Batch batch, List<PendingWrite> writes) {
+            this.batch = batch;
+            this.writes = writes;
+        }
+
+        boolean isSaved() {
+            return answer != null && answer.failure() == null;
+        }
+    }
+
+    final Route route;
+    private final int shard;
+    private final Loop loop;
+    private final Outcomes outcomes;
+    private final Runnable wantsToSend;
+    private final ArrayDeque<PendingWrite> waiting = new ArrayDeque<>();
+    private final ArrayDeque<InFlight> inFlight = new ArrayDeque<>();
+    private int bytesInFlight;
+    private @Nullable LaneOpened opened;
+    private long id;
+    private long lastNumber;
+    /** Where the present attempt went. A refusal from anywhere else is stale. */
+    private @Nullable Link link;
+
+    private long attempt;
+    private boolean opening;
+    private boolean paused;
+    private long savedAt;
+    private long waitingSince;
+    private int silentStalls;
+
+    Lane(int shard, Loop loop, Route route, Outcomes outcomes, Runnable wantsToSend) {
+        this.shard = shard;
+        this.loop = loop;
+        this.route = route;
+        this.outcomes = outcomes;
+        this.wantsToSend = wantsToSend;
+    }
+
+    void add(PendingWrite write) {
+        if (isIdle()) {
+            waitingSince = loop.nowMicros();
+            if (waitingSince - savedAt > IDLE_MICROS) {
+                opened = null;
+            }
+        }
+        waiting.add(write);
+    }
+
+    boolean isIdle() {
+        return waiting.isEmpty() && inFlight.isEmpty();
+    }
+
+    /** Hands over the batches that should go now. */
+    void send(BiConsumer<Link, Batch> out) {
+        if (isIdle() || paused || opening) {
+            return;
+        }
+        Link through = route.link();
+        link = through;
+        if (opened == null) {
+            open(through);
+            return;
+        }
+        if (!through.isWritable()) {
+            return;
+        }
+        while (!waiting.isEmpty() && inFlight.size() < WINDOW_BATCHES && bytesInFlight < WINDOW_BYTES) {
+            inFlight.add(nextBatch(opened.since()));
+        }
+        for (InFlight each : inFlight) {
+            if (!each.sent) {
+                each.sent = true;
+                out.accept(through, each.batch);
+            }
+        }
+    }
+
+    void onAck(Link from, Ack ack) {
+        if (ack.lane() != id || (ack.failure() != null && from != link)) {
+            return;
+        }
+        for (InFlight each : inFlight) {
+            if (each.batch.number() == ack.number() && each.sent && !each.isSaved()) {
+                each.answer = ack;
+            }
+        }
+        while (!inFlight.isEmpty() && inFlight.peek().answer != null) {
+            Ack answer = inFlight.peek().answer;
+            if (answer.failure() != null) {
+                onRefused(answer.failure().toException());
+                return;
+            }
+            InFlight saved = inFlight.remove();
+            bytesInFlight -= saved.batch.changes().length();
+            onProgress();
+            outcomes.save(saved.writes, answer);
+        }
+        if (!waiting.isEmpty()) {
+            wantsToSend.run();
+        }
+    }
+
+    void onResend(Link from) {
+        if (from == link && !isIdle() && !paused) {
+            startOver(MIN_PAUSE_MICROS);
+        }
+    }
+
+    void onLost(Link lost, BraidException why) {
+        if (lost != link) {
+            return;
+        }
+        if (why.isRetryable()) {
+            waitingSince = loop.nowMicros();
+            startOver(route.moveOn(why));
+        } else {
+            fail(why);
+        }
+    }
+
+    /** Tries another gateway if nothing has been saved for a while. A gateway that is cut off still answers pings. */
+    void watch() {
+        long now = loop.nowMicros();
+        if (isIdle()) {
+            return;
+        }
+        if (now - waitingSince > STALL_MICROS << silentStalls) {
+            // Silence may be overload, which resending at a steady rate would only feed.
+            silentStalls = Math.min(silentStalls + 1, MAX_STALL_DOUBLINGS);
+            waitingSince = now;
+            route.moveOn();
+            startOver(0);
+        }
+    }
+
+    void returnToPreferredGateway() {
+        if (route.tryReturn()) {
+            startOver(0);
+        }
+    }
+
+    /** Fails every write, sent or not. */
+    void fail(BraidException why) {
+        List<PendingWrite> unsent = List.copyOf(waiting);
+        waiting.clear();
+        abandon(why);
+        outcomes.fail(unsent, why);
+    }
+
+    private void open(Link through) {
+        opening = true;
+        long asked = attempt;
+        Futures.whenDone(
+                loop,
+                through.call(new OpenLane(shard)),
+                answer -> {
+                    if (asked == attempt) {
+                        opening = false;
+                        opened = answer;
+                        id = loop.random().nextLong();
+                        lastNumber = 0;
+                        onProgress();
+                        wantsToSend.run();
+                    }
+                },
+                refusal -> {
+                    if (asked == attempt && refusal.isRetryable()) {
+                        onRefused(refusal);
+                    } else if (asked == attempt) {
+                        fail(refusal);
+                    }
+                });
+    }
+
+    private InFlight nextBatch(long since) {
+        List<PendingWrite> writes = new ArrayList<>();
+        int size = 0;
+        while (!waiting.isEmpty() && (size == 0 || size + waiting.peek().batchBytes() <= Limits.BATCH_BYTES)) {
+            size += waiting.peek().batchBytes();
+            writes.add(waiting.remove());
+        }
+        ByteWriter changes = new ByteWriter(size);
+        for (PendingWrite write : writes) {
+            changes.writeVarint(write.partitionId);
+            changes.writeRaw(write.change);
+        }
+        bytesInFlight += changes.size();
+        long acknowledged = lastNumber - inFlight.size();
+        return new InFlight(new Batch(shard, id, since, ++lastNumber, acknowledged, changes.view()), writes);
+    }
+
+    private void onProgress() {
+        savedAt = loop.nowMicros();
+        waitingSince = savedAt;
+        silentStalls = 0;
+        route.onProgress();
+    }
+
+    private void onRefused(BraidException why) {
+        silentStalls = 0;
+        if (why.isRetryable()) {
+            startOver(Math.max(MIN_PAUSE_MICROS, why.retryAfterMillis() * 1000L));
+        } else {
+            abandon(why);
+        }
+    }
+
+    /** Gives up the batches in flight. The writes that wait behind them get a new lane. */
+    private void abandon(BraidException why) {
+        List<InFlight> abandoned = List.copyOf(inFlight);
+        inFlight.clear();
+        bytesInFlight = 0;
+        opened = null;
+        startOver(0);
+        BraidException doubt = new BraidException(
+                why.code(), why.getMessage() + " The write was under way, and may or may not have been saved.");
+        for (InFlight each : abandoned) {
+            if (each.answer != null && each.isSaved()) {
+                outcomes.save(each.writes, each.answer);
+            } else {
+                outcomes.fail(each.writes, doubt);
+            }
+        }
+    }
+
+    private void startOver(long pauseMicros) {
+        long current = ++attempt;
+        link = null;
+        opening = false;
+        paused = true;
+        for (InFlight each : inFlight) {
+            if (!each.isSaved()) {
+                each.sent = false;
+                each.answer = null;
+            }
+        }
+        loop.schedule(pauseMicros, () -> {
+            if (current == attempt) {
+                paused = false;
+                wantsToSend.run();
+            }
+        });
+    }
+}

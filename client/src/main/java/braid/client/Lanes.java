@@ -1,0 +1,148 @@
+package braid.client;
+
+import braid.link.Link;
+import braid.link.Pacer;
+import braid.model.BraidException;
+import braid.model.Limits;
+import braid.protocol.WriteProtocol.Ack;
+import braid.protocol.WriteProtocol.Batch;
+import braid.protocol.WriteProtocol.District;
+import braid.protocol.WriteProtocol.Resend;
+import braid.protocol.WriteProtocol.Routes;
+import braid.protocol.WriteProtocol.Write;
+import braid.protocol.WriteProtocol.Written;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** A writer's lanes, whose batches travel together: one message to each gateway a tick. Owned by the loop. */
+final class Lanes {
+    private static final long WATCH_MICROS = 100_000;
+    private static final int MESSAGE_BYTES = Limits.FRAME_BYTES / 4;
+
+    private final Nodes nodes;
+    private final Outcomes outcomes;
+    private final Pacer pacer;
+    private final TreeMap<Integer, List<String>> gatewaysFromShard = new TreeMap<>();
+    private final List<@Nullable Lane> byShard = new ArrayList<>();
+    private final List<Lane> all = new ArrayList<>();
+    private boolean watching;
+    private int dice;
+
+    Lanes(Nodes nodes, Outcomes outcomes, Pacer pacer) {
+        this.nodes = nodes;
+        this.outcomes = outcomes;
+        this.pacer = pacer;
+        nodes.dispatcher.on(Written.class, this::onWritten);
+        nodes.dispatcher.on(Resend.class, this::onResend);
+        nodes.onWritable(pacer::request);
+        nodes.onLost((link, why) -> all.forEach(lane -> lane.onLost(link, why)));
+    }
+
+    /** Picks a gateway for each district: at random, but the same again when the routes have not changed. */
+    void follow(Routes routes) {
+        if (gatewaysFromShard.isEmpty()) {
+            dice = nodes.loop.random().nextInt(1 << 20);
+        }
+        gatewaysFromShard.clear();
+        for (District district : routes.districts()) {
+            List<String> gateways =
+                    new ArrayList<>(district.gateways().isEmpty() ? nodes.known() : district.gateways());
+            nodes.learn(gateways);
+            Collections.rotate(gateways, dice);
+            gatewaysFromShard.put(district.firstShard(), gateways);
+        }
+        for (int shard = 0; shard < byShard.size(); shard++) {
+            Lane lane = byShard.get(shard);
+            if (lane != null) {
+                lane.route.prefer(gatewaysOf(shard));
+            }
+        }
+        pacer.setTick(routes.tickMicros(), 0);
+    }
+
+    void add(PendingWrite write) {
+        Lane lane = find(write.shard);
+        if (lane == null) {
+            Route route = Route.preferring(nodes, gatewaysOf(write.shard));
+            lane = new Lane(write.shard, nodes.loop, route, outcomes, pacer::request);
+            byShard.addAll(Collections.nCopies(Math.max(0, write.shard + 1 - byShard.size()), null));
+            byShard.set(write.shard, lane);
+            all.add(lane);
+        }
+        lane.add(write);
+    }
+
+    void send() {
+        Map<Link, List<Batch>> byGateway = new LinkedHashMap<>();
+        for (Lane lane : all) {
+            lane.send((link, batch) ->
+                    byGateway.computeIfAbsent(link, unused -> new ArrayList<>()).add(batch));
+        }
+        byGateway.forEach(Lanes::send);
+        keepWatching();
+    }
+
+    void fail(BraidException why) {
+        all.forEach(lane -> lane.fail(why));
+    }
+
+    private static void send(Link gateway, List<Batch> batches) {
+        int from = 0;
+        int bytes = 0;
+        for (int to = 1; to <= batches.size(); to++) {
+            bytes += batches.get(to - 1).changes().length();
+            if (bytes >= MESSAGE_BYTES || to == batches.size()) {
+                gateway.send(new Write(batches.subList(from, to)));
+                from = to;
+                bytes = 0;
+            }
+        }
+    }
+
+    private void onWritten(Link from, Written written) {
+        for (Ack ack : written.acks()) {
+            Lane lane = find(ack.shard());
+            if (lane != null) {
+                lane.onAck(from, ack);
+            }
+        }
+    }
+
+    private void onResend(Link from, Resend resend) {
+        for (int shard : resend.shards()) {
+            Lane lane = find(shard);
+            if (lane != null) {
+                lane.onResend(from);
+            }
+        }
+    }
+
+    private void keepWatching() {
+        if (!watching && !all.stream().allMatch(Lane::isIdle)) {
+            watching = true;
+            nodes.loop.schedule(WATCH_MICROS, this::watch);
+        }
+    }
+
+    private void watch() {
+        watching = false;
+        for (Lane lane : all) {
+            lane.watch();
+            lane.returnToPreferredGateway();
+        }
+        keepWatching();
+    }
+
+    private List<String> gatewaysOf(int shard) {
+        return gatewaysFromShard.floorEntry(shard).getValue();
+    }
+
+    private @Nullable Lane find(int shard) {
+        return shard >= 0 && shard < byShard.size() ? byShard.get(shard) : null;
+    }
+}

@@ -1,0 +1,209 @@
+package braid.client;
+
+import braid.host.Loop;
+import braid.host.Network;
+import braid.link.Dispatcher;
+import braid.link.Futures;
+import braid.link.Link;
+import braid.link.LinkProtocol;
+import braid.link.LinkProtocol.Hello;
+import braid.link.Links;
+import braid.link.Request;
+import braid.model.BraidException;
+import braid.wire.Message;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** The nodes that a client knows of, with at most one link to each. Owned by the loop. */
+final class Nodes {
+    /** An open link costs pings, so one that nobody has asked for in this long is closed. */
+    private static final long UNUSED_MICROS = 12_000_000;
+
+    private static final long SHUNNED_MICROS = 5_000_000;
+    /** A paused node accepts connections. Whoever is fleeing one fault should not sit out a second silence. */
+    private static final long GREETING_MICROS = 300_000;
+
+    private static final class Contact {
+        @Nullable
+        Link link;
+
+        long usedAt;
+        long shunnedUntil = Long.MIN_VALUE;
+        boolean slowToGreet;
+
+        boolean hasGreeted() {
+            return link != null && link.remote() != null;
+        }
+    }
+
+    final Loop loop;
+    final Dispatcher dispatcher = new Dispatcher();
+    private final Network network;
+    private final String token;
+    private final long timeoutMicros;
+    private final Map<String, Contact> contacts = new LinkedHashMap<>();
+    private final List<BiConsumer<Link, BraidException>> lossListeners = new ArrayList<>();
+    private final List<Runnable> writableListeners = new ArrayList<>();
+    private @Nullable Links links;
+    private Loop.Timer tidier = () -> {};
+    private @Nullable String lastUsed;
+    private @Nullable BraidException closed;
+    private long cluster;
+
+    Nodes(Loop loop, Network network, List<String> seeds, String token, long timeoutMicros) {
+        this.loop = loop;
+        this.network = network;
+        this.token = token;
+        this.timeoutMicros = timeoutMicros;
+        learn(seeds);
+    }
+
+    void learn(List<String> addresses) {
+        addresses.forEach(this::contact);
+    }
+
+    List<String> known() {
+        return List.copyOf(contacts.keySet());
+    }
+
+    /** Calls back whenever a link closes. */
+    void onLost(BiConsumer<Link, BraidException> listener) {
+        lossListeners.add(listener);
+    }
+
+    /** Calls back whenever a link can take more again. */
+    void onWritable(Runnable listener) {
+        writableListeners.add(listener);
+    }
+
+    /** Returns the link to a node, dialling if there is none. Those who rely on it ask again every few seconds. */
+    Link link(String address) {
+        lastUsed = address;
+        return connect(contact(address), address);
+    }
+
+    /** Returns whether a node has answered on its present link. If not, dials it for the next time. */
+    boolean probe(String address) {
+        return connect(contact(address), address).remote() != null;
+    }
+
+    /** Returns whether a node was lost a moment ago, and has not been heard since. */
+    boolean isShunned(String address) {
+        Contact contact = contact(address);
+        return !contact.hasGreeted() && loop.nowMicros() < contact.shunnedUntil;
+    }
+
+    /** Asks any node, and after a passing failure others, until the client's timeout. */
+    <R extends Message> CompletableFuture<R> call(Request<R> request) {
+        return call(request, List.of());
+    }
+
+    /** Does the same, but only through these nodes if any are named. */
+    <R extends Message> CompletableFuture<R> call(Request<R> request, List<String> only) {
+        Route route = only.isEmpty() ? anyRoute() : Route.pinned(this, only);
+        CompletableFuture<R> result = new CompletableFuture<>();
+        attempt(request, route, loop.nowMicros() + timeoutMicros, result);
+        return result;
+    }
+
+    /** Returns a route that starts at a node that is in use anyway. */
+    Route anyRoute() {
+        String first = lastUsed != null ? lastUsed : known().get(loop.random().nextInt(contacts.size()));
+        return Route.preferring(this, List.of(first));
+    }
+
+    void close(BraidException reason) {
+        closed = reason;
+        tidier.cancel();
+        if (links != null) {
+            links.close();
+        }
+    }
+
+    private <R extends Message> void attempt(
+            Request<R> request, Route route, long deadline, CompletableFuture<R> result) {
+        if (closed != null) {
+            result.completeExceptionally(closed);
+            return;
+        }
+        Futures.whenDone(loop, route.link().call(request), result::complete, refusal -> {
+            if (refusal.isRetryable() && loop.nowMicros() < deadline) {
+                loop.schedule(route.moveOn(refusal), () -> attempt(request, route, deadline, result));
+            } else {
+                result.completeExceptionally(refusal);
+            }
+        });
+    }
+
+    private Contact contact(String address) {
+        return contacts.computeIfAbsent(address, unused -> new Contact());
+    }
+
+    private Link connect(Contact contact, String address) {
+        contact.usedAt = loop.nowMicros();
+        if (contact.link != null) {
+            return contact.link;
+        }
+        if (links == null) {
+            links = new Links(loop, network, dispatcher, this::hello);
+            tidier = loop.every(UNUSED_MICROS / 2, this::closeUnused);
+        }
+        Link link = links.dial(address);
+        contact.link = link;
+        link.onClosed(reason -> onClosed(contact, link, reason));
+        link.onWritable(() -> writableListeners.forEach(Runnable::run));
+        loop.schedule(GREETING_MICROS, () -> checkGreeting(contact, link));
+        return link;
+    }
+
+    /** Names the cluster that answered first, so that one made anew at the same address refuses this client. */
+    private Hello hello() {
+        contacts.values().forEach(contact -> noteCluster(contact.link));
+        return Hello.of(cluster, LinkProtocol.CLIENT, token);
+    }
+
+    private void noteCluster(@Nullable Link link) {
+        Hello remote = link == null ? null : link.remote();
+        if (cluster == 0 && remote != null) {
+            cluster = remote.cluster();
+        }
+    }
+
+    /** Gives up early on a silent node if others answer, but not twice running: it may just be far away. */
+    private void checkGreeting(Contact contact, Link link) {
+        if (link.remote() != null) {
+            contact.slowToGreet = false;
+        } else if (!contact.slowToGreet && contacts.values().stream().anyMatch(Contact::hasGreeted)) {
+            contact.slowToGreet = true;
+            link.close();
+        }
+    }
+
+    private void onClosed(Contact contact, Link link, BraidException reason) {
+        noteCluster(link);
+        contact.link = null;
+        if (!isUnused(contact)) {
+            contact.shunnedUntil = loop.nowMicros() + SHUNNED_MICROS;
+        }
+        if (closed == null) {
+            lossListeners.forEach(listener -> listener.accept(link, reason));
+        }
+    }
+
+    private void closeUnused() {
+        for (Contact contact : List.copyOf(contacts.values())) {
+            if (contact.link != null && isUnused(contact) && !contact.link.hasCalls()) {
+                contact.link.close();
+            }
+        }
+    }
+
+    private boolean isUnused(Contact contact) {
+        return loop.nowMicros() - contact.usedAt > UNUSED_MICROS;
+    }
+}

@@ -1,0 +1,107 @@
+package braid.client;
+
+import braid.model.BraidException;
+import braid.model.Cursor;
+import braid.model.ErrorCode;
+import braid.model.Feed;
+import braid.model.View;
+import braid.protocol.ReadProtocol.Describe;
+import braid.protocol.ReadProtocol.Described;
+import braid.protocol.ReadProtocol.Edge;
+import braid.protocol.ReadProtocol.Locate;
+import braid.protocol.ReadProtocol.Located;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Turns a reader's options into cursors and an end, and refuses those that do not fit the feed. Runs on the loop. */
+final class Opener {
+    private final LoopGate gate;
+    private final Switchboard switchboard;
+    private final ReadOptions options;
+
+    Opener(LoopGate gate, Switchboard switchboard, ReadOptions options) {
+        this.gate = gate;
+        this.switchboard = switchboard;
+        this.options = options;
+    }
+
+    CompletableFuture<Reader> openReader() {
+        List<Integer> streams = options.selection();
+        return describe().thenCompose(described -> {
+            Feed feed = described.feed();
+            options.start.cursors.forEach(cursor -> checkCursor(cursor, feed, streams));
+            streams.forEach(stream -> checkExists(feed, stream));
+            return cursors(described, streams)
+                    .thenCompose(cursors ->
+                            openIntake(feed, streams).thenApply(intake -> new Reader(gate, intake, cursors)));
+        });
+    }
+
+    CompletableFuture<Described> describe() {
+        return switchboard.nodes.call(new Describe(options.feed), options.via);
+    }
+
+    /** Returns the stamp at which these streams start, or with none named, all. */
+    CompletableFuture<Located> locateStart(Described described, List<Integer> streams) {
+        return options.start.locate(described, edge -> locate(described.feed(), streams, edge));
+    }
+
+    CompletableFuture<Intake> openIntake(Feed feed, List<Integer> streams) {
+        CompletableFuture<Long> lastStamp = options.untilNow
+                ? locate(feed, streams, Edge.LATEST).thenApply(Located::stamp)
+                : CompletableFuture.completedFuture(Intake.NEVER);
+        return lastStamp.thenApply(stamp -> new Intake(gate, switchboard, feed, options, stamp));
+    }
+
+    private CompletableFuture<List<Cursor>> cursors(Described described, List<Integer> streams) {
+        List<Cursor> cursors = new ArrayList<>(options.start.cursors);
+        List<Integer> others = new ArrayList<>(streams);
+        others.removeAll(cursors.stream().map(Cursor::stream).toList());
+        CompletableFuture<?> located = others.isEmpty()
+                ? CompletableFuture.completedFuture(null)
+                : locateStart(described, others)
+                        .thenAccept(at ->
+                                others.forEach(stream -> cursors.add(Start.cursorAt(at, described.feed(), stream))));
+        return located.thenApply(done ->
+                cursors.stream().sorted(Comparator.comparingInt(Cursor::stream)).toList());
+    }
+
+    private CompletableFuture<Located> locate(Feed feed, List<Integer> streams, Edge edge) {
+        // The streams of the first layout may draw on other shards than today's of the same numbers.
+        boolean all = options.firstLayout && feed.layouts().size() > 1;
+        return switchboard.nodes.call(new Locate(feed.id(), all ? List.of() : streams, edge), options.via);
+    }
+
+    private static void checkCursor(Cursor cursor, Feed feed, List<Integer> streams) {
+        Intake.checkFeedOf(cursor, feed);
+        if (!streams.contains(cursor.stream())) {
+            throw new BraidException(
+                    ErrorCode.CURSOR_FOREIGN,
+                    "The cursor is for %s, which is not what is being read. A cursor resumes only what gave it."
+                            .formatted(nameOf(cursor.stream())));
+        }
+    }
+
+    private void checkExists(Feed feed, int stream) {
+        if (new View(feed.id(), feed.identity(), stream, options.firstLayout).existsIn(feed)) {
+            return;
+        }
+        int streams = options.firstLayout ? feed.layouts().get(0).streams() : feed.streams();
+        String remedy = stream >= 0
+                ? "Its streams are 0 to " + (streams - 1) + "."
+                : feed.isTable()
+                        ? "Its partitions are 0 to " + (feed.tables().get(0).partitions() - 1) + "."
+                        : "Read the partition from its table.";
+        throw new BraidException(
+                ErrorCode.NOT_FOUND, "'%s' has no %s. %s".formatted(feed.name(), nameOf(stream), remedy));
+    }
+
+    private static String nameOf(int stream) {
+        if (stream == View.WHOLE_FEED) {
+            return "the whole feed";
+        }
+        return stream >= 0 ? "stream " + stream : "partition " + (View.partition(0) - stream);
+    }
+}

@@ -1,0 +1,81 @@
+package braid.client;
+
+import braid.model.BraidException;
+import braid.model.PartitionIds;
+import braid.protocol.WriteProtocol.Ack;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Tells callers what became of their writes, one by one and for each flush. Owned by the loop. */
+final class Outcomes {
+    /** The writes between two flushes. */
+    private static final class Generation {
+        final CompletableFuture<Void> flushed = new CompletableFuture<>();
+        long unsettled;
+
+        @Nullable
+        BraidException firstFailure;
+    }
+
+    private final WriteBuffer buffer;
+    private final List<Generation> generations = new ArrayList<>(List.of(new Generation()));
+    private long oldest;
+
+    Outcomes(WriteBuffer buffer) {
+        this.buffer = buffer;
+    }
+
+    void expect(PendingWrite write) {
+        write.generation = oldest + generations.size() - 1;
+        generationOf(write).unsettled++;
+    }
+
+    CompletableFuture<Void> flush() {
+        CompletableFuture<Void> flushed = generations.get(generations.size() - 1).flushed;
+        generations.add(new Generation());
+        completeFlushes();
+        return flushed;
+    }
+
+    void save(List<PendingWrite> writes, Ack ack) {
+        buffer.release(writes);
+        for (int i = 0; i < writes.size(); i++) {
+            PendingWrite write = writes.get(i);
+            generationOf(write).unsettled--;
+            write.result.complete(
+                    new Saved(PartitionIds.partition(write.partitionId), ack.sequences()[i], ack.stamp()));
+        }
+        completeFlushes();
+    }
+
+    void fail(List<PendingWrite> writes, BraidException why) {
+        buffer.release(writes);
+        for (PendingWrite write : writes) {
+            Generation generation = generationOf(write);
+            generation.unsettled--;
+            if (generation.firstFailure == null) {
+                generation.firstFailure = why;
+            }
+            write.result.completeExceptionally(why);
+        }
+        completeFlushes();
+    }
+
+    private Generation generationOf(PendingWrite write) {
+        return generations.get((int) (write.generation - oldest));
+    }
+
+    private void completeFlushes() {
+        while (generations.size() > 1 && generations.get(0).unsettled == 0) {
+            Generation done = generations.remove(0);
+            oldest++;
+            if (done.firstFailure == null) {
+                done.flushed.complete(null);
+            } else {
+                done.flushed.completeExceptionally(done.firstFailure);
+            }
+        }
+    }
+}

@@ -1,0 +1,112 @@
+package braid.client;
+
+import braid.model.BraidException;
+import braid.model.Cursor;
+import braid.model.ErrorCode;
+import braid.model.Feed;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a whole feed, a partition or some streams, outside any group. It keeps nothing in the cluster: to resume, keep
+ * a cursor.
+ *
+ * <p>When partitions move, a stream that gives or gains some shows a {@link Batch#handOff()}, and waits there for
+ * {@link #pass}. Only a reader of numbered streams meets those.
+ */
+public final class Reader implements Source {
+    private final LoopGate gate;
+    private final Intake intake;
+    private final List<Cursor> start;
+    private final Map<Integer, Subscription> streams = new ConcurrentSkipListMap<>();
+    private volatile @Nullable Batch atHandOff;
+
+    Reader(LoopGate gate, Intake intake, List<Cursor> start) {
+        this.gate = gate;
+        this.intake = intake;
+        this.start = start;
+        intake.onAllComplete(intake.inbox::complete);
+        start.forEach(cursor -> streams.put(cursor.stream(), intake.open(cursor, 0)));
+    }
+
+    /** Returns the feed as it was when the reader opened. */
+    public Feed feed() {
+        return intake.scan.feed();
+    }
+
+    /** Returns the cursor at which each stream began. */
+    public List<Cursor> start() {
+        return start;
+    }
+
+    @Override
+    public @Nullable Batch poll(Duration timeout) {
+        return intake.inbox.await(this, timeout);
+    }
+
+    @Override
+    public @Nullable Batch poll() {
+        Batch last = atHandOff;
+        if (last != null && last.hasUnseenHandOff()) {
+            throw new BraidException(
+                    ErrorCode.CONFLICT,
+                    "Stream %d has reached a hand-off, which the program ignored. Check Batch.handOff() and call"
+                                    .formatted(last.stream())
+                            + " Reader.pass(), or read in a group or the whole feed, which need neither.");
+        }
+        Batch batch = intake.inbox.take();
+        if (batch != null && batch.holdsStream()) {
+            atHandOff = batch;
+        }
+        return batch;
+    }
+
+    /**
+     * Lets a stream go on from the hand-off that it last showed. To keep each key in order, call this once the
+     * hand-off's givers have been processed up to its stamp. Any thread may call.
+     */
+    public void pass(int stream) {
+        Subscription subscription = streams.get(stream);
+        ReadOptions.require(
+                subscription != null && subscription.slot.pass(), "Stream " + stream + " is not at a hand-off.");
+    }
+
+    /** Also reads the stream of this cursor, such as one that a resize has made. Any thread may call. */
+    public void add(Cursor after) {
+        ReadOptions.require(intake.lastStamp == Intake.NEVER, "A reader that ends cannot take more streams.");
+        streams.compute(after.stream(), (stream, present) -> {
+            ReadOptions.require(present == null, "The reader has stream " + stream + " already.");
+            return intake.open(after, 0);
+        });
+    }
+
+    /** Stops reading a stream, such as a retired one. Any thread may call. */
+    public void remove(int stream) {
+        Subscription subscription = streams.remove(stream);
+        if (subscription != null) {
+            intake.drop(subscription);
+        }
+    }
+
+    @Override
+    public void onReady(Runnable callback) {
+        intake.inbox.onReady(callback);
+    }
+
+    @Override
+    public boolean isFinished() {
+        return intake.inbox.isFinished();
+    }
+
+    @Override
+    public void close() {
+        BraidException closed = new BraidException(ErrorCode.CLOSED, "The reader was closed.");
+        intake.inbox.onReady(() -> {});
+        streams.values().forEach(subscription -> subscription.slot.remove());
+        intake.inbox.fail(closed);
+        gate.execute(() -> intake.fail(closed));
+    }
+}

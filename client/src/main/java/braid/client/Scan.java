@@ -1,0 +1,88 @@
+package braid.client;
+
+import braid.model.ChangeFormat;
+import braid.model.Cursor;
+import braid.model.Feed;
+import braid.model.Page;
+import braid.model.PageReader;
+import braid.model.PartitionIds;
+import braid.model.Position;
+import braid.model.Table;
+
+/** Steps through a batch with no allocation for each change. Its bytes last until the reader's next scan begins. */
+public final class Scan {
+    private final PageReader changes = new PageReader();
+    private final Feed feed;
+    private Table table;
+    private int stream;
+    private int recoveries;
+
+    Scan(Feed feed) {
+        this.feed = feed;
+        this.table = feed.tables().get(0);
+    }
+
+    Scan open(int ofStream, Page page, Position after) {
+        stream = ofStream;
+        recoveries = page.recoveries();
+        changes.open(page, after);
+        return this;
+    }
+
+    /** Moves to the next change, or returns false after the last. */
+    public boolean next() {
+        return changes.next();
+    }
+
+    /** Returns the key, value and headers, as places in an array. */
+    public ChangeFormat bytes() {
+        return changes.change();
+    }
+
+    public Table table() {
+        int id = PartitionIds.table(changes.partition());
+        if (table.id() != id) {
+            table = feed.table(id);
+        }
+        return table;
+    }
+
+    public int partition() {
+        return PartitionIds.partition(changes.partition());
+    }
+
+    /** Returns the table and the partition as one number; see {@link PartitionIds}. */
+    public long partitionId() {
+        return changes.partition();
+    }
+
+    public long sequence() {
+        return changes.sequence();
+    }
+
+    public long stamp() {
+        return changes.stamp();
+    }
+
+    /** Returns a cursor that resumes right after this change. */
+    public Cursor cursor() {
+        return new Cursor(feed.identity(), stream, changes.position(), recoveries);
+    }
+
+    Change toChange() {
+        ChangeFormat bytes = bytes();
+        return new Change(
+                table().name(),
+                partition(),
+                sequence(),
+                stamp(),
+                bytes.key(),
+                bytes.value(),
+                bytes.headers(),
+                cursor());
+    }
+
+    Feed feed() {
+        return feed;
+    }
+}

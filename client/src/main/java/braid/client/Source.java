@@ -1,0 +1,30 @@
+package braid.client;
+
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Something to take batches from, one thread at a time: a {@link Reader} or a group's worker. It rides through every
+ * passing failure. After a final one, {@code poll} throws a {@link braid.model.BraidException}.
+ */
+public interface Source extends AutoCloseable {
+    /** Returns the next batch, or null if none comes in time or the source {@link #isFinished()}. */
+    @Nullable
+    Batch poll(Duration timeout);
+
+    /** Returns the next batch, or null at once. */
+    @Nullable
+    Batch poll();
+
+    /**
+     * Calls back on the client's loop when it is worth polling: once soon, and then once after each time that {@code
+     * poll} has returned null.
+     */
+    void onReady(Runnable callback);
+
+    /** Returns whether a source that reads until now has given everything. */
+    boolean isFinished();
+
+    @Override
+    void close();
+}

@@ -1,0 +1,88 @@
+package braid.client;
+
+import braid.model.BraidException;
+import braid.model.Cursor;
+import braid.model.ErrorCode;
+import braid.model.Feed;
+import braid.model.Position;
+import braid.model.Stamps;
+import braid.protocol.ReadProtocol.Described;
+import braid.protocol.ReadProtocol.Edge;
+import braid.protocol.ReadProtocol.Located;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Where reading begins. */
+public final class Start {
+    private static final long NO_STAMP = -1;
+    private static final Instant LAST_TIME = Stamps.toInstant(Long.MAX_VALUE);
+
+    final List<Cursor> cursors;
+    private final @Nullable Edge edge;
+    private final long stamp;
+
+    private Start(List<Cursor> cursors, @Nullable Edge edge, long stamp) {
+        this.cursors = cursors;
+        this.edge = edge;
+        this.stamp = stamp;
+    }
+
+    /** Starts at the oldest point after which retention has removed nothing. */
+    public static Start earliest() {
+        return new Start(List.of(), Edge.EARLIEST, NO_STAMP);
+    }
+
+    /** Starts now: no write that is sent after the reader has opened is missed. */
+    public static Start latest() {
+        return new Start(List.of(), Edge.LATEST, NO_STAMP);
+    }
+
+    /** Starts with the changes saved at this time or later, by the nodes' clocks. */
+    public static Start at(Instant time) {
+        Instant clamped = time.isBefore(Instant.EPOCH) ? Instant.EPOCH : time.isAfter(LAST_TIME) ? LAST_TIME : time;
+        return afterStamp(Stamps.ofMillis(clamped.toEpochMilli()) - 1);
+    }
+
+    /** Starts with the changes whose stamps are above this one. */
+    public static Start afterStamp(long stamp) {
+        return new Start(List.of(), null, Math.max(Stamps.NONE, stamp));
+    }
+
+    /** Resumes each stream after its cursor. */
+    public static Start after(Cursor... cursors) {
+        return after(List.of(cursors));
+    }
+
+    public static Start after(Collection<Cursor> cursors) {
+        if (cursors.stream().map(Cursor::stream).distinct().count() < cursors.size()) {
+            throw new BraidException(ErrorCode.INVALID_ARGUMENT, "Two cursors are for the same stream. Pass one.");
+        }
+        return new Start(List.copyOf(cursors), null, NO_STAMP);
+    }
+
+    /** Says where the streams start that have no cursor. Without this, such a stream is an error. */
+    public Start orElse(Start other) {
+        return new Start(cursors, other.edge, other.stamp);
+    }
+
+    /** Returns the one stamp for the streams that have no cursor. */
+    CompletableFuture<Located> locate(Described described, Function<Edge, CompletableFuture<Located>> locator) {
+        if (edge != null) {
+            return locator.apply(edge);
+        }
+        if (stamp == NO_STAMP) {
+            throw new BraidException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "A stream has no cursor to start after. Pass one for each, or say where the others start.");
+        }
+        return CompletableFuture.completedFuture(new Located(stamp, described.recoveries()));
+    }
+
+    static Cursor cursorAt(Located located, Feed feed, int stream) {
+        return new Cursor(feed.identity(), stream, Position.passed(located.stamp()), located.recoveries());
+    }
+}

@@ -1,0 +1,165 @@
+package braid.client;
+
+import braid.link.Link;
+import braid.model.BraidException;
+import braid.model.Cursor;
+import braid.model.ErrorCode;
+import braid.model.Page;
+import braid.model.Position;
+import braid.model.View;
+import braid.protocol.ReadProtocol.Await;
+import braid.protocol.ReadProtocol.Credit;
+import braid.protocol.ReadProtocol.Subscribe;
+import braid.protocol.ReadProtocol.Unsubscribe;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps one stream's pages coming, through one node after another, with no gap and no repeat. Owned by the loop, but
+ * for its slot.
+ */
+final class Subscription {
+    final Inbox.Slot slot;
+    private final Intake intake;
+    private final Switchboard switchboard;
+    private final View view;
+    private final long epoch;
+    private Position position;
+    private int recoveries;
+    private @Nullable Route route;
+    private @Nullable Link link;
+    private int id;
+    /** What the node may still send. */
+    private int credit;
+
+    private boolean stopped;
+
+    Subscription(Intake intake, Switchboard switchboard, View view, Cursor after, long epoch) {
+        this.intake = intake;
+        this.switchboard = switchboard;
+        this.view = view;
+        this.epoch = epoch;
+        this.position = after.position();
+        this.recoveries = after.recoveries();
+        this.slot = intake.inbox.newSlot(this::topUp);
+    }
+
+    int stream() {
+        return view.stream();
+    }
+
+    boolean isStopped() {
+        return stopped;
+    }
+
+    /** Says where the stream is best read. The first call starts the subscription. */
+    void follow(List<String> addresses, boolean pinned) {
+        if (route != null) {
+            route.prefer(addresses);
+            return;
+        }
+        Nodes nodes = switchboard.nodes;
+        route = pinned ? Route.pinned(nodes, addresses) : Route.preferring(nodes, addresses);
+        subscribe();
+    }
+
+    /** Keeps the link in use, and ends a detour that is no longer needed. */
+    void review() {
+        if (route != null && link != null) {
+            route.link();
+            if (route.tryReturn()) {
+                unsubscribe();
+                subscribe();
+            }
+        }
+    }
+
+    void onPage(Page page) {
+        credit -= page.weight();
+        if (position.isBefore(page.from())) {
+            String why = "A node skipped part of stream %d, from %s to %s. Nothing after the gap was delivered.";
+            intake.fail(new BraidException(ErrorCode.INTERNAL, why.formatted(stream(), position, page.from())));
+            return;
+        }
+        if (position.isBefore(page.to())) {
+            if (route != null) {
+                route.onProgress();
+            }
+            deliver(page);
+        } else {
+            // The node has only confirmed the position. That is still a cursor for the consumer.
+            deliver(Page.of(position, position, page.recoveries(), List.of()));
+            if (page.changes() > 0) {
+                topUp();
+            }
+        }
+        if (position.completeStamp() >= intake.lastStamp) {
+            stop();
+            intake.onStreamComplete();
+        }
+    }
+
+    void onEnded(BraidException why) {
+        switchboard.remove(id);
+        link = null;
+        if (why.isRetryable() && route != null) {
+            switchboard.nodes.loop.schedule(route.moveOn(why), this::subscribe);
+        } else {
+            intake.fail(why);
+        }
+    }
+
+    boolean isOn(Link other) {
+        return link == other;
+    }
+
+    void stop() {
+        stopped = true;
+        unsubscribe();
+    }
+
+    private void deliver(Page page) {
+        Position before = position;
+        position = page.to();
+        recoveries = page.recoveries();
+        slot.add(new Batch(intake.scan, stream(), epoch, before, page));
+        if (page.handOff() != null) {
+            // This one waits behind the hand-off, and gives the cursor that has passed it.
+            deliver(Page.of(position, position, recoveries, List.of()));
+        }
+    }
+
+    private void subscribe() {
+        if (stopped || route == null) {
+            return;
+        }
+        link = route.link();
+        id = switchboard.add(this);
+        credit = Math.max(0, room());
+        link.send(new Subscribe(id, view, position, recoveries, credit));
+        if (intake.lastStamp != Intake.NEVER) {
+            link.send(new Await(id, intake.lastStamp));
+        }
+    }
+
+    private void unsubscribe() {
+        if (link != null) {
+            switchboard.remove(id);
+            link.send(new Unsubscribe(id));
+            link = null;
+        }
+    }
+
+    private void topUp() {
+        int more = room() - credit;
+        if (link != null && more > 0) {
+            credit += more;
+            link.send(new Credit(id, more));
+        }
+    }
+
+    private int room() {
+        int window = intake.windowBytes();
+        return window - slot.bytesWaiting(window / 2);
+    }
+}

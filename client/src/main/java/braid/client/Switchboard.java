@@ -1,0 +1,57 @@
+package braid.client;
+
+import braid.link.Link;
+import braid.model.BraidException;
+import braid.protocol.ReadProtocol.Deliver;
+import braid.protocol.ReadProtocol.Ended;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Leads pages to the subscriptions of all a client's readers. Each attempt has a new id, so stale pages find nobody. */
+final class Switchboard {
+    final Nodes nodes;
+    final Set<Intake> intakes = new LinkedHashSet<>();
+    private final Map<Integer, Subscription> byId = new LinkedHashMap<>();
+    private int lastId;
+
+    Switchboard(Nodes nodes) {
+        this.nodes = nodes;
+        nodes.dispatcher.on(Deliver.class, (link, deliver) -> {
+            Subscription subscription = byId.get(deliver.id());
+            if (subscription != null) {
+                subscription.onPage(deliver.page());
+            }
+        });
+        nodes.dispatcher.on(Ended.class, (link, ended) -> {
+            Subscription subscription = byId.get(ended.id());
+            if (subscription != null) {
+                subscription.onEnded(ended.failure().toException());
+            }
+        });
+        nodes.onLost(this::onLost);
+    }
+
+    int add(Subscription subscription) {
+        byId.put(++lastId, subscription);
+        return lastId;
+    }
+
+    void remove(int id) {
+        byId.remove(id);
+    }
+
+    void close(BraidException reason) {
+        List.copyOf(intakes).forEach(intake -> intake.fail(reason));
+    }
+
+    private void onLost(Link link, BraidException why) {
+        for (Subscription subscription : List.copyOf(byId.values())) {
+            if (subscription.isOn(link)) {
+                subscription.onEnded(why);
+            }
+        }
+    }
+}

@@ -1,0 +1,88 @@
+package braid.client;
+
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries writes from any thread to the loop, and counts their bytes until they have an outcome.
+ *
+ * <p>A shard may take more only while it holds less than is still free. So one stuck shard gets half of the buffer, two
+ * get a third each, and the others always have room.
+ */
+final class WriteBuffer {
+    private final long capacity;
+    private List<PendingWrite> queue = new ArrayList<>();
+    private long[] heldByAccount = new long[0];
+    private long held;
+    private boolean drainIsDue;
+    private @Nullable BraidException closed;
+
+    WriteBuffer(long capacity) {
+        this.capacity = capacity;
+    }
+
+    /** Takes a write, and returns whether the caller must wake the loop. */
+    synchronized boolean add(PendingWrite write, boolean mayBlock) {
+        int account = write.shard - PendingWrite.UNPLACED;
+        if (account >= heldByAccount.length) {
+            heldByAccount = Arrays.copyOf(heldByAccount, 2 * account + 1);
+        }
+        while (closed == null && heldByAccount[account] >= capacity - held) {
+            awaitRoom(mayBlock);
+        }
+        if (closed != null) {
+            throw new BraidException(closed.code(), closed.getMessage());
+        }
+        write.account = account;
+        heldByAccount[account] += write.weight();
+        held += write.weight();
+        queue.add(write);
+        boolean wake = !drainIsDue;
+        drainIsDue = true;
+        return wake;
+    }
+
+    /** Returns the new writes. If they were {@link #isBusy many}, the loop must drain again without being woken. */
+    synchronized List<PendingWrite> drain() {
+        List<PendingWrite> writes = queue;
+        queue = new ArrayList<>(writes.size());
+        drainIsDue = isBusy(writes);
+        return writes;
+    }
+
+    static boolean isBusy(List<PendingWrite> drained) {
+        return drained.size() > 1;
+    }
+
+    synchronized void release(List<PendingWrite> writes) {
+        for (PendingWrite write : writes) {
+            heldByAccount[write.account] -= write.weight();
+            held -= write.weight();
+        }
+        notifyAll();
+    }
+
+    synchronized void close(BraidException reason) {
+        closed = reason;
+        notifyAll();
+    }
+
+    @SuppressWarnings("WaitNotInLoop") // The caller loops.
+    private void awaitRoom(boolean mayBlock) {
+        if (!mayBlock) {
+            throw new BraidException(
+                    ErrorCode.OVERLOADED,
+                    "The write was not taken: %d bytes of earlier writes are not saved yet. Wait for some of them."
+                            .formatted(held));
+        }
+        try {
+            wait();
+        } catch (InterruptedException e) {
+            throw LoopGate.interrupted();
+        }
+    }
+}

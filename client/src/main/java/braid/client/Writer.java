@@ -1,0 +1,188 @@
+package braid.client;
+
+import braid.link.Futures;
+import braid.link.Pacer;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.model.Feed;
+import braid.model.Header;
+import braid.model.Table;
+import braid.protocol.ReadProtocol.Describe;
+import braid.protocol.WriteProtocol.GetRoutes;
+import braid.wire.Bytes;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Saves changes: each once, through any failure, and those of one key in the order of the calls.
+ *
+ * <p>A call copies the change and returns. It throws a {@link BraidException} for a change that breaks a limit. While
+ * the buffer is full it waits, or where it may not it throws {@code OVERLOADED}. Results complete on the client's loop,
+ * so what is chained to them must be quick.
+ */
+public final class Writer {
+    private static final long ROUTES_MICROS = 30_000_000;
+
+    private final LoopGate gate;
+    private final WriteBuffer buffer;
+    private final boolean waitsWhenFull;
+    private final Map<String, Table> tables = new ConcurrentHashMap<>();
+
+    // The rest belongs to the loop.
+    private final Nodes nodes;
+    private final Outcomes outcomes;
+    private final Pacer pacer;
+    private final Lanes lanes;
+    private final Map<String, List<PendingWrite>> awaitingTable = new LinkedHashMap<>();
+    private long routesDue = Long.MAX_VALUE;
+
+    Writer(LoopGate gate, Nodes nodes, long bufferBytes, boolean waitsWhenFull) {
+        this.gate = gate;
+        this.nodes = nodes;
+        this.waitsWhenFull = waitsWhenFull;
+        this.buffer = new WriteBuffer(bufferBytes);
+        this.outcomes = new Outcomes(buffer);
+        this.pacer = new Pacer(nodes.loop, this::onTick);
+        this.lanes = new Lanes(nodes, outcomes, pacer);
+    }
+
+    public CompletableFuture<Saved> put(String table, String key, String value) {
+        return put(table, Bytes.utf8(key), Bytes.utf8(value));
+    }
+
+    public CompletableFuture<Saved> put(String table, Bytes key, Bytes value) {
+        return put(table, key, value, List.of());
+    }
+
+    public CompletableFuture<Saved> put(String table, Bytes key, Bytes value, List<Header> headers) {
+        return write(table, key, Objects.requireNonNull(value, "A put needs a value."), headers);
+    }
+
+    public CompletableFuture<Saved> delete(String table, String key) {
+        return delete(table, Bytes.utf8(key));
+    }
+
+    public CompletableFuture<Saved> delete(String table, Bytes key) {
+        return write(table, key, null, List.of());
+    }
+
+    /** Saves a put, or with a null value a delete. */
+    public CompletableFuture<Saved> write(String table, Bytes key, @Nullable Bytes value, List<Header> headers) {
+        PendingWrite write = new PendingWrite(table, key, value, headers);
+        Table known = tables.get(table);
+        if (known != null) {
+            write.placeIn(known);
+        }
+        if (buffer.add(write, waitsWhenFull && gate.mayBlock())) {
+            gate.execute(pacer::request);
+        }
+        return write.result;
+    }
+
+    /** Completes when every earlier write has an outcome, and fails if one since the last flush has failed. */
+    public CompletableFuture<Void> flush() {
+        return gate.submit(() -> {
+            takeNewWrites();
+            pacer.request();
+            return outcomes.flush();
+        });
+    }
+
+    void close(BraidException reason) {
+        buffer.close(reason);
+        List<PendingWrite> unsent = buffer.drain();
+        unsent.forEach(outcomes::expect);
+        awaitingTable.values().forEach(unsent::addAll);
+        awaitingTable.clear();
+        lanes.fail(reason);
+        outcomes.fail(unsent, reason);
+    }
+
+    private void onTick() {
+        boolean busy = WriteBuffer.isBusy(takeNewWrites());
+        lanes.send();
+        if (busy) {
+            pacer.request();
+        }
+        if (busy && nodes.loop.nowMicros() > routesDue) {
+            routesDue = Long.MAX_VALUE;
+            Futures.whenDone(
+                    nodes.loop,
+                    fetchRoutes(),
+                    done -> {},
+                    refusal -> routesDue = nodes.loop.nowMicros() + ROUTES_MICROS);
+        }
+    }
+
+    private List<PendingWrite> takeNewWrites() {
+        List<PendingWrite> writes = buffer.drain();
+        for (PendingWrite write : writes) {
+            outcomes.expect(write);
+            route(write);
+        }
+        return writes;
+    }
+
+    private void route(PendingWrite write) {
+        if (write.shard == PendingWrite.UNPLACED) {
+            Table table = tables.get(write.table);
+            if (table == null) {
+                awaitTable(write);
+                return;
+            }
+            write.placeIn(table);
+        }
+        lanes.add(write);
+    }
+
+    private void awaitTable(PendingWrite write) {
+        String name = write.table;
+        List<PendingWrite> backlog = awaitingTable.computeIfAbsent(name, unused -> new ArrayList<>());
+        backlog.add(write);
+        if (backlog.size() > 1) {
+            return;
+        }
+        Futures.whenDone(
+                nodes.loop,
+                nodes.call(new Describe(name)).thenCombine(fetchRoutes(), (found, routed) -> tableOf(found.feed())),
+                table -> {
+                    tables.put(name, table);
+                    takeBacklog(name).forEach(this::route);
+                    pacer.request();
+                },
+                refusal -> outcomes.fail(takeBacklog(name), refusal));
+    }
+
+    private List<PendingWrite> takeBacklog(String table) {
+        return Objects.requireNonNullElse(awaitingTable.remove(table), List.of());
+    }
+
+    private CompletableFuture<Void> fetchRoutes() {
+        return nodes.call(new GetRoutes()).thenAccept(routes -> {
+            lanes.follow(routes);
+            routesDue = nodes.loop.nowMicros() + ROUTES_MICROS;
+        });
+    }
+
+    private static Table tableOf(Feed feed) {
+        if (!feed.isTable()) {
+            throw new BraidException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "'%s' is a feed, which can only be read. Write to one of its tables: %s."
+                            .formatted(
+                                    feed.name(),
+                                    String.join(
+                                            ", ",
+                                            feed.tables().stream()
+                                                    .map(Table::name)
+                                                    .toList())));
+        }
+        return feed.tables().get(0);
+    }
+}
