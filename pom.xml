@@ -16,6 +16,9 @@
         <module>replication</module>
         <module>storage</module>
         <module>node</module>
+        <module>server</module>
+        <module>local</module>
+        <module>http</module>
         <module>simulation</module>
         <module>bench</module>
         <module>cli</module>

@@ -91,6 +91,15 @@ public final class ChangeFormat {
         return valueLength;
     }
 
+    /** Returns where the headers are: each a sized name, then a sized value. */
+    public int headersOffset() {
+        return headersOffset;
+    }
+
+    public int headersLength() {
+        return headersLength;
+    }
+
     public Bytes key() {
         return new Bytes(array, keyOffset, keyLength);
     }

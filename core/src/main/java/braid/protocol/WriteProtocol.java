@@ -52,8 +52,15 @@ public final class WriteProtocol implements Vocabulary.Protocol {
      * @param acknowledged the writer has the acknowledgement of every batch up to this number
      * @param changes for each change, its partition's id as a varint, then the change in {@link
      *     braid.model.ChangeFormat}
+     * @param sparse whether the lane's numbers may skip, for a sender that numbers its requests across all shards and
+     *     finishes each before the next
      */
-    public record Batch(int shard, long lane, long since, long number, long acknowledged, Bytes changes) {}
+    public record Batch(
+            int shard, long lane, long since, long number, long acknowledged, Bytes changes, boolean sparse) {
+        public Batch(int shard, long lane, long since, long number, long acknowledged, Bytes changes) {
+            this(shard, lane, since, number, acknowledged, changes, false);
+        }
+    }
 
     @Tag(15)
     public record Written(List<Ack> acks) implements Message {}

@@ -1,0 +1,78 @@
+package braid.catalog;
+
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.model.Feed;
+import braid.model.Table;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** This node's copy of the catalog. It may be behind, but never goes back while the node runs. */
+public interface Catalog {
+    /** The catalog is kept in the registers of a shard of its own, which has no partitions. */
+    int SHARD = -1;
+
+    /** An operator forced a shard back to life; its changes above {@code stamp} may have been lost. */
+    record Recovery(int shard, long stamp) {}
+
+    /** Returns the cluster's random id, or 0 while it is not known. */
+    long cluster();
+
+    /** Returns the number of shards, or 0 until the cluster has formed. */
+    int shards();
+
+    int nodes();
+
+    /** Returns the nodes that hold a shard, the preferred leader first; empty if unknown. Also for {@link #SHARD}. */
+    List<Integer> replicasOf(int shard);
+
+    @Nullable
+    String addressOf(int node);
+
+    @Nullable
+    Feed feed(int id);
+
+    @Nullable
+    Feed feed(String name);
+
+    /** Returns every forced recovery, oldest first. */
+    List<Recovery> recoveries();
+
+    /** Calls back after each change of this copy. */
+    void onChange(Runnable listener);
+
+    /** Completes once this copy has all that was committed before the call, or soon fails with a retry hint. */
+    CompletableFuture<Void> refresh();
+
+    default @Nullable Table table(int id) {
+        Feed feed = feed(id);
+        return feed != null && feed.isTable() ? feed.tables().get(0) : null;
+    }
+
+    /** Finds a feed, and says {@code NOT_FOUND} only after making sure that this copy is not merely behind. */
+    default CompletableFuture<Feed> require(Function<Catalog, @Nullable Feed> lookUp, String description) {
+        Feed known = lookUp.apply(this);
+        if (known != null) {
+            return CompletableFuture.completedFuture(known);
+        }
+        return refresh().thenApply(done -> {
+            Feed feed = lookUp.apply(this);
+            if (feed == null) {
+                throw new BraidException(
+                        ErrorCode.NOT_FOUND,
+                        "There is no " + description + ". See 'braid table list' and 'braid feed list'.");
+            }
+            return feed;
+        });
+    }
+
+    default CompletableFuture<Feed> requireFeed(int id) {
+        return require(catalog -> catalog.feed(id), "feed with id " + id + "; it may have been dropped");
+    }
+
+    default CompletableFuture<Feed> requireFeed(String name) {
+        return require(catalog -> catalog.feed(name), "table or feed named '" + name + "'");
+    }
+}

@@ -1,0 +1,49 @@
+package braid.config;
+
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * A node's settings.
+ *
+ * @param advertise the address at which clients and other nodes reach it
+ * @param founders the advertised addresses of nodes 0, 1 and 2, which hold the catalog at first
+ * @param clusterSize how many nodes a new cluster waits for before it places its shards
+ * @param shards how many shards a new cluster gets; 0 for two a node, and at least 12
+ * @param http the advertised address of the HTTP door, or empty
+ * @param kafka the advertised address of the Kafka door, or empty
+ */
+public record NodeConfig(
+        int id,
+        String listen,
+        String advertise,
+        String zone,
+        List<String> founders,
+        int clusterSize,
+        int shards,
+        String http,
+        String kafka,
+        Policy policy,
+        Tuning tuning) {
+
+    /**
+     * How long things are kept.
+     *
+     * @param retentionBytes the most history that this node keeps, over all its shards; 0 for no limit
+     * @param replaceAfter how long a node may be dead before its replicas are rebuilt elsewhere
+     */
+    public record Policy(Duration retention, long retentionBytes, Duration replaceAfter) {
+        public static final Policy DEFAULT = new Policy(Duration.ofHours(24), 0, Duration.ofMinutes(5));
+    }
+
+    /**
+     * Sizes that users need not touch.
+     *
+     * @param tickMicros how long busy senders batch; 0 to let the size of the cluster decide
+     * @param windowBytes the log bytes of a window; the same on every node, like {@code windowsPerFile}
+     * @param ringBytes the memory for pages that wait for slower subscribers
+     */
+    public record Tuning(long tickMicros, int windowBytes, int windowsPerFile, int pageBytes, long ringBytes) {
+        public static final Tuning DEFAULT = new Tuning(0, 1 << 20, 64, 256 << 10, 48 << 20);
+    }
+}

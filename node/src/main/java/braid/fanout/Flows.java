@@ -1,0 +1,209 @@
+package braid.fanout;
+
+import braid.link.Gather;
+import braid.merge.PageSource;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.model.Feed;
+import braid.model.Page;
+import braid.model.Position;
+import braid.peer.NodeContext;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Puts each subscriber on a flow that covers its position, starts one where there is none, and joins flows that meet.
+ * So a reader that falls behind gets a history read of its own, and shares the live pages again once it has caught up.
+ *
+ * <p>Memory stays bounded however many readers stall: the rings share one budget, a flow that nobody takes from is
+ * closed, and those that trail another of their view are limited in number and take turns.
+ */
+final class Flows {
+    private static final int MAX_TRAILING = 48;
+    private static final long MAX_RING_BYTES = 8 << 20;
+    private static final long TURN_MICROS = 1_000_000;
+    private static final long SWEEP_MICROS = 250_000;
+
+    /** Makes the source of a new flow. */
+    interface Sources {
+        PageSource create(Feed feed, Topic topic, Position after, PageSource.Sink sink);
+    }
+
+    private final NodeContext context;
+    private final Sources sources;
+    private final Gather gather;
+    private final Map<Topic, List<Flow>> byTopic = new HashMap<>();
+    private final Set<Flow> all = new LinkedHashSet<>();
+    private final Set<Flow> due = new LinkedHashSet<>();
+    /** Subscribers with no flow, longest waiting first. */
+    private final Set<Subscriber> queued = new LinkedHashSet<>();
+
+    private boolean placingSoon;
+    private long deliveredChanges;
+    private long deliveredBytes;
+
+    Flows(NodeContext context, Sources sources) {
+        this.context = context;
+        this.sources = sources;
+        this.gather = new Gather(context.loop(), context::tickMicros, 2, this::flush);
+        context.loop().every(SWEEP_MICROS, this::sweep);
+        context.counters().add("flows", all::size);
+        context.counters()
+                .add(
+                        "ring_bytes",
+                        () -> all.stream().mapToLong(flow -> flow.ring.bytes()).sum());
+        context.counters().add("delivered_changes_total", () -> deliveredChanges);
+        context.counters().add("delivered_bytes_total", () -> deliveredBytes);
+    }
+
+    /** Finds or starts a flow for a subscriber, or queues it. */
+    void place(Subscriber subscriber) {
+        Position position = subscriber.position();
+        List<Flow> siblings = byTopic.getOrDefault(subscriber.topic, List.of());
+        Flow best = null;
+        boolean trailing = false;
+        for (Flow flow : siblings) {
+            trailing |= position.isBefore(flow.ring.start());
+            if (flow.ring.covers(position) && (best == null || best.ring.head().isBefore(flow.ring.head()))) {
+                best = flow;
+            }
+        }
+        if (best == null && trailing && all.size() - byTopic.size() >= MAX_TRAILING) {
+            queued.add(subscriber);
+            return;
+        }
+        queued.remove(subscriber);
+        if (best != null) {
+            subscriber.moveTo(best);
+        } else {
+            start(subscriber);
+        }
+    }
+
+    void queue(Subscriber subscriber) {
+        if (subscriber.isOpen()) {
+            queued.add(subscriber);
+            placeQueuedSoon();
+        }
+    }
+
+    void onPage(Flow flow) {
+        List<Flow> siblings = byTopic.getOrDefault(flow.topic, List.of());
+        if (siblings.size() > 1) {
+            for (Flow other : List.copyOf(siblings)) {
+                if (other != flow && all.contains(other) && all.contains(flow)) {
+                    join(flow, other);
+                }
+            }
+        }
+        if (flow.topic.relayed()) {
+            // A worker takes many streams on one connection; waiting for the others makes it one write a tick.
+            due.add(flow);
+            gather.heard(flow.topic);
+        } else {
+            flow.pump();
+        }
+    }
+
+    void onDelivered(Topic topic, Page page) {
+        if (topic.relayed()) {
+            deliveredChanges += page.changes();
+            deliveredBytes += page.weight();
+        }
+    }
+
+    void forget(Flow flow) {
+        all.remove(flow);
+        due.remove(flow);
+        byTopic.computeIfPresent(
+                flow.topic, (topic, siblings) -> siblings.remove(flow) && siblings.isEmpty() ? null : siblings);
+        placeQueuedSoon();
+    }
+
+    void forget(Subscriber subscriber) {
+        queued.remove(subscriber);
+    }
+
+    void endAll(BraidException reason) {
+        List<Subscriber> subscribers = new ArrayList<>(queued);
+        all.forEach(flow -> subscribers.addAll(flow.subscribers()));
+        subscribers.forEach(subscriber -> subscriber.end(reason));
+    }
+
+    /** Returns each ring's share of the budget. */
+    long ringBytes() {
+        return Math.min(MAX_RING_BYTES, context.config().tuning().ringBytes() / Math.max(1, all.size()));
+    }
+
+    int recoveries() {
+        return context.catalog().recoveries().size();
+    }
+
+    long now() {
+        return context.loop().nowMicros();
+    }
+
+    private void start(Subscriber first) {
+        Feed feed = context.catalog().feed(first.topic.view().feed());
+        if (feed == null) {
+            first.end(new BraidException(ErrorCode.NOT_FOUND, "The feed was dropped."));
+            return;
+        }
+        Position from = first.position();
+        Flow flow = new Flow(this, first.topic, from, sink -> sources.create(feed, first.topic, from, sink));
+        all.add(flow);
+        byTopic.computeIfAbsent(flow.topic, topic -> new ArrayList<>()).add(flow);
+        first.moveTo(flow);
+        flow.open();
+    }
+
+    /** Moves to the flow that is further on whoever it can serve. */
+    private static void join(Flow one, Flow other) {
+        Flow ahead = other.ring.head().isBefore(one.ring.head()) ? one : other;
+        Flow behind = ahead == one ? other : one;
+        if (ahead.hasAnswered() && ahead.ring.covers(behind.ring.head())) {
+            for (Subscriber subscriber : behind.subscribers()) {
+                if (ahead.ring.covers(subscriber.position())) {
+                    subscriber.moveTo(ahead);
+                    subscriber.pump();
+                }
+            }
+        }
+    }
+
+    private void flush() {
+        List<Flow> flows = List.copyOf(due);
+        due.clear();
+        flows.forEach(Flow::pump);
+    }
+
+    private void placeQueuedSoon() {
+        if (!placingSoon && !queued.isEmpty()) {
+            placingSoon = true;
+            context.loop().execute(() -> {
+                placingSoon = false;
+                List.copyOf(queued).forEach(Subscriber::pump);
+            });
+        }
+    }
+
+    private void sweep() {
+        long turnBegan = now() - TURN_MICROS;
+        long waiting = queued.stream().filter(Subscriber::canSend).count();
+        for (Flow flow : List.copyOf(all)) {
+            flow.trim();
+            if (flow.isStalledSince(turnBegan) || (flow.openedAt < turnBegan && isTrailing(flow) && waiting-- > 0)) {
+                flow.subscribers().forEach(Subscriber::fallOff);
+            }
+        }
+    }
+
+    private boolean isTrailing(Flow flow) {
+        return byTopic.getOrDefault(flow.topic, List.of()).stream()
+                .anyMatch(other -> flow.ring.head().isBefore(other.ring.start()));
+    }
+}

@@ -1,0 +1,165 @@
+package braid.fanout;
+
+import braid.catalog.Catalog;
+import braid.gateway.Districts;
+import braid.link.Dispatcher;
+import braid.link.Futures;
+import braid.link.Link;
+import braid.merge.Locator;
+import braid.merge.Mergers;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.model.Feed;
+import braid.model.Stamps;
+import braid.model.View;
+import braid.peer.Inlets;
+import braid.peer.NodeContext;
+import braid.peer.Outlets;
+import braid.protocol.ReadProtocol.Deliver;
+import braid.protocol.ReadProtocol.Describe;
+import braid.protocol.ReadProtocol.Described;
+import braid.protocol.ReadProtocol.FindRelays;
+import braid.protocol.ReadProtocol.Relay;
+import braid.protocol.ReadProtocol.Relays;
+import braid.protocol.ReadProtocol.Subscribe;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/** The front of the read path: says where streams are best read, checks each request, and hands it to the flows. */
+public final class Subscriptions {
+    private final NodeContext context;
+    private final Outlets outlets;
+    private final Inlets inlets;
+    private final Flows flows;
+    private int recoveries;
+
+    public Subscriptions(NodeContext context, Outlets outlets, Inlets inlets, Mergers mergers) {
+        this.context = context;
+        this.outlets = outlets;
+        this.inlets = inlets;
+        this.flows = new Flows(
+                context,
+                (feed, topic, after, sink) -> topic.relayed()
+                        ? new Upstream(
+                                inlets,
+                                topic.view().homeIn(feed),
+                                topic.view(),
+                                after,
+                                context.catalog().recoveries().size(),
+                                sink)
+                        : mergers.create(feed, topic.view(), after, sink));
+    }
+
+    public void start() {
+        Catalog catalog = context.catalog();
+        Dispatcher dispatcher = context.dispatcher();
+        dispatcher.serve(
+                Describe.class,
+                (link, describe) -> catalog.refresh()
+                        .handle((fresh, behind) ->
+                                describe.name()) // While the catalog is down, this node's copy will do.
+                        .thenCompose(catalog::requireFeed)
+                        .thenApply(
+                                feed -> new Described(feed, catalog.recoveries().size())));
+        dispatcher.serve(
+                FindRelays.class,
+                (link, find) -> catalog.requireFeed(find.feed()).thenApply(feed -> relays(feed, find.streams())));
+        dispatcher.on(Subscribe.class, this::subscribe);
+        dispatcher.on(
+                Deliver.class,
+                (link, deliver) -> inlets.with(link, deliver.id(), Upstream.class, up -> up.onPage(deliver.page())));
+        recoveries = catalog.recoveries().size();
+        catalog.onChange(this::onCatalogChanged);
+    }
+
+    private void subscribe(Link link, Subscribe request) {
+        Subscriber subscriber = new Subscriber(flows, link, request);
+        outlets.open(subscriber);
+        Catalog catalog = context.catalog();
+        View view = request.view();
+        Feed known = catalog.feed(view.feed());
+        boolean understood = known != null
+                && view.existsIn(known)
+                && request.recoveries() <= catalog.recoveries().size();
+        CompletableFuture<Void> current = understood ? CompletableFuture.completedFuture(null) : catalog.refresh();
+        Futures.whenDone(
+                context.loop(),
+                current.thenRun(() -> verify(request)),
+                verified -> subscriber.admit(),
+                subscriber::end);
+    }
+
+    private void verify(Subscribe request) {
+        View view = request.view();
+        Feed feed = context.catalog().feed(view.feed());
+        List<Catalog.Recovery> forced = context.catalog().recoveries();
+        if (feed == null) {
+            throw new BraidException(ErrorCode.NOT_FOUND, "The feed does not exist; it may have been dropped.");
+        }
+        if (feed.identity() != view.identity() || request.recoveries() < 0 || request.recoveries() > forced.size()) {
+            throw new BraidException(ErrorCode.CURSOR_FOREIGN, "The cursor is from another feed or another cluster.");
+        }
+        if (!view.existsIn(feed)) {
+            throw new BraidException(
+                    ErrorCode.NOT_FOUND, "Feed '" + feed.name() + "' has no such stream or partition.");
+        }
+        if (request.after().stamp() < Stamps.NONE) {
+            throw new BraidException(ErrorCode.INVALID_ARGUMENT, "A position cannot be negative.");
+        }
+        for (Catalog.Recovery recovery : forced.subList(request.recoveries(), forced.size())) {
+            if (request.after().stamp() > recovery.stamp()
+                    && Locator.everOwned(feed, List.of(view.stream())).containsKey(recovery.shard())) {
+                throw new BraidException(
+                        ErrorCode.CURSOR_UNSAFE,
+                        "Shard %d was recovered by force, and may have lost changes after %s that this reader has seen. Check your copy, then read from that time."
+                                .formatted(recovery.shard(), Stamps.toInstant(recovery.stamp())));
+            }
+        }
+    }
+
+    /** After a forced recovery every subscriber must come back and have its position checked. */
+    private void onCatalogChanged() {
+        int now = context.catalog().recoveries().size();
+        if (now != recoveries) {
+            recoveries = now;
+            flows.endAll(new BraidException(ErrorCode.UNAVAILABLE, "A shard was recovered by force."));
+        }
+    }
+
+    /**
+     * Sends a worker, for each district, to a random one of the nodes that merge its streams there. That spreads the
+     * sending, and keeps workers with the same streams on few relays.
+     */
+    private Relays relays(Feed feed, List<Integer> streams) {
+        Map<Integer, List<Integer>> byDistrict = new TreeMap<>();
+        for (int stream : streams) {
+            byDistrict
+                    .computeIfAbsent(Districts.of(homeOf(feed, stream)), key -> new ArrayList<>())
+                    .add(stream);
+        }
+        List<Relay> relays = new ArrayList<>();
+        for (List<Integer> together : byDistrict.values()) {
+            Set<Integer> nodes = new LinkedHashSet<>();
+            int first = context.loop().random().nextInt(together.size());
+            for (int rank = 0; rank < 3; rank++) {
+                for (int i = 0; i < together.size() && nodes.size() < 8; i++) {
+                    List<Integer> replicas =
+                            context.catalog().replicasOf(homeOf(feed, together.get((first + i) % together.size())));
+                    nodes.addAll(replicas.subList(0, Math.min(rank + 1, replicas.size())));
+                }
+            }
+            relays.add(new Relay(together, Districts.addresses(context.catalog(), nodes)));
+        }
+        return new Relays(relays);
+    }
+
+    private static int homeOf(Feed feed, int stream) {
+        View view = View.of(feed, stream);
+        return view.existsIn(feed) ? view.homeIn(feed) : 0; // Subscribing says whether it is new or wrong.
+    }
+}

@@ -1,0 +1,11 @@
+package braid.fanout;
+
+import braid.model.View;
+
+/**
+ * What subscribers must have in common to share a flow.
+ *
+ * @param relayed true for clients, whose pages come from the view's merger; false for nodes, which ask this one to
+ *     merge. Keeping them apart means that relays can never form a circle.
+ */
+record Topic(View view, boolean relayed) {}

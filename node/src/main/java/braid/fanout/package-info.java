@@ -1,0 +1,9 @@
+/**
+ * Gives the same pages to many subscribers. A client's node relays each stream from the node that merges it; on both,
+ * subscribers who are near each other share one {@link braid.fanout.Flow}. Depends on {@code braid.merge},
+ * {@code braid.gateway} and {@code braid.peer}.
+ */
+@NullMarked
+package braid.fanout;
+
+import org.jspecify.annotations.NullMarked;

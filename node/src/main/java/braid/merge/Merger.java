@@ -1,0 +1,267 @@
+package braid.merge;
+
+import static java.util.Objects.requireNonNull;
+
+import braid.link.Futures;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.model.Feed;
+import braid.model.HandOff;
+import braid.model.Layout;
+import braid.model.Page;
+import braid.model.PartitionSet;
+import braid.model.Position;
+import braid.model.Run;
+import braid.model.Stamps;
+import braid.model.View;
+import braid.peer.NodeContext;
+import braid.shard.ShardProtocol.Fencing;
+import braid.shard.ShardProtocol.OpenWatch;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Braids the strands of one view into pages. It emits up to the least closed stamp of its shards, and asks the others
+ * to close only when it holds a change that has to wait for them.
+ *
+ * <p>It works on one stretch of the stream at a time, from one hand-off to the next, in which the partitions stay the
+ * same. The home shard's fence keeps it from running past a hand-off that it has not heard of.
+ */
+public final class Merger implements PageSource {
+    private static final int STRAND_BYTES_IN_ALL = 2 << 20;
+    private static final int MIN_STRAND_BYTES = 64 << 10;
+    private static final long HEARTBEAT_MICROS = 1_000_000;
+
+    private final Mergers mergers;
+    private final NodeContext context;
+    private final View view;
+    private final Sink sink;
+    private final List<Strand> strands = new ArrayList<>();
+    /** Runs in stream order that are complete up to {@link #merged}, and not yet in a page. */
+    private final ArrayDeque<Run> ready = new ArrayDeque<>();
+
+    private Feed feed;
+    private @Nullable HandOff handOff;
+    private Position position;
+    private long merged;
+    private long awaited = Stamps.NONE;
+    private long credit = WINDOW_BYTES;
+    private long lastPageAt = Long.MIN_VALUE / 2;
+    private boolean scheduled;
+    private boolean closed;
+
+    Merger(Mergers mergers, Feed feed, View view, Position after, Sink sink) {
+        this.mergers = mergers;
+        this.context = mergers.context;
+        this.feed = feed;
+        this.view = view;
+        this.position = after;
+        this.sink = sink;
+    }
+
+    @Override
+    public void open() {
+        mergers.add(this);
+        startStretch();
+    }
+
+    @Override
+    public void release(int weight) {
+        if (credit <= 0) {
+            advanceSoon();
+        }
+        credit += weight;
+    }
+
+    @Override
+    public void await(long stamp) {
+        if (stamp > awaited) {
+            awaited = stamp;
+            strands.forEach(strand -> strand.await(stamp));
+            advanceSoon();
+        }
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        mergers.remove(this);
+        dropStrands();
+    }
+
+    /** Takes up the outcome of a proposal, and returns whether there was one. */
+    boolean onCatalogChanged() {
+        Feed now = context.catalog().feed(feed.id());
+        if (closed || (now != null && (now.settled() == feed.settled() || !view.followsLayouts()))) {
+            return false;
+        }
+        if (now == null) {
+            fail(new BraidException(ErrorCode.NOT_FOUND, "Feed '" + feed.name() + "' was dropped."));
+        } else {
+            feed = now;
+            startStretch();
+        }
+        return true;
+    }
+
+    void onStrandFailed(BraidException reason) {
+        if (reason.code() != ErrorCode.CURSOR_EXPIRED || !view.followsLayouts()) {
+            fail(reason);
+            return;
+        }
+        // What was trimmed may belong to a partition that the stream gave away in a move that is not known here yet.
+        long settled = feed.settled();
+        dropStrands();
+        Consumer<BraidException> failUnlessMoved = why -> {
+            if (!onCatalogChanged() && feed.settled() == settled) {
+                fail(why);
+            }
+        };
+        Futures.whenDone(
+                context.loop(), context.catalog().refresh(), fresh -> failUnlessMoved.accept(reason), failUnlessMoved);
+    }
+
+    /** Advances at the end of this turn of the loop, so that what arrives together makes one page. */
+    void advanceSoon() {
+        if (!scheduled) {
+            scheduled = true;
+            context.loop().execute(() -> {
+                scheduled = false;
+                advance();
+            });
+        }
+    }
+
+    private void startStretch() {
+        dropStrands();
+        merged = position.completeStamp();
+        List<HandOff> ahead = view.followsLayouts() ? feed.handOffsAfter(view.stream(), position) : List.of();
+        handOff = ahead.isEmpty() ? null : ahead.get(0);
+        if (isAtHandOff()) {
+            advanceSoon();
+            return;
+        }
+        Layout layout = view.firstLayout() ? feed.layouts().get(0) : feed.layoutAt(end());
+        SortedMap<Integer, PartitionSet> partitions = feed.partitionsOf(view.stream(), layout);
+        int home = view.homeIn(feed);
+        partitions.putIfAbsent(home, PartitionSet.NONE); // It holds the fences, whether or not it holds a partition.
+        int window = Math.max(MIN_STRAND_BYTES, STRAND_BYTES_IN_ALL / partitions.size());
+        partitions.forEach((shard, set) -> {
+            Fencing fencing = shard == home && view.followsLayouts()
+                    ? new Fencing(feed.id(), view.stream(), feed.settled())
+                    : null;
+            Strand strand = new Strand(
+                    mergers.inlets, this, new OpenWatch(0, shard, set, feed.prefixes(), position, window, fencing));
+            strands.add(strand);
+            strand.await(awaited);
+            strand.open();
+        });
+    }
+
+    private void advance() {
+        while (!closed && credit > 0) {
+            if (isAtHandOff()) {
+                emit(Page.of(requireNonNull(handOff), recoveries()));
+                if (!closed) {
+                    startStretch();
+                }
+                return;
+            }
+            if (ready.isEmpty() && !merge()) {
+                return;
+            }
+            if (ready.isEmpty() && !isProgressWanted()) {
+                return;
+            }
+            emit(nextPage());
+        }
+    }
+
+    /** Takes from the strands all that is complete, and asks for the rest. False until every shard has answered. */
+    private boolean merge() {
+        long through = end();
+        long needed = handOff == null ? Stamps.NONE : through;
+        for (Strand strand : strands) {
+            if (!strand.hasAnswered()) {
+                return false;
+            }
+            through = Math.min(through, strand.through());
+            needed = Math.max(needed, Math.min(strand.lastHeld(), end()));
+        }
+        if (strands.isEmpty()) {
+            return false;
+        }
+        List<Run> runs = new ArrayList<>();
+        for (Strand strand : strands) {
+            strand.drainTo(runs, through);
+            strand.close(needed);
+        }
+        runs.sort(Run.STREAM_ORDER);
+        ready.addAll(runs);
+        merged = through;
+        return true;
+    }
+
+    /** Returns whether a page with no change in it is worth sending. The very first always is. */
+    private boolean isProgressWanted() {
+        long complete = position.completeStamp();
+        if (lastPageAt == Long.MIN_VALUE / 2) {
+            return true;
+        }
+        return merged > complete
+                && (awaited > complete
+                        || merged == end()
+                        || context.loop().nowMicros() - lastPageAt >= HEARTBEAT_MICROS);
+    }
+
+    private Page nextPage() {
+        List<Run> runs = new ArrayList<>();
+        int limit = context.config().tuning().pageBytes();
+        for (int bytes = 0; bytes < limit && !ready.isEmpty(); ) {
+            bytes += ready.getFirst().changes().length();
+            runs.add(ready.removeFirst());
+        }
+        Position to = !ready.isEmpty()
+                ? runs.get(runs.size() - 1).end()
+                : merged > position.completeStamp() ? Position.endOf(merged) : position;
+        return Page.of(position, to, recoveries(), runs);
+    }
+
+    private void emit(Page page) {
+        position = page.to();
+        credit -= page.weight();
+        lastPageAt = context.loop().nowMicros();
+        mergers.onPage(page);
+        sink.onPage(page);
+    }
+
+    /** Returns the last stamp of this stretch. */
+    private long end() {
+        return handOff == null ? Long.MAX_VALUE : handOff.stamp();
+    }
+
+    private boolean isAtHandOff() {
+        return handOff != null && position.completeStamp() >= handOff.stamp();
+    }
+
+    private int recoveries() {
+        return context.catalog().recoveries().size();
+    }
+
+    private void dropStrands() {
+        strands.forEach(Strand::close);
+        strands.clear();
+        ready.clear();
+    }
+
+    private void fail(BraidException reason) {
+        if (!closed) {
+            close();
+            sink.onFailed(reason);
+        }
+    }
+}

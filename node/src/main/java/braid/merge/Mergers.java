@@ -1,0 +1,51 @@
+package braid.merge;
+
+import braid.model.Feed;
+import braid.model.Page;
+import braid.model.Position;
+import braid.model.View;
+import braid.peer.Inlets;
+import braid.peer.NodeContext;
+import braid.shard.ShardProtocol.News;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** The mergers that run on this node. */
+public final class Mergers {
+    final NodeContext context;
+    final Inlets inlets;
+    private final Set<Merger> running = new LinkedHashSet<>();
+    private long pages;
+    private long changes;
+
+    public Mergers(NodeContext context, Inlets inlets) {
+        this.context = context;
+        this.inlets = inlets;
+        context.dispatcher()
+                .on(
+                        News.class,
+                        (link, news) -> inlets.with(link, news.id(), Strand.class, strand -> strand.onNews(news)));
+        context.catalog().onChange(() -> List.copyOf(running).forEach(Merger::onCatalogChanged));
+        context.counters().add("mergers", running::size);
+        context.counters().add("merged_pages_total", () -> pages);
+        context.counters().add("merged_changes_total", () -> changes);
+    }
+
+    public PageSource create(Feed feed, View view, Position after, PageSource.Sink sink) {
+        return new Merger(this, feed, view, after, sink);
+    }
+
+    void add(Merger merger) {
+        running.add(merger);
+    }
+
+    void remove(Merger merger) {
+        running.remove(merger);
+    }
+
+    void onPage(Page page) {
+        pages++;
+        changes += page.changes();
+    }
+}

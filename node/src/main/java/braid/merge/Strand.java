@@ -1,0 +1,97 @@
+package braid.merge;
+
+import braid.model.BraidException;
+import braid.model.Position;
+import braid.model.Run;
+import braid.model.Stamps;
+import braid.peer.Inlet;
+import braid.peer.Inlets;
+import braid.shard.ShardProtocol.News;
+import braid.shard.ShardProtocol.OpenWatch;
+import braid.shard.ShardProtocol.Raise;
+import braid.wire.Message;
+import java.util.ArrayDeque;
+import java.util.List;
+
+/** What one shard gives to a merger: its runs, and how far they are complete. */
+final class Strand extends Inlet {
+    private final Merger merger;
+    private final OpenWatch interest;
+    private final ArrayDeque<Run> runs = new ArrayDeque<>();
+    private Position position;
+    private long raised = Stamps.NONE;
+    private boolean answered;
+
+    /** Makes a strand for a watch like {@code interest}, whose credit is the most that the strand holds. */
+    Strand(Inlets inlets, Merger merger, OpenWatch interest) {
+        super(inlets, interest.shard(), interest.credit());
+        this.merger = merger;
+        this.interest = interest;
+        this.position = interest.after();
+    }
+
+    boolean hasAnswered() {
+        return answered;
+    }
+
+    /** Returns the stamp up to which nothing more will arrive. */
+    long through() {
+        return position.completeStamp();
+    }
+
+    /** Returns the stamp of the last run that waits here, or {@link Stamps#NONE}. */
+    long lastHeld() {
+        return runs.isEmpty() ? Stamps.NONE : runs.getLast().stamp();
+    }
+
+    /** Asks the shard to close a stamp at which something waits, and to say so. */
+    void close(long stamp) {
+        if (stamp > through() && stamp > raised && runs.isEmpty()) {
+            raised = stamp;
+            await(stamp);
+            send(new Raise(interest.shard(), stamp));
+        }
+    }
+
+    void drainTo(List<Run> into, long stamp) {
+        int weight = 0;
+        while (!runs.isEmpty() && runs.getFirst().stamp() <= stamp) {
+            weight += News.weightOf(runs.getFirst());
+            into.add(runs.removeFirst());
+        }
+        release(weight);
+    }
+
+    void onNews(News news) {
+        received(news.weight());
+        answered = true;
+        runs.addAll(news.runs());
+        if (news.through() > through()) {
+            position = Position.endOf(news.through());
+        }
+        merger.advanceSoon();
+    }
+
+    @Override
+    protected Message subscription(int id, int credit) {
+        return new OpenWatch(
+                id, interest.shard(), interest.partitions(), interest.prefixes(), position, credit, interest.fencing());
+    }
+
+    @Override
+    protected boolean prefersLocal() {
+        return true;
+    }
+
+    @Override
+    protected void onAttached() {
+        if (raised > through()) {
+            send(new Raise(interest.shard(), raised));
+        }
+    }
+
+    @Override
+    protected void onFailed(BraidException reason) {
+        merger.onStrandFailed(reason);
+    }
+}

@@ -1,0 +1,100 @@
+package braid.node;
+
+import braid.catalog.CatalogCopy;
+import braid.config.NodeConfig;
+import braid.control.Control;
+import braid.fanout.Subscriptions;
+import braid.gateway.Gateway;
+import braid.group.Groups;
+import braid.host.Host;
+import braid.host.Loop;
+import braid.link.Dispatcher;
+import braid.link.Link;
+import braid.link.LinkProtocol.Hello;
+import braid.link.Links;
+import braid.merge.Locator;
+import braid.merge.Mergers;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.partition.Storage;
+import braid.peer.Counters;
+import braid.peer.Inlets;
+import braid.peer.Leaders;
+import braid.peer.NodeContext;
+import braid.peer.Outlets;
+import braid.peer.Peers;
+import braid.protocol.StatsProtocol.GetStats;
+import braid.protocol.StatsProtocol.Stats;
+import braid.protocol.WriteProtocol.Written;
+import braid.shard.Shards;
+import braid.upkeep.Upkeep;
+import braid.wire.Message;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One node. A change comes in at the {@link Gateway}, is saved by its shard in {@link Shards}, is braided into a stream
+ * by one of the {@link Mergers}, and goes out through the {@link Subscriptions}. All of it runs on the host's loop.
+ */
+public final class Node {
+    private final NodeContext context;
+    private final Shards shards;
+
+    private Node(Host host, NodeConfig config) throws IOException {
+        Loop loop = host.loop();
+        Dispatcher dispatcher = new Dispatcher();
+        CatalogCopy catalog = new CatalogCopy(host, config);
+        Links links = new Links(loop, host.network(), dispatcher, () -> Hello.of(catalog.cluster(), config.id(), ""));
+        Peers peers = new Peers(loop, links, catalog, config.id());
+        context = new NodeContext(
+                host, config, dispatcher, catalog, peers, new Leaders(loop, catalog, peers), new Counters());
+        dispatcher.guard(Node::keepClientsOut);
+
+        Storage storage = new Storage(host);
+        Upkeep upkeep = new Upkeep(context, storage);
+        Outlets outlets = new Outlets(dispatcher);
+        Inlets inlets = new Inlets(context);
+        Locator locator = new Locator(context);
+        shards = new Shards(context, storage, upkeep, outlets);
+        new Gateway(context, shards).start();
+        new Subscriptions(context, outlets, inlets, new Mergers(context, inlets)).start();
+        upkeep.start(shards);
+        Groups.start(context, shards, locator);
+        Control.start(context, shards, catalog);
+
+        Counters counters = context.counters();
+        counters.add("links", links::count);
+        counters.add("partition_reads_total", storage::partitionReads);
+        counters.add("empty_partition_reads_total", storage::emptyPartitionReads);
+        counters.add("history_read_bytes_total", storage::bytesRead);
+        counters.add("history_stored_bytes", storage::bytesStored);
+        dispatcher.serve(
+                GetStats.class,
+                (link, get) -> CompletableFuture.completedFuture(new Stats(config.id(), counters.read())));
+        links.listen(config.listen());
+    }
+
+    /** Reads the disk and starts to listen. Call it on the host's loop; the node runs until the host stops. */
+    public static Node start(Host host, NodeConfig config) throws IOException {
+        return new Node(host, config);
+    }
+
+    public NodeContext context() {
+        return context;
+    }
+
+    public Shards shards() {
+        return shards;
+    }
+
+    /** Clients speak only the messages of {@code braid.protocol}; the rest are between nodes. */
+    private static void keepClientsOut(Link link, Message message) {
+        boolean forClients =
+                message.getClass().getPackage() == GetStats.class.getPackage() && !(message instanceof Written);
+        if (!forClients && link.node() < 0) {
+            throw new BraidException(
+                    ErrorCode.FORBIDDEN,
+                    "Only a node may send " + message.getClass().getSimpleName() + ".");
+        }
+    }
+}

@@ -1,0 +1,26 @@
+package braid.peer;
+
+import static braid.model.Invariants.check;
+
+import braid.protocol.StatsProtocol.Counter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+
+/** The numbers that a node reports about itself. */
+public final class Counters {
+    private final Map<String, LongSupplier> byName = new TreeMap<>();
+
+    /** Adds a number, which will be read on the loop. */
+    public void add(String name, LongSupplier value) {
+        check(byName.put(name, value) == null, "Two counters have one name", name);
+    }
+
+    public List<Counter> read() {
+        List<Counter> counters = new ArrayList<>();
+        byName.forEach((name, value) -> counters.add(new Counter(name, value.getAsLong())));
+        return counters;
+    }
+}

@@ -1,0 +1,63 @@
+package braid.peer;
+
+import braid.link.Dispatcher;
+import braid.link.Link;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.protocol.ReadProtocol.Await;
+import braid.protocol.ReadProtocol.Credit;
+import braid.protocol.ReadProtocol.Unsubscribe;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Leads a receiver's messages, and the fate of its link, to its {@link Outlet}s. */
+public final class Outlets {
+    private static final int MAX_FOR_A_LINK = 16_384;
+
+    private final Map<Link, Map<Integer, Outlet>> byLink = new HashMap<>();
+
+    public Outlets(Dispatcher dispatcher) {
+        dispatcher.on(Credit.class, (link, credit) -> with(link, credit.id(), outlet -> outlet.grant(credit.bytes())));
+        dispatcher.on(Await.class, (link, await) -> with(link, await.id(), outlet -> outlet.await(await.stamp())));
+        dispatcher.on(Unsubscribe.class, (link, message) -> with(link, message.id(), Outlet::close));
+    }
+
+    /** Opens an outlet, or throws if its link has too many. */
+    public void open(Outlet outlet) {
+        Map<Integer, Outlet> outlets = byLink.computeIfAbsent(outlet.link(), this::follow);
+        with(outlet.link(), outlet.id(), Outlet::close);
+        if (outlets.size() >= MAX_FOR_A_LINK) {
+            throw new BraidException(
+                    ErrorCode.TOO_LARGE, "A connection may have " + MAX_FOR_A_LINK + " subscriptions.");
+        }
+        outlets.put(outlet.id(), outlet);
+        outlet.opened(() -> outlets.remove(outlet.id()));
+    }
+
+    private Map<Integer, Outlet> follow(Link link) {
+        Map<Integer, Outlet> outlets = new LinkedHashMap<>();
+        link.onWritable(() -> {
+            for (Outlet outlet : List.copyOf(outlets.values())) {
+                if (outlet.canSend()) {
+                    outlets.put(outlet.id(), outlets.remove(outlet.id())); // To the back, so that all get their turn.
+                    outlet.pump();
+                }
+            }
+        });
+        link.onClosed(reason -> {
+            byLink.remove(link);
+            List.copyOf(outlets.values()).forEach(Outlet::close);
+        });
+        return outlets;
+    }
+
+    private void with(Link link, int id, Consumer<Outlet> action) {
+        Outlet outlet = byLink.getOrDefault(link, Map.of()).get(id);
+        if (outlet != null) {
+            action.accept(outlet);
+        }
+    }
+}

@@ -1,0 +1,117 @@
+package braid.peer;
+
+import static java.util.Objects.requireNonNull;
+
+import braid.catalog.Catalog;
+import braid.host.Loop;
+import braid.link.Futures;
+import braid.link.Link;
+import braid.link.Links;
+import braid.link.Request;
+import braid.model.ErrorCode;
+import braid.wire.Message;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Links to other nodes, made when first needed and closed when long unused. */
+public final class Peers {
+    private static final long REDIAL_MICROS = 100_000;
+    private static final long UNUSED_MICROS = 20_000_000;
+
+    private final Loop loop;
+    private final Links links;
+    private final Catalog catalog;
+    private final int self;
+    private final Map<Integer, Peer> peers = new TreeMap<>();
+    private final List<IntConsumer> lostListeners = new ArrayList<>();
+
+    private static final class Peer {
+        @Nullable
+        Link link;
+
+        boolean failed;
+        long redialAt = Long.MIN_VALUE;
+        long usedAt;
+    }
+
+    public Peers(Loop loop, Links links, Catalog catalog, int self) {
+        this.loop = loop;
+        this.links = links;
+        this.catalog = catalog;
+        this.self = self;
+        loop.every(UNUSED_MICROS / 2, this::closeUnused);
+    }
+
+    /** Returns a link to a node, or null if its address is unknown or an attempt has only just failed. */
+    public @Nullable Link to(int node) {
+        Peer peer = peers.computeIfAbsent(node, key -> new Peer());
+        peer.usedAt = loop.nowMicros();
+        if (peer.link == null && peer.usedAt >= peer.redialAt) {
+            dial(node, peer);
+        }
+        return peer.link;
+    }
+
+    /** Returns false from the moment a link to the node fails until it answers again. Asking keeps the attempts going. */
+    public boolean isReachable(int node) {
+        Link link = to(node);
+        return link != null && (link.remote() != null || !requireNonNull(peers.get(node)).failed);
+    }
+
+    /** Sends a message, which may be lost. */
+    public void send(int node, Message message) {
+        Link link = to(node);
+        if (link != null) {
+            link.send(message);
+        }
+    }
+
+    public <R extends Message> CompletableFuture<R> call(int node, Request<R> request) {
+        Link link = to(node);
+        return link != null
+                ? link.call(request)
+                : Futures.refused(ErrorCode.UNAVAILABLE, "Node " + node + " is unreachable.");
+    }
+
+    /** Calls back each time a link to a node breaks or falls silent. */
+    public void onLost(IntConsumer listener) {
+        lostListeners.add(listener);
+    }
+
+    private void dial(int node, Peer peer) {
+        String address = catalog.addressOf(node);
+        Link link = node == self ? links.dialSelf() : address != null ? links.dial(address) : null;
+        peer.link = link;
+        if (link == null) {
+            return;
+        }
+        link.onClosed(reason -> {
+            if (peer.link == link) {
+                peer.link = null;
+                peer.failed = true;
+                peer.redialAt = loop.nowMicros() + REDIAL_MICROS;
+                lostListeners.forEach(listener -> listener.accept(node));
+            }
+        });
+    }
+
+    private void closeUnused() {
+        long usedSince = loop.nowMicros() - UNUSED_MICROS;
+        for (int node : List.copyOf(peers.keySet())) {
+            Peer peer = requireNonNull(peers.get(node));
+            Link link = peer.link;
+            if (peer.usedAt < usedSince && (link == null || !link.hasCalls())) {
+                peers.remove(node);
+                peer.link = null;
+                if (link != null) {
+                    link.close();
+                }
+            }
+        }
+    }
+}

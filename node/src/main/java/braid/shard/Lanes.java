@@ -1,0 +1,124 @@
+package braid.shard;
+
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.model.Stamps;
+import braid.protocol.WriteProtocol.Ack;
+import braid.protocol.WriteProtocol.Batch;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a shard remembers of writers, so that it saves each batch once and in order, and answers a repeat as it answered
+ * the first. Replicated state: it depends on the log alone.
+ */
+final class Lanes {
+    /** Up to this many lanes are remembered however long they idle. */
+    private static final int FEW_LANES = 256;
+
+    private static final int MAX_LANES = 10_000;
+    private static final long IDLE_STAMPS = Stamps.ofMillis(3_600_000);
+    private static final int MAX_UNACKNOWLEDGED = 4096;
+
+    record Saved(long forgottenThrough, List<SavedLane> lanes) {}
+
+    record SavedLane(long id, List<Receipt> receipts) {}
+
+    record Receipt(long number, long stamp, int checksum, long[] sequences) {}
+
+    /** For each lane, least recently used first, the receipts that its writer may lack, and always the last. */
+    private final LinkedHashMap<Long, ArrayDeque<Receipt>> lanes = new LinkedHashMap<>();
+    /** No forgotten lane had a batch saved above this stamp. */
+    private long forgottenThrough;
+
+    Lanes(Saved saved) {
+        forgottenThrough = saved.forgottenThrough;
+        saved.lanes.forEach(lane -> lanes.put(lane.id, new ArrayDeque<>(lane.receipts)));
+    }
+
+    Saved save() {
+        List<SavedLane> saved = new ArrayList<>();
+        lanes.forEach((id, receipts) -> saved.add(new SavedLane(id, List.copyOf(receipts))));
+        return new Saved(forgottenThrough, saved);
+    }
+
+    /** Returns the answer to a batch that must not be saved, being a repeat or out of turn; null if it is the next. */
+    @Nullable
+    Ack answerWithoutSaving(Batch batch) {
+        ArrayDeque<Receipt> receipts = lanes.get(batch.lane());
+        if (receipts == null && batch.since() < forgottenThrough) {
+            return refusal(
+                    batch,
+                    ErrorCode.WRITER_FORGOTTEN,
+                    "The shard has forgotten this writer, so it cannot tell whether the write was saved before.");
+        }
+        long last = receipts == null ? 0 : receipts.getLast().number;
+        if (receipts != null && batch.number() <= last) {
+            return answerRepeat(batch, receipts);
+        }
+        if (!batch.sparse() && batch.number() != last + 1) {
+            return refusal(
+                    batch,
+                    ErrorCode.OUT_OF_ORDER,
+                    "Batch " + batch.number() + " came before batch " + (last + 1) + ".");
+        }
+        if (receipts != null
+                && receipts.size() >= MAX_UNACKNOWLEDGED
+                && receipts.getFirst().number > batch.acknowledged()) {
+            return refusal(
+                    batch, ErrorCode.OVERLOADED, "A lane may have " + MAX_UNACKNOWLEDGED + " batches in flight.");
+        }
+        return null;
+    }
+
+    /** Records a batch as saved. The caller fills in {@code sequences} before the entry is done. */
+    Ack save(Batch batch, long stamp, long[] sequences) {
+        ArrayDeque<Receipt> receipts = lanes.remove(batch.lane());
+        if (receipts == null) {
+            receipts = new ArrayDeque<>(4);
+            forgetIdle(stamp);
+        }
+        while (!receipts.isEmpty() && receipts.getFirst().number <= batch.acknowledged()) {
+            receipts.removeFirst();
+        }
+        receipts.add(new Receipt(batch.number(), stamp, batch.changes().checksum(), sequences));
+        lanes.put(batch.lane(), receipts);
+        return new Ack(batch.shard(), batch.lane(), batch.number(), stamp, sequences, null);
+    }
+
+    private static Ack answerRepeat(Batch batch, ArrayDeque<Receipt> receipts) {
+        for (Receipt receipt : receipts) {
+            if (receipt.number == batch.number()) {
+                return receipt.checksum == batch.changes().checksum()
+                        ? new Ack(batch.shard(), batch.lane(), receipt.number, receipt.stamp, receipt.sequences, null)
+                        : refusal(
+                                batch, ErrorCode.CONFLICT, "Number " + batch.number() + " was used for other changes.");
+            }
+        }
+        // A dense lane's writer has had this answer, and only a delayed copy of the batch can get here.
+        return refusal(
+                batch,
+                batch.sparse() ? ErrorCode.CONFLICT : ErrorCode.OUT_OF_ORDER,
+                "Number " + batch.number() + " came after number " + receipts.getLast().number + ".");
+    }
+
+    private void forgetIdle(long now) {
+        Iterator<ArrayDeque<Receipt>> oldestFirst = lanes.values().iterator();
+        while (lanes.size() >= FEW_LANES) {
+            long lastUsed = oldestFirst.next().getLast().stamp;
+            if (lanes.size() < MAX_LANES && now - lastUsed < IDLE_STAMPS) {
+                return;
+            }
+            forgottenThrough = Math.max(forgottenThrough, lastUsed);
+            oldestFirst.remove();
+        }
+    }
+
+    private static Ack refusal(Batch batch, ErrorCode code, String why) {
+        return Ack.refusing(batch, new BraidException(code, why));
+    }
+}

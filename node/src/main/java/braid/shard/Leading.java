@@ -1,0 +1,75 @@
+package braid.shard;
+
+import braid.link.Gather;
+import braid.link.Link;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.model.Stamps;
+import braid.peer.NodeContext;
+import braid.protocol.WriteProtocol.Ack;
+import braid.protocol.WriteProtocol.Written;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** What the leaders on one node share: the moment at which they propose, the stamp of that moment, and their answers. */
+final class Leading {
+    private final NodeContext context;
+    private final Gather gather;
+    private final Set<Proposer> due = new LinkedHashSet<>();
+    private final Map<Link, List<Ack>> answers = new LinkedHashMap<>();
+
+    Leading(NodeContext context) {
+        this.context = context;
+        this.gather = new Gather(context.loop(), context::tickMicros, 8, this::flush);
+    }
+
+    /** Flushes a proposer once the other gateways have been heard. */
+    void flushAfterGateways(Proposer proposer, Link gateway) {
+        due.add(proposer);
+        gather.heard(gateway);
+    }
+
+    /** Flushes a proposer with the batches now being gathered, or at once if there are none. */
+    void flushSoon(Proposer proposer) {
+        due.add(proposer);
+        if (!gather.isPending()) {
+            gather.flushSoon();
+        }
+    }
+
+    /**
+     * Returns the stamp of the end of the present tick. Leaders that propose in one tick then use one stamp, and a
+     * merger can emit their changes without asking any of them to close.
+     */
+    long tickStamp() {
+        long tick = context.tickMicros();
+        return Stamps.ofMillis((context.loop().wallMicros() / tick + 1) * tick / 1000);
+    }
+
+    void answer(Link gateway, Ack ack) {
+        if (answers.isEmpty()) {
+            context.loop().execute(this::sendAnswers);
+        }
+        answers.computeIfAbsent(gateway, key -> new ArrayList<>()).add(ack);
+    }
+
+    BraidException notLeader(int shard) {
+        return new BraidException(
+                ErrorCode.NOT_LEADER, "Node " + context.self() + " does not lead shard " + shard + ".", 10);
+    }
+
+    private void flush() {
+        List<Proposer> proposers = List.copyOf(due);
+        due.clear();
+        proposers.forEach(Proposer::flush);
+    }
+
+    private void sendAnswers() {
+        answers.forEach((gateway, acks) -> gateway.send(new Written(acks)));
+        answers.clear();
+    }
+}

@@ -1,0 +1,259 @@
+package braid.shard;
+
+import static braid.model.Invariants.check;
+
+import braid.link.Futures;
+import braid.link.Link;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.model.Stamps;
+import braid.partition.PartitionLogs;
+import braid.peer.NodeContext;
+import braid.protocol.WriteProtocol.Ack;
+import braid.protocol.WriteProtocol.Batch;
+import braid.raft.Checkpoint;
+import braid.raft.Entry;
+import braid.replication.Replica;
+import braid.replication.StateMachine;
+import braid.shard.Command.Append;
+import braid.shard.Command.Seal;
+import braid.shard.Command.Trim;
+import braid.shard.Command.Update;
+import braid.shard.ShardProtocol.Raise;
+import braid.wire.Bytes;
+import braid.wire.Records;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** This node's replica of one shard: the state that its log builds, and the way to add to that log. */
+public final class Shard implements StateMachine {
+    private static final Ack[] NO_ACKS = {};
+    /** What an entry counts toward its window beyond its payload, so that empty ones do not pile up either. */
+    private static final int ENTRY_OVERHEAD_BYTES = 128;
+
+    /** The state in a checkpoint. */
+    private record Saved(Bytes logs, Lanes.Saved lanes, List<Registers.Register> registers) {}
+
+    private final Shards shards;
+    private final NodeContext context;
+    private final Replica replica;
+    private final PartitionLogs logs;
+    private final Proposer proposer;
+    private final Watches watches;
+    private Lanes lanes = new Lanes(new Lanes.Saved(Stamps.NONE, List.of()));
+    private Registers registers = new Registers(List.of());
+    private long closedStamp = Stamps.NONE;
+    private long windowBytes;
+    private long stampToClose = Stamps.NONE;
+    private long ledTerm;
+    /** Counts the times that the state was replaced, which outdates the seals under way. */
+    private int generation;
+
+    Shard(Shards shards, Replica replica, @Nullable Checkpoint checkpoint) {
+        this.shards = shards;
+        this.context = shards.context;
+        this.replica = replica;
+        this.logs = shards.storage.open(replica.shard(), checkpoint == null ? null : load(checkpoint));
+        this.proposer = new Proposer(replica, shards.leading);
+        this.watches = new Watches(this, context);
+    }
+
+    public int id() {
+        return replica.shard();
+    }
+
+    public Replica replica() {
+        return replica;
+    }
+
+    public PartitionLogs logs() {
+        return logs;
+    }
+
+    /** Returns the registers as of the last applied entry. */
+    public Registers registers() {
+        return registers;
+    }
+
+    /** Returns the stamp of the last applied entry: nothing more can appear at or below it. */
+    public long closedStamp() {
+        return closedStamp;
+    }
+
+    /** Commits a command, and returns its stamp. After {@code NOT_LEADER} it may or may not have been committed. */
+    public CompletableFuture<Long> submit(Command command) {
+        return replica.isLeader()
+                ? proposer.propose(command)
+                : CompletableFuture.failedFuture(shards.leading.notLeader(id()));
+    }
+
+    /** Sets registers, all or none; {@code CONFLICT} if one is not as expected. */
+    public CompletableFuture<Long> update(List<Registers.Put> puts) {
+        return submit(new Update(puts));
+    }
+
+    /**
+     * Commits a new entry at or above a stamp, and returns its stamp. By then this replica has applied all that was
+     * committed before the call, so this is also the way to read the present.
+     */
+    public CompletableFuture<Long> close(long stamp) {
+        shards.leading.flushSoon(proposer);
+        return proposer.wantEntry(stamp);
+    }
+
+    /** Sees to it that a stamp gets closed, unless an entry that will do so is on its way. */
+    void raise(long stamp) {
+        if (stamp > stampToClose) {
+            stampToClose = stamp;
+            askToClose();
+        }
+    }
+
+    /** Asks the leader for the entry that is still lacking. Repeated, since a request or a leader can be lost. */
+    void askToClose() {
+        if (stampToClose <= replica.lastStamp()) {
+            return;
+        }
+        if (replica.isLeader()) {
+            var unused = close(stampToClose);
+        } else if (replica.leader() != Replica.NO_LEADER && replica.leader() != context.self()) {
+            context.peers().send(replica.leader(), new Raise(id(), stampToClose));
+        }
+    }
+
+    void write(Link gateway, Batch batch) {
+        if (logs.isBackedUp()) {
+            throw new BraidException(
+                    ErrorCode.OVERLOADED, "Node " + context.self() + " is behind with writing history.");
+        }
+        proposer.add(gateway, batch);
+        shards.leading.flushAfterGateways(proposer, gateway);
+    }
+
+    Watches watches() {
+        return watches;
+    }
+
+    @Override
+    public void apply(Entry entry) {
+        check(entry.stamp() > closedStamp, "A stamp went back", id(), closedStamp, entry.stamp());
+        closedStamp = entry.stamp();
+        windowBytes += entry.payload().length() + ENTRY_OVERHEAD_BYTES;
+        Command command = entry.payload().length() == 0 ? null : Records.decode(Command.class, entry.payload());
+        Ack[] acks = NO_ACKS;
+        BraidException refusal = null;
+        if (command instanceof Append append) {
+            acks = shards.sequencer.apply(entry.stamp(), append.batches(), lanes, logs);
+        } else if (command instanceof Update update) {
+            refusal = applyUpdate(update);
+        } else if (command instanceof Trim trim) {
+            logs.trim(trim.throughStamp());
+        }
+        if (command instanceof Seal
+                || command instanceof Trim
+                || windowBytes >= context.config().tuning().windowBytes()) {
+            seal(entry, command instanceof Seal seal && seal.endFile());
+        }
+        proposer.onApplied(entry, acks, refusal);
+    }
+
+    @Override
+    public void onApplied() {
+        watches.pump();
+    }
+
+    @Override
+    public void onStatusChanged() {
+        long term = replica.isLeader() ? replica.term() : 0;
+        if (term != ledTerm) {
+            if (ledTerm != 0) {
+                proposer.abandon();
+            }
+            ledTerm = term;
+            shards.tell(observer -> observer.onLeadership(this, term != 0));
+        }
+        if (replica.leader() != Replica.NO_LEADER) {
+            context.leaders().learn(id(), replica.leader());
+        }
+        askToClose();
+        watches.onStatusChanged();
+    }
+
+    @Override
+    public CompletableFuture<Void> fetch(Checkpoint checkpoint, int fromNode) {
+        watches.refuseAll();
+        return shards.fetcher.fetch(this, Records.decode(Saved.class, checkpoint.state()).logs, fromNode);
+    }
+
+    @Override
+    public void restore(Checkpoint checkpoint) {
+        generation++;
+        watches.refuseAll();
+        logs.restore(load(checkpoint));
+        shards.tell(observer -> observer.onRestored(this));
+    }
+
+    @Override
+    public void onRemoved() {
+        generation++;
+        shards.forget(this);
+        proposer.abandon();
+        if (ledTerm != 0) {
+            shards.tell(observer -> observer.onLeadership(this, false));
+        }
+        watches.refuseAll();
+        logs.delete();
+    }
+
+    private @Nullable BraidException applyUpdate(Update update) {
+        String conflict = registers.conflictOf(update.puts());
+        if (conflict != null) {
+            return new BraidException(ErrorCode.CONFLICT, "Register " + conflict + " has changed.");
+        }
+        List<Registers.Register> changed = registers.apply(closedStamp, update.puts());
+        watches.onRegistersChanged();
+        shards.tell(observer -> observer.onRegisters(this, changed));
+        return null;
+    }
+
+    /** Seals the open window. Once it is durable, a checkpoint takes the place of the log up to here. */
+    private void seal(Entry last, boolean endFile) {
+        windowBytes = 0;
+        int sealedIn = generation;
+        Lanes.Saved savedLanes = lanes.save();
+        List<Registers.Register> savedRegisters = registers.under("");
+        Futures.whenDone(
+                context.loop(),
+                logs.seal(last.stamp(), endFile),
+                state -> {
+                    if (sealedIn == generation) {
+                        checkpoint(last.index(), new Saved(state, savedLanes, savedRegisters));
+                    }
+                },
+                outdated -> {});
+    }
+
+    private void checkpoint(long index, Saved saved) {
+        int sealedIn = generation;
+        Futures.whenDone(
+                context.loop(),
+                replica.checkpoint(index, Records.encode(Saved.class, saved)),
+                durable -> {
+                    if (sealedIn == generation) {
+                        logs.onCheckpointed(saved.logs);
+                    }
+                },
+                outdated -> {});
+    }
+
+    /** Takes over a checkpoint's state, and returns the part that belongs to the partition logs. */
+    private Bytes load(Checkpoint checkpoint) {
+        Saved saved = Records.decode(Saved.class, checkpoint.state());
+        lanes = new Lanes(saved.lanes);
+        registers = new Registers(saved.registers);
+        closedStamp = checkpoint.stamp();
+        windowBytes = 0;
+        return saved.logs;
+    }
+}

@@ -1,0 +1,92 @@
+package braid.shard;
+
+import braid.model.PartitionSet;
+import braid.model.Position;
+import braid.model.Run;
+import braid.peer.ToShard;
+import braid.wire.Message;
+import braid.wire.Tag;
+import braid.wire.Vocabulary;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What nodes ask of each other's shards. Tags 60 to 79. */
+public final class ShardProtocol implements Vocabulary.Protocol {
+    /**
+     * Registers a merger's partitions with one replica, which then sends their changes under credit.
+     *
+     * @param prefixes if not empty, only keys that start with one of these are wanted
+     * @param fencing set for a stream's home shard
+     */
+    @Tag(60)
+    public record OpenWatch(
+            int id,
+            int shard,
+            PartitionSet partitions,
+            List<String> prefixes,
+            Position after,
+            int credit,
+            @Nullable Fencing fencing)
+            implements Message {}
+
+    /** The stream whose fences bind a watch, and the last proposal whose outcome its merger knows. */
+    public record Fencing(int feed, int stream, long settled) {}
+
+    /** The watched changes since the last of these, in stream order and complete up to {@code through}. */
+    @Tag(61)
+    public record News(int id, long through, List<Run> runs) implements Message {
+        public static int weightOf(Run run) {
+            return run.changes().length() + 64;
+        }
+
+        public int weight() {
+            int weight = 0;
+            for (Run run : runs) {
+                weight += weightOf(run);
+            }
+            return weight;
+        }
+    }
+
+    /** Asks any replica to see that the shard closes a stamp, which must come from a shard or the catalog. */
+    @Tag(62)
+    public record Raise(int shard, long stamp) implements Message {}
+
+    /** Commits a new entry at or above a stamp, and answers with its stamp. */
+    @Tag(63)
+    public record Close(int shard, long stamp) implements ToShard<Stamped> {}
+
+    /** Asks for a stamp that the shard has closed already. */
+    @Tag(72)
+    public record Closed(int shard) implements ToShard<Stamped> {}
+
+    @Tag(64)
+    public record Stamped(long stamp) implements Message {}
+
+    /** Asks for the stamp of the last trimmed change of some partitions. */
+    @Tag(65)
+    public record Earliest(int shard, PartitionSet partitions) implements ToShard<Stamped> {}
+
+    /** Asks how many changes some partitions have had up to a stamp, or up to now if that is not closed yet. */
+    @Tag(66)
+    public record Count(int shard, PartitionSet partitions, long stamp) implements ToShard<Counted> {}
+
+    /** The sum of the sequence numbers at the end of {@code stamp}. */
+    @Tag(67)
+    public record Counted(long changes, long stamp) implements Message {}
+
+    /** Sets registers, all or none: {@code CONFLICT} if any is not as expected. Answers with their new stamp. */
+    @Tag(68)
+    public record UpdateRegisters(int shard, List<Registers.Put> puts) implements ToShard<Stamped> {}
+
+    /** Reads registers, with every update that was committed before the request. */
+    @Tag(69)
+    public record ReadRegisters(int shard, String prefix) implements ToShard<RegistersRead> {}
+
+    @Tag(70)
+    public record RegistersRead(List<Registers.Register> registers) implements Message {}
+
+    /** Fences streams whose home is this shard, for one proposal. Answers with the highest stamp of their fences. */
+    @Tag(71)
+    public record Fence(int shard, int feed, List<Integer> streams, long proposal) implements ToShard<Stamped> {}
+}

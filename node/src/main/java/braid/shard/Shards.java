@@ -1,0 +1,211 @@
+package braid.shard;
+
+import braid.link.Dispatcher;
+import braid.link.Link;
+import braid.link.LinkProtocol.Failure;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.model.Stamps;
+import braid.partition.Storage;
+import braid.peer.NodeContext;
+import braid.peer.Outlets;
+import braid.peer.ToShard;
+import braid.protocol.ReadProtocol.Ended;
+import braid.protocol.WriteProtocol.Ack;
+import braid.protocol.WriteProtocol.Batch;
+import braid.raft.Checkpoint;
+import braid.replication.Replica;
+import braid.replication.Replicas;
+import braid.replication.ReplicationProtocol.PeerMessage;
+import braid.shard.ShardProtocol.Close;
+import braid.shard.ShardProtocol.Closed;
+import braid.shard.ShardProtocol.Count;
+import braid.shard.ShardProtocol.Counted;
+import braid.shard.ShardProtocol.Earliest;
+import braid.shard.ShardProtocol.Fence;
+import braid.shard.ShardProtocol.OpenWatch;
+import braid.shard.ShardProtocol.Raise;
+import braid.shard.ShardProtocol.ReadRegisters;
+import braid.shard.ShardProtocol.RegistersRead;
+import braid.shard.ShardProtocol.Stamped;
+import braid.shard.ShardProtocol.UpdateRegisters;
+import braid.wire.Bytes;
+import braid.wire.Message;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The shards that this node holds, and the requests that other nodes make of them. */
+public final class Shards {
+    private static final long RAISE_AGAIN_MICROS = 250_000;
+    private static final long HEARTBEAT_MICROS = 1_000_000;
+
+    /** Hears what happens to the shards of this node. */
+    public interface Observer {
+        /** This node has started or stopped leading. A new leader has applied every entry of earlier terms. */
+        default void onLeadership(Shard shard, boolean leading) {}
+
+        /** An entry has changed registers, on a leader or a follower. */
+        default void onRegisters(Shard shard, List<Registers.Register> changed) {}
+
+        /** A checkpoint from another node has replaced the shard's whole state. */
+        default void onRestored(Shard shard) {}
+    }
+
+    /** Copies from another node the history that a state of the partition logs refers to. */
+    public interface Fetcher {
+        CompletableFuture<Void> fetch(Shard shard, Bytes logsState, int fromNode);
+    }
+
+    final NodeContext context;
+    final Storage storage;
+    final Fetcher fetcher;
+    final Leading leading;
+    final Sequencer sequencer = new Sequencer();
+    private final Admission admission;
+    private final Outlets outlets;
+    private final Map<Integer, Shard> byId = new TreeMap<>();
+    private final List<Observer> observers = new ArrayList<>();
+    private final Replicas replicas;
+
+    /** Replays the journal, and starts every replica in it. */
+    public Shards(NodeContext context, Storage storage, Fetcher fetcher, Outlets outlets) throws IOException {
+        this.context = context;
+        this.storage = storage;
+        this.fetcher = fetcher;
+        this.outlets = outlets;
+        this.leading = new Leading(context);
+        this.admission = new Admission(context.catalog());
+        this.replicas = Replicas.open(context.host(), context.self(), new PeerTransport(context.peers()), this::create);
+        context.peers().onLost(replicas::onPeerLost);
+        context.loop().every(RAISE_AGAIN_MICROS, () -> all().forEach(Shard::askToClose));
+        context.loop()
+                .every(
+                        HEARTBEAT_MICROS,
+                        () -> all().forEach(shard -> shard.watches().heartbeat()));
+        context.counters()
+                .add(
+                        "watches",
+                        () -> all().stream()
+                                .mapToInt(shard -> shard.watches().size())
+                                .sum());
+        listen(context.dispatcher());
+    }
+
+    public Replicas replicas() {
+        return replicas;
+    }
+
+    public @Nullable Shard get(int id) {
+        return byId.get(id);
+    }
+
+    public List<Shard> all() {
+        return List.copyOf(byId.values());
+    }
+
+    public void observe(Observer observer) {
+        observers.add(observer);
+    }
+
+    /** Returns a shard that this node leads, or throws {@code NOT_LEADER}. */
+    public Shard led(int id) {
+        Shard shard = byId.get(id);
+        if (shard == null || !shard.replica().isLeader()) {
+            throw leading.notLeader(id);
+        }
+        return shard;
+    }
+
+    /** Answers a kind of request for the shards that this node leads. Send it with {@link Leaders#call}. */
+    public <R extends Message, Q extends ToShard<R>> void serve(
+            Class<Q> type, BiFunction<Shard, Q, CompletableFuture<R>> handler) {
+        context.dispatcher().serve(type, (link, request) -> handler.apply(led(request.shard()), request));
+    }
+
+    /** Takes a gateway's batches for the next entries of their shards. */
+    public void write(Link gateway, List<Batch> batches) {
+        for (Batch batch : batches) {
+            try {
+                Shard shard = led(batch.shard());
+                if (replicas.isDiskFull()) {
+                    throw new BraidException(
+                            ErrorCode.DISK_FULL, "The disk of node " + context.self() + " is full.", 500);
+                }
+                admission.admit(batch);
+                shard.write(gateway, batch);
+            } catch (BraidException refusal) {
+                leading.answer(gateway, Ack.refusing(batch, refusal));
+            }
+        }
+    }
+
+    void tell(Consumer<Observer> event) {
+        observers.forEach(event);
+    }
+
+    void forget(Shard shard) {
+        byId.remove(shard.id(), shard);
+    }
+
+    private Shard create(Replica replica, @Nullable Checkpoint checkpoint) {
+        Shard shard = new Shard(this, replica, checkpoint);
+        byId.put(shard.id(), shard);
+        return shard;
+    }
+
+    private void listen(Dispatcher dispatcher) {
+        dispatcher.on(PeerMessage.class, (link, message) -> replicas.onMessage(link.node(), message));
+        dispatcher.on(OpenWatch.class, this::openWatch);
+        dispatcher.on(Raise.class, this::raise);
+        serve(Close.class, (shard, close) -> shard.close(close.stamp()).thenApply(Stamped::new));
+        serve(
+                Earliest.class,
+                (shard, earliest) ->
+                        shard.logs().earliest(earliest.partitions()).thenApply(Stamped::new));
+        serve(Closed.class, (shard, closed) -> CompletableFuture.completedFuture(new Stamped(shard.closedStamp())));
+        serve(Fence.class, Fences::place);
+        serve(
+                UpdateRegisters.class,
+                (shard, update) -> shard.update(update.puts()).thenApply(Stamped::new));
+        serve(
+                ReadRegisters.class,
+                (shard, read) -> shard.close(Stamps.NONE)
+                        .thenApply(stamp -> new RegistersRead(shard.registers().under(read.prefix()))));
+        serve(Count.class, (shard, count) -> {
+            long stamp = Math.min(count.stamp(), shard.closedStamp());
+            return shard.logs()
+                    .countThrough(count.partitions(), stamp)
+                    .thenApply(changes -> new Counted(changes, stamp));
+        });
+    }
+
+    private void raise(Link link, Raise raise) {
+        Shard shard = byId.get(raise.shard());
+        if (shard != null) {
+            shard.raise(raise.stamp());
+        }
+    }
+
+    private void openWatch(Link link, OpenWatch request) {
+        Shard shard = byId.get(request.shard());
+        if (shard == null || !shard.watches().canServe()) {
+            BraidException reason = shard != null
+                    ? shard.watches().refusal()
+                    : new BraidException(
+                            ErrorCode.UNAVAILABLE,
+                            "Node " + context.self() + " has no replica of shard " + request.shard() + ".");
+            link.send(new Ended(request.id(), Failure.of(reason)));
+            return;
+        }
+        Watch watch = new Watch(shard, context.loop(), link, request);
+        outlets.open(watch);
+        watch.start();
+    }
+}

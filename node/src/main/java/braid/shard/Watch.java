@@ -1,0 +1,132 @@
+package braid.shard;
+
+import braid.host.Loop;
+import braid.link.Futures;
+import braid.link.Link;
+import braid.model.Position;
+import braid.model.Run;
+import braid.partition.Registration;
+import braid.partition.Slice;
+import braid.peer.Outlet;
+import braid.shard.ShardProtocol.Fencing;
+import braid.shard.ShardProtocol.News;
+import braid.shard.ShardProtocol.OpenWatch;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One merger's interest in one replica. It registers its partitions once and sleeps until one of them is ready, or
+ * until the merger waits for the shard to close.
+ */
+final class Watch extends Outlet {
+    private static final int MIN_READ_BYTES = 32 << 10;
+    private static final int MAX_READ_BYTES = 512 << 10;
+
+    private final Shard shard;
+    private final Loop loop;
+    private final OpenWatch request;
+    private final KeyFilter filter;
+    private @Nullable Registration registration;
+    private Position position;
+    private long fence = Fences.NO_LIMIT;
+    /** Whether a watched partition may have changed after {@link #position}. */
+    private boolean ready = true;
+
+    private boolean reading;
+    private boolean answered;
+
+    Watch(Shard shard, Loop loop, Link link, OpenWatch request) {
+        super(link, request.id(), request.credit());
+        this.shard = shard;
+        this.loop = loop;
+        this.request = request;
+        this.filter = new KeyFilter(request.prefixes());
+        this.position = request.after();
+    }
+
+    /** Registers before the first look, so that no change can fall in between. */
+    void start() {
+        registration = shard.logs().register(request.partitions(), () -> ready = true);
+        shard.watches().add(this);
+        findFence();
+        pump();
+    }
+
+    void findFence() {
+        Fencing fencing = request.fencing();
+        if (fencing != null) {
+            fence = Fences.limit(
+                    shard.registers().under(Fences.prefix(fencing.feed(), fencing.stream())), fencing.settled());
+        }
+    }
+
+    @Override
+    protected void pump() {
+        while (!reading && canSend()) {
+            long limit = limit();
+            if (limit <= position.completeStamp()) {
+                if (!answered) {
+                    report(position.completeStamp(), List.of());
+                }
+                return;
+            }
+            if (ready) {
+                read(limit);
+            } else if (awaited() > position.completeStamp()) {
+                report(limit, List.of());
+            } else {
+                return;
+            }
+        }
+    }
+
+    void heartbeat() {
+        if (!ready && !reading && canSend() && limit() > position.completeStamp()) {
+            report(limit(), List.of());
+        }
+    }
+
+    @Override
+    protected void onClosed() {
+        if (registration != null) {
+            registration.cancel();
+            shard.watches().remove(this);
+        }
+    }
+
+    private long limit() {
+        return Math.min(shard.closedStamp(), fence);
+    }
+
+    private void read(long limit) {
+        reading = true;
+        ready = limit < shard.closedStamp();
+        int maxBytes = (int) Math.max(MIN_READ_BYTES, Math.min(MAX_READ_BYTES, credit()));
+        CompletableFuture<Slice> result = shard.logs().read(request.partitions(), position, limit, maxBytes);
+        boolean fromMemory = result.isDone();
+        Futures.whenDone(
+                loop,
+                result,
+                slice -> {
+                    reading = false;
+                    ready |= slice.through() < limit;
+                    if (isOpen()) {
+                        report(slice.through(), filter.apply(slice.runs()));
+                    }
+                    if (!fromMemory) {
+                        pump();
+                    }
+                },
+                this::end);
+    }
+
+    private void report(long through, List<Run> runs) {
+        answered = true;
+        if (through > position.completeStamp()) {
+            position = Position.endOf(through);
+        }
+        News news = new News(id(), through, runs);
+        send(news, news.weight());
+    }
+}
