@@ -10,7 +10,7 @@ public interface Loop extends Executor {
         void cancel();
     }
 
-    /** Returns microseconds since some fixed moment. Never goes back. */
+    /** Returns microseconds since some fixed moment. Never goes back. Safe on any thread. */
     long nowMicros();
 
     /** Returns microseconds since 1970 by this machine's clock, which may be wrong and may step. */
@@ -18,7 +18,7 @@ public interface Loop extends Executor {
 
     RandomGenerator random();
 
-    /** Runs a task on the loop, after those already given. The only method that other threads may call. */
+    /** Runs a task on the loop, after those already given. Safe on any thread. */
     @Override
     void execute(Runnable task);
 

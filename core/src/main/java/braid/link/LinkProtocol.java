@@ -45,4 +45,11 @@ public final class LinkProtocol implements Vocabulary.Protocol {
     /** The reply that says only "done". */
     @Tag(4)
     public record Done() implements Message {}
+
+    /** Asks a node for the time of its {@link Beat}. */
+    @Tag(5)
+    public record ReadBeat() implements Request<Time> {}
+
+    @Tag(6)
+    public record Time(long micros) implements Message {}
 }

@@ -1,13 +1,15 @@
 package braid.link;
 
 import braid.host.Loop;
+import java.util.function.LongSupplier;
 
 /**
- * Decides when a batch goes. After a quiet tick it goes at once. Otherwise it goes at a fixed phase of the wall clock's
+ * Decides when a batch goes. After a quiet tick it goes at once. Otherwise it goes at a fixed phase of the {@link Beat}'s
  * next tick, so that all senders wake their receivers together and a change passes every stage within one tick.
  */
 public final class Pacer {
     private final Loop loop;
+    private final LongSupplier beatMicros;
     private final Runnable flush;
     private long tickMicros;
     private long phaseMicros;
@@ -15,6 +17,11 @@ public final class Pacer {
     private boolean pending;
 
     public Pacer(Loop loop, Runnable flush) {
+        this(loop, loop::wallMicros, flush);
+    }
+
+    public Pacer(Loop loop, LongSupplier beatMicros, Runnable flush) {
+        this.beatMicros = beatMicros;
         this.loop = loop;
         this.flush = flush;
     }
@@ -34,7 +41,7 @@ public final class Pacer {
         if (tickMicros == 0 || loop.nowMicros() - lastFlush >= 2 * tickMicros) {
             loop.execute(this::run);
         } else {
-            loop.schedule(tickMicros - Math.floorMod(loop.wallMicros() - phaseMicros, tickMicros), this::run);
+            loop.schedule(tickMicros - Math.floorMod(beatMicros.getAsLong() - phaseMicros, tickMicros), this::run);
         }
     }
 

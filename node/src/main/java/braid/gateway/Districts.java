@@ -1,15 +1,19 @@
 package braid.gateway;
 
 import braid.catalog.Catalog;
+import braid.link.LinkProtocol.ReadBeat;
+import braid.link.LinkProtocol.Time;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.peer.NodeContext;
 import braid.protocol.WriteProtocol.District;
 import braid.protocol.WriteProtocol.Routes;
+import braid.shard.Shard;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * A district is a run of shards that share gateways and relays. A client needs one connection for each district, and a
@@ -17,6 +21,7 @@ import java.util.Objects;
  */
 public final class Districts {
     private static final int SHARDS = 96;
+    private static final int BEAT_FAN_OUT = 4;
 
     private Districts() {}
 
@@ -24,7 +29,27 @@ public final class Districts {
         return shard / SHARDS;
     }
 
-    /** Names the replicas of each district's last shard as its gateways: three nodes, in three zones. */
+    /** Reads the beat that this node follows: its district's first gateway's, and so on up a tree of districts. */
+    public static CompletableFuture<Time> readBeat(NodeContext context, List<Shard> held) {
+        int district = held.isEmpty() ? 0 : of(held.get(held.size() - 1).id());
+        for (; ; district = (district - 1) / BEAT_FAN_OUT) {
+            int node = gateways(context.catalog(), district).stream()
+                    .filter(context.peers()::isReachable)
+                    .findFirst()
+                    .orElse(context.self());
+            if (node != context.self()) {
+                return context.peers().call(node, new ReadBeat());
+            } else if (district == 0) {
+                return CompletableFuture.completedFuture(new Time(context.loop().wallMicros()));
+            }
+        }
+    }
+
+    /** Returns the replicas of a district's last shard: three nodes, in three zones. */
+    private static List<Integer> gateways(Catalog catalog, int district) {
+        return catalog.replicasOf(Math.min((district + 1) * SHARDS, catalog.shards()) - 1);
+    }
+
     static Routes routes(NodeContext context) {
         Catalog catalog = context.catalog();
         if (catalog.shards() == 0) {
@@ -32,8 +57,7 @@ public final class Districts {
         }
         List<District> districts = new ArrayList<>();
         for (int first = 0; first < catalog.shards(); first += SHARDS) {
-            int last = Math.min(first + SHARDS, catalog.shards()) - 1;
-            districts.add(new District(first, addresses(catalog, catalog.replicasOf(last))));
+            districts.add(new District(first, addresses(catalog, gateways(catalog, of(first)))));
         }
         return new Routes(districts, context.tickMicros());
     }

@@ -3,6 +3,8 @@ package braid.gateway;
 import braid.link.Dispatcher;
 import braid.link.Link;
 import braid.link.LinkProtocol;
+import braid.link.LinkProtocol.ReadBeat;
+import braid.link.LinkProtocol.Time;
 import braid.link.Pacer;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -53,8 +55,8 @@ public final class Gateway {
     public Gateway(NodeContext context, Shards shards) {
         this.context = context;
         this.shards = shards;
-        this.forwarding = new Pacer(context.loop(), this::forward);
-        this.answering = new Pacer(context.loop(), this::sendAnswers);
+        this.forwarding = new Pacer(context.loop(), context.beat()::micros, this::forward);
+        this.answering = new Pacer(context.loop(), context.beat()::micros, this::sendAnswers);
     }
 
     public void start() {
@@ -66,6 +68,10 @@ public final class Gateway {
                 (link, open) -> context.leaders()
                         .callOnce(new Closed(open.shard()))
                         .thenApply(closed -> new LaneOpened(closed.stamp())));
+        dispatcher.serve(
+                ReadBeat.class,
+                (link, read) -> CompletableFuture.completedFuture(
+                        new Time(context.beat().micros())));
         dispatcher.on(Write.class, (link, write) -> {
             if (link.node() == LinkProtocol.CLIENT) {
                 accept(link, write.batches());

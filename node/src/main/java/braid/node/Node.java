@@ -4,13 +4,16 @@ import braid.catalog.CatalogCopy;
 import braid.config.NodeConfig;
 import braid.control.Control;
 import braid.fanout.Subscriptions;
+import braid.gateway.Districts;
 import braid.gateway.Gateway;
 import braid.group.Groups;
 import braid.host.Host;
 import braid.host.Loop;
+import braid.link.Beat;
 import braid.link.Dispatcher;
 import braid.link.Link;
 import braid.link.LinkProtocol.Hello;
+import braid.link.LinkProtocol.ReadBeat;
 import braid.link.Links;
 import braid.merge.Locator;
 import braid.merge.Mergers;
@@ -46,8 +49,9 @@ public final class Node {
         CatalogCopy catalog = new CatalogCopy(host, config);
         Links links = new Links(loop, host.network(), dispatcher, () -> Hello.of(catalog.cluster(), config.id(), ""));
         Peers peers = new Peers(loop, links, catalog, config.id());
+        Beat beat = new Beat(loop, () -> Districts.readBeat(context(), shards().all()));
         context = new NodeContext(
-                host, config, dispatcher, catalog, peers, new Leaders(loop, catalog, peers), new Counters());
+                host, config, dispatcher, catalog, peers, new Leaders(loop, catalog, peers), beat, new Counters());
         dispatcher.guard(Node::keepClientsOut);
 
         Storage storage = new Storage(host);
@@ -91,7 +95,7 @@ public final class Node {
     private static void keepClientsOut(Link link, Message message) {
         boolean forClients =
                 message.getClass().getPackage() == GetStats.class.getPackage() && !(message instanceof Written);
-        if (!forClients && link.node() < 0) {
+        if (!forClients && !(message instanceof ReadBeat) && link.node() < 0) {
             throw new BraidException(
                     ErrorCode.FORBIDDEN,
                     "Only a node may send " + message.getClass().getSimpleName() + ".");

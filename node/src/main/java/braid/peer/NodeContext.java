@@ -4,6 +4,7 @@ import braid.catalog.Catalog;
 import braid.config.NodeConfig;
 import braid.host.Host;
 import braid.host.Loop;
+import braid.link.Beat;
 import braid.link.Dispatcher;
 
 /** What every part of a node is handed. */
@@ -14,6 +15,7 @@ public record NodeContext(
         Catalog catalog,
         Peers peers,
         Leaders leaders,
+        Beat beat,
         Counters counters) {
     private static final long SMALL_CLUSTER_TICK_MICROS = 5_000;
     private static final long LARGE_CLUSTER_TICK_MICROS = 20_000;

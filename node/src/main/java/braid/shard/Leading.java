@@ -47,7 +47,7 @@ final class Leading {
      */
     long tickStamp() {
         long tick = context.tickMicros();
-        return Stamps.ofMillis((context.loop().wallMicros() / tick + 1) * tick / 1000);
+        return Stamps.ofMillis((context.beat().micros() / tick + 1) * tick / 1000);
     }
 
     void answer(Link gateway, Ack ack) {

@@ -1,0 +1,62 @@
+package braid.link;
+
+import braid.host.Loop;
+import braid.link.LinkProtocol.Time;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * The time that ticks follow: this machine's clock, nudged to agree with another's, so that batches line up across
+ * machines whose clocks differ by more than a tick. It only makes things sooner and cheaper; no answer depends on it.
+ * The other clock is read only while this one is in use.
+ */
+public final class Beat {
+    /** A larger difference is someone's wrong clock, and only its place within the second is followed. */
+    private static final long MAX_NUDGE_MICROS = 1_000_000;
+
+    private static final long FIRST_READINGS_APART_MICROS = 500_000;
+    private static final long READINGS_APART_MICROS = 4_000_000;
+    private static final int READINGS = 8;
+
+    private record Reading(long roundTrip, long difference) {}
+
+    private final Loop loop;
+    private final Supplier<CompletableFuture<Time>> reference;
+    private final ArrayDeque<Reading> readings = new ArrayDeque<>();
+    private long nudge;
+    private long nextReadingAt = Long.MIN_VALUE;
+
+    /** Makes a beat that follows whoever {@code reference} asks with {@link LinkProtocol.ReadBeat}. */
+    public Beat(Loop loop, Supplier<CompletableFuture<Time>> reference) {
+        this.loop = loop;
+        this.reference = reference;
+    }
+
+    /** Returns microseconds since 1970. */
+    public long micros() {
+        long now = loop.nowMicros();
+        if (now >= nextReadingAt) {
+            nextReadingAt = now + (readings.size() < READINGS ? FIRST_READINGS_APART_MICROS : READINGS_APART_MICROS);
+            loop.execute(this::read);
+        }
+        return loop.wallMicros() + nudge;
+    }
+
+    private void read() {
+        long askedAt = loop.nowMicros();
+        Futures.whenDone(loop, reference.get(), time -> onReading(loop.nowMicros() - askedAt, time), unanswered -> {});
+    }
+
+    /** Trusts the quickest of the last readings, and stays put while its own clock is within that one's error. */
+    private void onReading(long roundTrip, Time time) {
+        if (readings.size() == READINGS) {
+            readings.removeFirst();
+        }
+        readings.add(new Reading(roundTrip, time.micros() + roundTrip / 2 - loop.wallMicros()));
+        Reading best = Collections.min(readings, Comparator.comparingLong(Reading::roundTrip));
+        nudge = Math.abs(best.difference) <= best.roundTrip / 2 + 1 ? 0 : best.difference % MAX_NUDGE_MICROS;
+    }
+}
