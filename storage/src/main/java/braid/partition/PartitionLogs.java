@@ -1,54 +1,144 @@
 package braid.partition;
 
+import static braid.model.Invariants.check;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import braid.history.History;
+import braid.history.Manifest;
 import braid.model.PartitionSet;
 import braid.model.Position;
+import braid.readiness.Harvest;
+import braid.readiness.LiveLogs;
+import braid.readiness.Visits;
+import braid.readiness.Watchers;
 import braid.wire.Bytes;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** The logs of one shard's partitions. */
-@SuppressWarnings("DoNotCallSuggester")
+/**
+ * The logs of one shard's partitions. Memory holds the open window, the windows on their way to the disk, and the last
+ * one that got there, so that a live reader never needs a file. History holds the rest.
+ */
 public final class PartitionLogs {
+    private final History history;
+    private final Visits visits;
+    private final Watchers watchers = new Watchers();
+    private LiveLogs live;
+    private long sealedAt;
+
+    PartitionLogs(History history, Visits visits) {
+        this.history = history;
+        this.visits = visits;
+        this.live = new LiveLogs(history.latest().tips(), visits);
+        this.sealedAt = live.lastStamp();
+    }
+
+    /** Copies in the shard's next run in stream order, and returns its first sequence number. These start at 1. */
     public long append(long stamp, long partition, int count, Bytes changes) {
-        throw new UnsupportedOperationException();
+        check(stamp > sealedAt, "a stamp must lie in one window");
+        long firstSequence = live.append(stamp, partition, count, changes);
+        watchers.wake(partition);
+        return firstSequence;
     }
 
+    /**
+     * Runs {@code onReady} inside each {@link #append} to one of these partitions, and after a {@link #restore}.
+     * Register before the first read, and no change can fall between the two.
+     */
     public Registration register(PartitionSet partitions, Runnable onReady) {
-        throw new UnsupportedOperationException();
+        return watchers.add(partitions, onReady)::run;
     }
 
+    /**
+     * Reads whole stamps, until it has {@code maxBytes} of changes or reaches {@code through}, which must be closed.
+     * The slice may end earlier, even with no runs, but always gets past the reader's position if {@code through} does.
+     *
+     * <p>The result is already complete if memory had the answer. It fails with {@code CURSOR_EXPIRED} if a change of
+     * these partitions after the position has been trimmed, and with a retryable code while a file awaits repair.
+     */
     public CompletableFuture<Slice> read(PartitionSet partitions, Position after, long through, int maxBytes) {
-        throw new UnsupportedOperationException();
+        if (through <= after.completeStamp()) {
+            return completedFuture(new Slice(List.of(), through));
+        }
+        if (!live.covers(partitions, after)) {
+            return history.read(partitions, after, through, maxBytes).thenApply(PartitionLogs::slice);
+        }
+        Harvest harvest = new Harvest(through, maxBytes);
+        live.read(partitions, after, harvest);
+        return completedFuture(slice(harvest));
     }
 
-    public CompletableFuture<Bytes> seal(long stamp, boolean endFile) {
-        throw new UnsupportedOperationException();
-    }
-
-    public void trim(long throughStamp) {
-        throw new UnsupportedOperationException();
-    }
-
-    public void onCheckpointed(Bytes state) {
-        throw new UnsupportedOperationException();
-    }
-
+    /** Returns the stamp of the last trimmed change of these partitions, or 0. Reading on from its end is safe. */
     public CompletableFuture<Long> earliest(PartitionSet partitions) {
-        throw new UnsupportedOperationException();
+        return history.earliest(partitions);
     }
 
+    /**
+     * Returns the sum of these partitions' sequence numbers at the end of a closed stamp: how many changes they had had.
+     * Fails exactly when a {@link #read} from there would.
+     */
     public CompletableFuture<Long> countThrough(PartitionSet partitions, long stamp) {
-        throw new UnsupportedOperationException();
+        return live.covers(partitions, Position.endOf(stamp))
+                ? completedFuture(live.countThrough(partitions, stamp))
+                : history.countThrough(partitions, stamp);
     }
 
-    public void restore(Bytes state) {
-        throw new UnsupportedOperationException();
+    /**
+     * Ends the open window after the entry with this stamp, and perhaps its file. Every replica must do so at the same
+     * entries. Completes in order, once durable, with the state to {@link Storage#open} from; or is refused, if a
+     * {@link #restore} or {@link #delete} comes first.
+     */
+    public CompletableFuture<Bytes> seal(long stamp, boolean endFile) {
+        check(stamp >= live.lastStamp(), "a seal is behind the log", stamp, live.lastStamp());
+        sealedAt = stamp;
+        long windowAfter = history.latest().through();
+        return history.seal(live.runsAfter(windowAfter), live::tips, endFile).thenApply(manifest -> {
+            live.forgetThrough(Math.max(windowAfter, history.trimmedThrough()));
+            return manifest.encode();
+        });
     }
 
-    public void delete() {
-        throw new UnsupportedOperationException();
+    /** Drops the ended files that lie wholly at or below a stamp. Comes from a log entry, and a seal must follow. */
+    public void trim(long throughStamp) {
+        history.trim(throughStamp);
+        live.forgetThrough(history.trimmedThrough());
     }
 
+    /** Says that a state is durable in the journal, so that the files trimmed before it may be deleted. */
+    public void onCheckpointed(Bytes state) {
+        history.onCheckpointed(Manifest.decode(state));
+    }
+
+    /** Returns whether seals are stuck behind a slow or full disk, so that writes should be refused. */
     public boolean isBackedUp() {
-        throw new UnsupportedOperationException();
+        return history.isBackedUp();
+    }
+
+    /** Returns the stamp of the last change, or 0. */
+    public long lastStamp() {
+        return live.lastStamp();
+    }
+
+    /** Returns the files, for copying, repair and retention. */
+    public History history() {
+        return history;
+    }
+
+    /** Replaces everything by another replica's state, whose files have been copied here. */
+    public void restore(Bytes state) {
+        Manifest manifest = Manifest.decode(state);
+        live = new LiveLogs(manifest.tips(), visits);
+        sealedAt = live.lastStamp();
+        history.restore(manifest);
+        watchers.wakeAll();
+    }
+
+    /** Deletes the shard's files. */
+    public void delete() {
+        history.delete();
+    }
+
+    private static Slice slice(Harvest harvest) {
+        return new Slice(harvest.runs(), harvest.through());
     }
 }

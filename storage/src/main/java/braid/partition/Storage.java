@@ -1,31 +1,50 @@
 package braid.partition;
 
+import braid.history.Archive;
+import braid.history.Manifest;
 import braid.host.Host;
+import braid.readiness.Visits;
 import braid.wire.Bytes;
 import org.jspecify.annotations.Nullable;
 
 /** The partition logs of all a node's replicas. */
-@SuppressWarnings("DoNotCallSuggester")
 public final class Storage {
-    public Storage(Host host) {}
+    private static final long READ_AHEAD_BYTES = 32 << 20;
 
+    private final Visits visits = new Visits();
+    private final Archive archive;
+
+    public Storage(Host host) {
+        this(host, Archive.MAX_WINDOWS_PER_FILE);
+    }
+
+    /** Makes storage with shorter files, for tests. All the nodes of a cluster must use the same number, from 1 to 64. */
+    public Storage(Host host, int windowsPerFile) {
+        archive = new Archive(host, visits, windowsPerFile, READ_AHEAD_BYTES);
+    }
+
+    /** Opens a shard's logs, empty or from the result of a {@link PartitionLogs#seal}. Does not wait for the disk. */
     public PartitionLogs open(int shard, @Nullable Bytes state) {
-        return new PartitionLogs();
+        return new PartitionLogs(archive.open(shard, state == null ? Manifest.EMPTY : Manifest.decode(state)), visits);
     }
 
+    /** Returns the number of visits to a partition's log, in memory or on disk. */
     public long partitionReads() {
-        throw new UnsupportedOperationException();
+        return visits.total();
     }
 
+    /** Returns the number of visits that found nothing after the reader's position. */
     public long emptyPartitionReads() {
-        throw new UnsupportedOperationException();
+        return visits.empty();
     }
 
+    /** Returns the bytes read from history files on behalf of readers. */
     public long bytesRead() {
-        throw new UnsupportedOperationException();
+        return archive.bytesRead();
     }
 
+    /** Returns the size of the history files. */
     public long bytesStored() {
-        throw new UnsupportedOperationException();
+        return archive.bytesStored();
     }
 }

@@ -1,0 +1,108 @@
+package braid.history;
+
+import static braid.model.Invariants.check;
+
+import braid.host.Disk;
+import braid.host.Host;
+import braid.host.Loop;
+import braid.host.Worker;
+import braid.link.Futures;
+import braid.model.ErrorCode;
+import braid.readiness.Visits;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
+
+/** What the histories of all a node's shards share: the disk, the workers, the caches and the counters. */
+public final class Archive {
+    public static final int MAX_WINDOWS_PER_FILE = Summary.MAX_WINDOWS;
+
+    /** Several, so that one can compress while others wait for the disk. */
+    private static final int WRITERS = 4;
+
+    private static final int READERS = 2;
+    private static final int MAX_WAITING_READS = 4096;
+
+    private final Host host;
+    private final int windowsPerFile;
+    private final LongAdder bytesRead = new LongAdder();
+    private final List<HistoryReader> readers = new ArrayList<>();
+    private final List<History> histories = new ArrayList<>();
+    private int waitingReads;
+    private long editions;
+
+    public Archive(Host host, Visits visits, int windowsPerFile, long readAheadBytes) {
+        check(windowsPerFile >= 1 && windowsPerFile <= MAX_WINDOWS_PER_FILE, "windows per file", windowsPerFile);
+        this.host = host;
+        this.windowsPerFile = windowsPerFile;
+        for (int i = 0; i < READERS; i++) {
+            readers.add(new HistoryReader(host.disk(), visits, bytesRead, readAheadBytes / READERS));
+        }
+    }
+
+    /** Opens a shard's history as of a durable checkpoint. Touches the disk only in the background. */
+    public History open(int shard, Manifest manifest) {
+        History history = new History(this, shard, manifest);
+        histories.add(history);
+        return history;
+    }
+
+    /** Returns the bytes read from history files on behalf of readers. */
+    public long bytesRead() {
+        return bytesRead.sum();
+    }
+
+    public long bytesStored() {
+        return histories.stream().mapToLong(History::bytesStored).sum();
+    }
+
+    Loop loop() {
+        return host.loop();
+    }
+
+    Disk disk() {
+        return host.disk();
+    }
+
+    int windowsPerFile() {
+        return windowsPerFile;
+    }
+
+    long nextEdition() {
+        return ++editions;
+    }
+
+    /** Returns the one worker that changes a shard's files. */
+    Worker writer(int shard) {
+        return host.worker("history-write-" + Math.floorMod(shard, WRITERS));
+    }
+
+    /** Returns the worker that reads for other replicas and for the scrub, so that neither delays a reader. */
+    Worker copier() {
+        return host.worker("history-copy");
+    }
+
+    /** Runs a reader's job. Jobs are short and taken in turn, and a reader has one at a time, so readers share fairly. */
+    <T> CompletableFuture<T> read(int shard, Function<HistoryReader, T> job) {
+        if (waitingReads == MAX_WAITING_READS) {
+            return Futures.refused(ErrorCode.OVERLOADED, "Too many readers are waiting for this node's history.");
+        }
+        int lane = Math.floorMod(shard, READERS);
+        HistoryReader reader = readers.get(lane);
+        waitingReads++;
+        return host.worker("history-read-" + lane)
+                .submit(() -> job.apply(reader))
+                .whenComplete((result, error) -> waitingReads--);
+    }
+
+    /** Any shard's trimmed files may be what stands between a seal and the room that it needs. */
+    void onDiskFull() {
+        histories.forEach(History::deleteTrimmedEarly);
+    }
+
+    void onDeleted(History history) {
+        histories.remove(history);
+    }
+}

@@ -1,0 +1,69 @@
+package braid.history;
+
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** A map that is bounded in bytes, and drops what was used longest ago. */
+final class Cache<K, V> {
+    /** What has not been asked for in this many look-ups has lost its reader. */
+    private static final int PATIENCE = 4096;
+
+    private final LinkedHashMap<K, Slot<V>> slots = new LinkedHashMap<>(16, 0.75f, true);
+    private final long capacityBytes;
+    private long bytes;
+    private long lookUps;
+
+    Cache(long capacityBytes) {
+        this.capacityBytes = capacityBytes;
+    }
+
+    @Nullable
+    V get(K key) {
+        lookUps++;
+        Slot<V> slot = slots.get(key);
+        if (slot == null) {
+            return null;
+        }
+        slot.lastLookUp = lookUps;
+        return slot.value;
+    }
+
+    void put(K key, V value, long valueBytes) {
+        remove(key);
+        slots.put(key, new Slot<>(value, valueBytes, lookUps));
+        bytes += valueBytes;
+        for (Iterator<Slot<V>> oldestFirst = slots.values().iterator(); oldestFirst.hasNext(); ) {
+            Slot<V> oldest = oldestFirst.next();
+            if (bytes <= capacityBytes && lookUps - oldest.lastLookUp < PATIENCE) {
+                break;
+            }
+            bytes -= oldest.bytes;
+            oldestFirst.remove();
+        }
+    }
+
+    void remove(K key) {
+        Slot<V> slot = slots.remove(key);
+        if (slot != null) {
+            bytes -= slot.bytes;
+        }
+    }
+
+    /** Returns the size that each value could have if there were one more. */
+    long fairShareBytes() {
+        return capacityBytes / (slots.size() + 1);
+    }
+
+    private static final class Slot<V> {
+        final V value;
+        final long bytes;
+        long lastLookUp;
+
+        Slot(V value, long bytes, long lastLookUp) {
+            this.value = value;
+            this.bytes = bytes;
+            this.lastLookUp = lastLookUp;
+        }
+    }
+}

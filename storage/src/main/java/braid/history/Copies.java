@@ -1,0 +1,127 @@
+package braid.history;
+
+import braid.host.Disk;
+import braid.link.Futures;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.wire.Bytes;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Both ends of copying a shard's history between replicas, part by part: a file's header is part 0, and its windows
+ * follow. The receiver writes only over what is missing or unsound, so a copy can stop at any point, harms nothing, and
+ * is taken up where it stopped. Every failure that is not a bug is a {@link BraidException}.
+ */
+public final class Copies {
+    private final Archive archive;
+    private final int shard;
+    private final History history;
+    private final HistoryWriter writer;
+
+    Copies(Archive archive, int shard, History history, HistoryWriter writer) {
+        this.archive = archive;
+        this.shard = shard;
+        this.history = history;
+        this.writer = writer;
+    }
+
+    /** Describes the durable file that holds what follows a stamp. */
+    public CompletableFuture<Outline> outline(long stamp) {
+        return history.guarded(shelf -> archive.copier().submit(() -> {
+            Summary summary = summaryAfter(shelf, stamp);
+            return new Outline(summary.start(), summary.ends(), shelf.openWindows(summary.start()) < 0);
+        }));
+    }
+
+    /** Reads a part of the file with this start from the disk, and checks it. */
+    public CompletableFuture<Bytes> read(long start, int part) {
+        return history.guarded(shelf -> archive.copier().submit(() -> {
+            Summary summary = summaryAfter(shelf, start);
+            if (summary.start() != start || part < 0 || part > summary.ends().length) {
+                throw notHere();
+            }
+            return HistoryFile.use(
+                    archive.disk(),
+                    shard,
+                    start,
+                    file -> part == 0
+                            ? file.wholeHeader()
+                            : file.window(summary.offsets()[part - 1], summary.after(part - 1))
+                                    .readWhole(file));
+        }));
+    }
+
+    /** Returns whether a file like this has ended here too. Looks at the trailer, not at the parts. */
+    public CompletableFuture<Boolean> hasEnded(Outline outline) {
+        return onWriter(() -> writer.describe(outline.start())).thenApply(file -> {
+            boolean same = outline.ended() && file.end() == outline.through();
+            if (same) {
+                history.onCopied(file);
+            }
+            return same;
+        });
+    }
+
+    /** Returns whether a part is here and sound. Parts must be checked or written in order. */
+    public CompletableFuture<Boolean> has(Outline outline, int part) {
+        return onWriter(() -> writer.has(outline, part));
+    }
+
+    /** Writes a part that another replica has {@link #read}, and checks that it is the one expected. */
+    public CompletableFuture<Void> write(Outline outline, int part, Bytes bytes) {
+        return onWriter(() -> {
+                    writer.write(outline.start(), part, bytes);
+                    return writer.has(outline, part);
+                })
+                .thenAccept(sound -> {
+                    if (!sound) {
+                        throw new BraidException(
+                                ErrorCode.UNAVAILABLE, "A part of shard " + shard + "'s history arrived damaged.");
+                    }
+                });
+    }
+
+    /** Makes a file durable once all its parts are here. A file that ends now counts its age from now. */
+    public CompletableFuture<Void> finish(Outline outline) {
+        long nowMillis = archive.loop().wallMicros() / 1000;
+        return onWriter(() -> {
+                    StoredFile file = writer.sync(outline.start(), true);
+                    return outline.ended() ? writer.end(outline.start(), outline.parts() - 1, nowMillis) : file;
+                })
+                .thenAccept(history::onCopied);
+    }
+
+    private Summary summaryAfter(Shelf shelf, long stamp) {
+        boolean trimmed = stamp < shelf.trimmedThrough() && stamp < shelf.firstStart();
+        if (trimmed || stamp >= shelf.manifest().through()) {
+            throw notHere();
+        }
+        long start = shelf.startBefore(stamp);
+        Summary summary = HistoryFile.use(archive.disk(), shard, start, file -> shelf.summary(start, file));
+        shelf.checkChain(summary, stamp);
+        return summary;
+    }
+
+    private <T> CompletableFuture<T> onWriter(Callable<T> job) {
+        if (history.isDeleted()) {
+            return CompletableFuture.failedFuture(notHere());
+        }
+        return archive.writer(shard).submit(job).exceptionallyCompose(error -> {
+            Throwable cause = Futures.cause(error);
+            if (cause instanceof Disk.FullException) {
+                archive.onDiskFull();
+                return Futures.refused(ErrorCode.DISK_FULL, "There is no room for the history of shard " + shard + ".");
+            }
+            return cause instanceof DamageException
+                    ? Futures.refused(ErrorCode.UNAVAILABLE, "A file changed while it was copied: " + cause)
+                    : CompletableFuture.failedFuture(error);
+        });
+    }
+
+    private BraidException notHere() {
+        return new BraidException(
+                ErrorCode.UNAVAILABLE,
+                "This replica of shard " + shard + " has trimmed that history, or has not sealed it yet.");
+    }
+}

@@ -1,0 +1,241 @@
+package braid.history;
+
+import braid.link.Futures;
+import braid.model.ErrorCode;
+import braid.model.PartitionSet;
+import braid.model.Position;
+import braid.model.Run;
+import braid.readiness.Harvest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One shard's sealed windows. The log moves the latest manifest; the durable one follows as the disk catches up. */
+public final class History {
+    private static final Logger LOG = LoggerFactory.getLogger(History.class);
+    private static final int MAX_NOTED_DAMAGE = 64;
+
+    private final Archive archive;
+    private final int shard;
+    private final Inventory inventory;
+    private final Sealer sealer;
+    private final Copies copies;
+    private final TreeSet<Long> damage = new TreeSet<>();
+    private Manifest latest;
+    private Manifest durable;
+    private long edition;
+    private @Nullable Shelf shelf;
+    private boolean deleted;
+
+    History(Archive archive, int shard, Manifest manifest) {
+        this.archive = archive;
+        this.shard = shard;
+        this.latest = manifest;
+        this.durable = manifest;
+        this.edition = archive.nextEdition();
+        HistoryWriter writer = new HistoryWriter(archive.disk(), shard);
+        this.inventory = new Inventory(archive.loop(), archive.writer(shard), writer);
+        this.sealer = new Sealer(archive, shard, writer, this::onDurable, this::noteDamage);
+        this.copies = new Copies(archive, shard, this, writer);
+        Futures.whenDone(archive.loop(), inventory.listed(), listed -> onCheckpointed(manifest), archive.loop()::fail);
+        Futures.whenDone(archive.loop(), inventory.surveyed(), surveyed -> noteGaps(), archive.loop()::fail);
+        CompletableFuture<Boolean> checked =
+                guarded(shelf -> archive.writer(shard).submit(() -> {
+                    writer.checkOpenFile(shelf.manifest());
+                    return true;
+                }));
+        Futures.whenDone(archive.loop(), checked, sound -> {}, noted -> {});
+    }
+
+    /** Returns the manifest as of the last seal or trim, durable or not. */
+    public Manifest latest() {
+        return latest;
+    }
+
+    public Manifest durable() {
+        return durable;
+    }
+
+    /** Adds a window, unless there are no runs, and perhaps ends the file. Completes in order, when durable. */
+    public CompletableFuture<Manifest> seal(List<Run> runs, Supplier<List<Position>> tips, boolean endFile) {
+        Manifest before = latest;
+        if (!runs.isEmpty()) {
+            latest = latest.withWindow(runs, tips.get());
+        }
+        if (endFile || latest.openWindows() >= archive.windowsPerFile()) {
+            latest = latest.withFileEnded();
+        }
+        CompletableFuture<Manifest> done = new CompletableFuture<>();
+        sealer.add(new Seal(before, runs, latest, archive.loop().wallMicros() / 1000, done));
+        return done;
+    }
+
+    public boolean isBackedUp() {
+        return sealer.isBackedUp();
+    }
+
+    /** Hides the ended files that lie wholly at or below a stamp. They are deleted once that is checkpointed. */
+    public void trim(long throughStamp) {
+        latest = latest.withTrim(throughStamp);
+        shelf = null;
+    }
+
+    /** Returns the stamp at or below which ended files are hidden from readers. */
+    public long trimmedThrough() {
+        return Math.min(latest.trimmedThrough(), durable.openStart());
+    }
+
+    public void onCheckpointed(Manifest manifest) {
+        inventory.deleteTrimmed(manifest.trimmedThrough(), manifest.openStart());
+    }
+
+    /** Returns the retained files that have ended, oldest first. Soon after start-up, some do not show their end yet. */
+    public List<StoredFile> endedFiles() {
+        List<StoredFile> files = new ArrayList<>(inventory.retained(trimmedThrough(), durable.openStart()));
+        files.addAll(sealer.filesEnding()); // On a full disk, trimming these may be the only way on.
+        return files;
+    }
+
+    /** Returns the size of the file that takes the next window. */
+    public long openFileBytes() {
+        return inventory.bytesOf(latest.openStart());
+    }
+
+    public long bytesStored() {
+        return inventory.bytes();
+    }
+
+    /** Reads up to a stamp or the end of the durable history, whichever comes first. */
+    public CompletableFuture<Harvest> read(PartitionSet partitions, Position after, long through, int maxBytes) {
+        return ask((reader, shelf) -> reader.read(shelf, partitions, after, through, maxBytes));
+    }
+
+    public CompletableFuture<Long> earliest(PartitionSet partitions) {
+        return trimmedThrough() == 0
+                ? CompletableFuture.completedFuture(0L)
+                : ask((reader, shelf) -> reader.earliest(shelf, partitions));
+    }
+
+    public CompletableFuture<Long> countThrough(PartitionSet partitions, long stamp) {
+        return ask((reader, shelf) -> reader.countThrough(shelf, partitions, stamp));
+    }
+
+    public Copies copies() {
+        return copies;
+    }
+
+    /** Returns a stamp that a damaged or missing file should follow: the first above a given one, or else the first. */
+    public OptionalLong damageAfter(long stamp) {
+        Long next = damage.higher(stamp);
+        return damage.isEmpty() ? OptionalLong.empty() : OptionalLong.of(next == null ? damage.first() : next);
+    }
+
+    /** Says that the file for this {@link #damageAfter damage}, and whatever was noted in it up to a stamp, is sound. */
+    public void onRepaired(long stamp, long through) {
+        damage.remove(stamp);
+        damage.subSet(stamp, Math.max(stamp, through)).clear();
+        noteGaps();
+    }
+
+    /** Continues from a manifest whose files have been copied here. */
+    public void restore(Manifest manifest) {
+        latest = manifest;
+        durable = manifest;
+        onMoved();
+        sealer.abandon();
+    }
+
+    public void delete() {
+        deleted = true;
+        damage.clear();
+        sealer.abandon();
+        inventory.deleteAll();
+        archive.onDeleted(this);
+    }
+
+    boolean isDeleted() {
+        return deleted;
+    }
+
+    /**
+     * Deletes trimmed files without waiting for a checkpoint, which itself waits for a seal that has no room. After a
+     * crash they will seem to be missing, so reads of them are refused, until the log has replayed the trim.
+     */
+    void deleteTrimmedEarly() {
+        inventory.deleteTrimmed(trimmedThrough(), durable.openStart());
+    }
+
+    void onCopied(StoredFile file) {
+        inventory.onWritten(file);
+        onMoved();
+    }
+
+    /** Runs a job on the present shelf. Damage is noted for repair, and becomes a refusal that asks for a retry. */
+    <T> CompletableFuture<T> guarded(Function<Shelf, CompletableFuture<T>> job) {
+        return inventory.listed().thenCompose(listed -> {
+            if (deleted) {
+                return Futures.refused(ErrorCode.UNAVAILABLE, "Shard " + shard + " has left this node.");
+            }
+            Shelf used = shelf();
+            return job.apply(used).exceptionallyCompose(error -> {
+                if (!(Futures.cause(error) instanceof DamageException found)) {
+                    return CompletableFuture.failedFuture(error);
+                } else if (deleted || used.edition() != edition || used.trimmedThrough() != trimmedThrough()) {
+                    return guarded(job); // The file may have gone for a good reason.
+                }
+                noteDamage(found);
+                return Futures.refused(
+                        ErrorCode.UNAVAILABLE,
+                        "This node's history of shard %d is damaged, and is being repaired from another replica (%s)."
+                                .formatted(shard, found.getMessage()));
+            });
+        });
+    }
+
+    private <T> CompletableFuture<T> ask(BiFunction<HistoryReader, Shelf, T> question) {
+        return guarded(shelf -> archive.read(shard, reader -> question.apply(reader, shelf)));
+    }
+
+    private Shelf shelf() {
+        if (shelf == null) {
+            long[] starts = inventory.starts(trimmedThrough(), durable.openStart());
+            shelf = new Shelf(shard, edition, starts, trimmedThrough(), durable);
+        }
+        return shelf;
+    }
+
+    private void onDurable(Manifest manifest, @Nullable StoredFile file) {
+        durable = manifest;
+        shelf = null;
+        if (file != null) {
+            inventory.onWritten(file);
+        }
+    }
+
+    private void onMoved() {
+        edition = archive.nextEdition();
+        shelf = null;
+    }
+
+    private void noteGaps() {
+        if (inventory.surveyed().isDone()) {
+            for (long stamp : inventory.gaps(trimmedThrough(), durable.openStart())) {
+                noteDamage(new DamageException(stamp, "no whole file has the changes after stamp " + stamp));
+            }
+        }
+    }
+
+    private void noteDamage(DamageException found) {
+        if (!deleted && damage.size() < MAX_NOTED_DAMAGE && damage.add(found.stamp())) {
+            LOG.warn("The history of shard {} needs repair from another replica: {}", shard, found.getMessage());
+        }
+    }
+}

@@ -1,0 +1,197 @@
+package braid.history;
+
+import braid.host.Disk;
+import braid.wire.ByteReader;
+import braid.wire.ByteWriter;
+import braid.wire.Bytes;
+import braid.wire.MalformedException;
+import braid.wire.Records;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The layout of a history file, and one use of it for reading. The file is opened only if some bytes are needed.
+ *
+ * <pre>
+ *   header    magic, version, frame(shard, start, the tips of all partitions at the start)
+ *   window    frame(directory), blocks                 up to 64 times
+ *   summary   frame(summary)                           these two once the file has ended
+ *   trailer   frame(end, time of ending, offset of the summary)
+ * </pre>
+ *
+ * <p>Neither the header nor a window mentions an offset, so they can be copied between replicas one by one.
+ */
+final class HistoryFile implements Closeable {
+    static final int VERSION = 1;
+
+    private static final Bytes MAGIC = Bytes.utf8("braid-history\n");
+    private static final int PREAMBLE_BYTES = MAGIC.length() + 2;
+    private static final int TRAILER_BYTES = Frames.OVERHEAD + 3 * Long.BYTES;
+
+    /** Something to do with a file. */
+    interface Use<T> {
+        T apply(HistoryFile file) throws IOException;
+    }
+
+    record Header(int shard, long start, Bytes tips) {}
+
+    private record Trailer(long end, long endedAtMillis, long summaryOffset) {}
+
+    private final Disk disk;
+    private final int shard;
+    private final long start;
+    private final LongConsumer onRead;
+    private Disk.@Nullable File file;
+    private long size;
+
+    private HistoryFile(Disk disk, int shard, long start, LongConsumer onRead) {
+        this.disk = disk;
+        this.shard = shard;
+        this.start = start;
+        this.onRead = onRead;
+    }
+
+    /** Reads from a file. Whatever goes wrong with that is thrown as a {@link DamageException}. */
+    static <T> T use(Disk disk, int shard, long start, LongConsumer onRead, Use<T> use) {
+        try (HistoryFile file = new HistoryFile(disk, shard, start, onRead)) {
+            return use.apply(file);
+        } catch (IOException | MalformedException e) {
+            throw new DamageException(start, name(shard, start), e);
+        }
+    }
+
+    static <T> T use(Disk disk, int shard, long start, Use<T> use) {
+        return use(disk, shard, start, bytes -> {}, use);
+    }
+
+    static String prefix(int shard) {
+        return "history." + shard + ".";
+    }
+
+    static String name(int shard, long start) {
+        return prefix(shard) + "%016x".formatted(start);
+    }
+
+    static Bytes encodeHeader(Header header) {
+        ByteWriter out = new ByteWriter();
+        out.writeRaw(MAGIC);
+        out.writeFixed(VERSION, 2);
+        Frames.write(out, Records.encode(Header.class, header));
+        return out.view();
+    }
+
+    /** Returns the summary and the trailer, to be written at an offset. */
+    static Bytes encodeEnding(Summary summary, long offset, long endedAtMillis) {
+        ByteWriter trailer = new ByteWriter();
+        trailer.writeFixed(summary.through(), Long.BYTES);
+        trailer.writeFixed(endedAtMillis, Long.BYTES);
+        trailer.writeFixed(offset, Long.BYTES);
+        ByteWriter out = new ByteWriter();
+        Frames.write(out, Records.encode(Summary.class, summary));
+        Frames.write(out, trailer.view());
+        return out.view();
+    }
+
+    Header header() throws IOException {
+        ByteReader preamble = read(0, PREAMBLE_BYTES).reader();
+        expect(preamble.readRaw(MAGIC.length()).equals(MAGIC), "it is not a history file");
+        expect(preamble.readFixed(2) == VERSION, "its format is not the one that the checkpoint names");
+        Header header = Records.decode(Header.class, frame(PREAMBLE_BYTES));
+        expect(header.shard == shard && header.start == start, "the header is another file's");
+        return header;
+    }
+
+    /** Returns the header as it is stored, having checked it. Its length is the offset of the first window. */
+    Bytes wholeHeader() throws IOException {
+        return encodeHeader(header());
+    }
+
+    /** Returns the window at an offset, which must be the one that follows a stamp. */
+    Window window(long offset, long after) throws IOException {
+        Bytes frame = frame(offset);
+        Directory directory = Directory.decode(frame);
+        Window window = new Window(directory, offset, offset + Frames.OVERHEAD + frame.length());
+        expect(directory.after() == after, "a window is out of place");
+        expect(window.endOffset() <= size, "a window is cut short");
+        return window;
+    }
+
+    /** Finds the first windows by following their directories from the header. */
+    List<Window> windows(int count) throws IOException {
+        List<Window> windows = new ArrayList<>();
+        long offset = wholeHeader().length();
+        long after = start;
+        while (windows.size() < count) {
+            Window window = window(offset, after);
+            windows.add(window);
+            offset = window.endOffset();
+            after = window.directory().through();
+        }
+        return windows;
+    }
+
+    /** Returns the summary that an ended file holds. */
+    Summary summary() throws IOException {
+        Summary summary = Records.decode(Summary.class, frame(trailer().summaryOffset));
+        expect(summary.shard() == shard && summary.start() == start, "the summary is another file's");
+        return summary;
+    }
+
+    /** Describes the file, which counts as ended if it has a sound trailer. */
+    StoredFile describe() throws IOException {
+        open();
+        try {
+            Trailer trailer = trailer();
+            return new StoredFile(start, trailer.end, size, trailer.endedAtMillis);
+        } catch (MalformedException noTrailer) {
+            return StoredFile.unended(start, size);
+        }
+    }
+
+    Bytes read(long offset, long length) throws IOException {
+        Disk.File open = open();
+        expect(offset >= 0 && length >= 0 && length <= Math.min(size - offset, 1 << 30), "the file is cut short");
+        byte[] bytes = new byte[(int) length];
+        open.read(offset, bytes, 0, bytes.length);
+        onRead.accept(length);
+        return Bytes.of(bytes);
+    }
+
+    @Override
+    public void close() throws IOException {
+        if (file != null) {
+            file.close();
+        }
+    }
+
+    private Trailer trailer() throws IOException {
+        open();
+        ByteReader in = frame(size - TRAILER_BYTES).reader();
+        return new Trailer(in.readFixed(Long.BYTES), in.readFixed(Long.BYTES), in.readFixed(Long.BYTES));
+    }
+
+    private Bytes frame(long offset) throws IOException {
+        ByteReader head = read(offset, Frames.OVERHEAD).reader();
+        long length = head.readFixed(4);
+        expect(length > 0, "a frame is empty"); // Zeros would pass for one, checksum and all.
+        return Frames.verified(read(offset + Frames.OVERHEAD, length), (int) head.readFixed(4));
+    }
+
+    private Disk.File open() throws IOException {
+        if (file == null) {
+            file = disk.open(name(shard, start));
+            size = file.size();
+        }
+        return file;
+    }
+
+    private static void expect(boolean condition, String otherwise) {
+        if (!condition) {
+            throw new MalformedException(otherwise);
+        }
+    }
+}

@@ -1,0 +1,177 @@
+package braid.history;
+
+import braid.host.Disk;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.model.PartitionIds;
+import braid.model.PartitionSet;
+import braid.model.Position;
+import braid.model.Run;
+import braid.model.Stamps;
+import braid.readiness.Harvest;
+import braid.readiness.Visits;
+import braid.wire.Bytes;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+
+/** Answers readers from history files. Belongs to one worker, and serves many shards from the same caches. */
+final class HistoryReader {
+    /** A read stops after this many summaries and windows, so that a long search takes turns with other readers. */
+    private static final int STEPS = 64;
+
+    private static final int INDEX_CACHE_BYTES = 2 << 20;
+
+    private record FileKey(long edition, long start, int openWindows) {}
+
+    private record WindowKey(long edition, long end) {}
+
+    private record ReaderKey(WindowKey window, PartitionSet partitions) {}
+
+    private final Disk disk;
+    private final Visits visits;
+    private final LongAdder bytesRead;
+    private final Cache<FileKey, Summary> summaries = new Cache<>(INDEX_CACHE_BYTES);
+    private final Cache<WindowKey, Window> windows = new Cache<>(INDEX_CACHE_BYTES);
+    private final Cache<ReaderKey, ReadAhead> readAheads;
+
+    HistoryReader(Disk disk, Visits visits, LongAdder bytesRead, long readAheadBytes) {
+        this.disk = disk;
+        this.visits = visits;
+        this.bytesRead = bytesRead;
+        this.readAheads = new Cache<>(readAheadBytes);
+    }
+
+    Harvest read(Shelf shelf, PartitionSet partitions, Position after, long through, int maxBytes) {
+        Harvest harvest = new Harvest(Math.min(through, shelf.manifest().through()), maxBytes);
+        Position at = skipTrimmed(shelf, partitions, after);
+        for (int step = 0; step < STEPS && !harvest.isFull() && at.completeStamp() < harvest.through(); step++) {
+            at = Position.endOf(step(shelf, partitions, at, harvest, maxBytes));
+        }
+        harvest.endAt(at.completeStamp());
+        return harvest;
+    }
+
+    /** Returns the stamp of these partitions' last trimmed change, or 0. */
+    long earliest(Shelf shelf, PartitionSet partitions) {
+        List<Position> tips = tipsAt(shelf, shelf.firstStart(), partitions);
+        return tips.isEmpty() ? Stamps.NONE : tips.get(tips.size() - 1).stamp();
+    }
+
+    /** Returns the sum of these partitions' sequence numbers at the end of a stamp. */
+    long countThrough(Shelf shelf, PartitionSet partitions, long stamp) {
+        Position at = skipTrimmed(shelf, partitions, Position.endOf(stamp));
+        long start = shelf.startBefore(at.stamp());
+        long count = tipsAt(shelf, start, partitions).stream()
+                .mapToLong(Position::sequence)
+                .sum();
+        if (at.stamp() == start) {
+            return count;
+        }
+        Summary summary = summaryAfter(shelf, at.stamp() - 1);
+        int last = summary.windowAfter(at.stamp() - 1);
+        long ready = summary.windowsOf(partitions);
+        for (int index = 0; index <= last; index++) {
+            if ((ready >>> index & 1) != 0) {
+                Window window = window(shelf, summary, index);
+                for (Directory.Entry entry : window.directory().entries()) {
+                    count += partitions.contains(entry.partition()) ? entry.changes() : 0;
+                }
+                if (index == last) {
+                    List<Run> later = use(shelf, start, file -> window.read(file, partitions, at, visits));
+                    count -= later.stream().mapToLong(Run::count).sum();
+                }
+            }
+        }
+        return count;
+    }
+
+    /** Skips windows without news, or reads on in one with some. Returns the stamp up to which all is done. */
+    private long step(Shelf shelf, PartitionSet partitions, Position at, Harvest harvest, int maxBytes) {
+        Summary summary = summaryAfter(shelf, at.completeStamp());
+        int index = summary.windowAfter(at.completeStamp());
+        long ready = summary.windowsOf(partitions) >>> index;
+        if ((ready & 1) == 0) {
+            return ready == 0 ? summary.through() : summary.after(index + Long.numberOfTrailingZeros(ready));
+        }
+        long end = summary.ends()[index];
+        ReaderKey key = new ReaderKey(new WindowKey(shelf.edition(), end), partitions);
+        ReadAhead ahead = readAheads.get(key);
+        if (ahead == null || !ahead.covers(at)) {
+            Window window = window(shelf, summary, index);
+            List<Run> runs = use(shelf, summary.start(), file -> window.read(file, partitions, at, visits));
+            // With too many readers for the cache, each keeps less, instead of all evicting each other in turn.
+            ahead = ReadAhead.of(at, runs, end, Math.max(2L * maxBytes, readAheads.fairShareBytes()));
+            readAheads.put(key, ahead, ahead.bytes());
+        }
+        if (ahead.offer(at, harvest)) {
+            readAheads.remove(key);
+        }
+        return ahead.through();
+    }
+
+    /**
+     * Moves a position past the trimmed files, or refuses if they had a change after it. The first retained file's
+     * header is the last trimmed position of every partition, so the answer is exact.
+     */
+    private Position skipTrimmed(Shelf shelf, PartitionSet partitions, Position after) {
+        if (after.completeStamp() >= shelf.trimmedThrough() || after.completeStamp() >= shelf.firstStart()) {
+            return after;
+        }
+        List<Position> tips = tipsAt(shelf, shelf.firstStart(), partitions);
+        if (!tips.isEmpty() && after.isBefore(tips.get(tips.size() - 1))) {
+            throw expired(after, tips.get(tips.size() - 1));
+        }
+        return Position.endOf(shelf.firstStart());
+    }
+
+    /** Returns where these partitions' logs ended at the start of a file, in stream order. */
+    private List<Position> tipsAt(Shelf shelf, long start, PartitionSet partitions) {
+        if (start == Stamps.NONE) {
+            return List.of();
+        }
+        Bytes tips = shelf.openWindows(start) == 0
+                ? shelf.manifest().encodedTips()
+                : use(shelf, start, file -> file.header().tips());
+        return Tips.decode(tips).stream()
+                .filter(tip -> partitions.contains(tip.partition()))
+                .toList();
+    }
+
+    /** Returns the summary of the file that holds what follows a stamp. */
+    private Summary summaryAfter(Shelf shelf, long stamp) {
+        long start = shelf.startBefore(stamp);
+        FileKey key = new FileKey(shelf.edition(), start, shelf.openWindows(start));
+        Summary summary = summaries.get(key);
+        if (summary == null) {
+            summary = use(shelf, start, file -> shelf.summary(start, file));
+            summaries.put(key, summary, 200 + 16L * (summary.ends().length + summary.partitions().length));
+        }
+        shelf.checkChain(summary, stamp);
+        return summary;
+    }
+
+    private Window window(Shelf shelf, Summary summary, int index) {
+        WindowKey key = new WindowKey(shelf.edition(), summary.ends()[index]);
+        Window window = windows.get(key);
+        if (window == null) {
+            window = use(shelf, summary.start(), file -> file.window(summary.offsets()[index], summary.after(index)));
+            windows.put(key, window, 200 + 56L * window.directory().entries().size());
+        }
+        return window;
+    }
+
+    private <T> T use(Shelf shelf, long start, HistoryFile.Use<T> use) {
+        return HistoryFile.use(disk, shelf.shard(), start, bytesRead::add, use);
+    }
+
+    private static BraidException expired(Position after, Position trimmed) {
+        return new BraidException(
+                ErrorCode.CURSOR_EXPIRED,
+                ("Cannot read on from %s: retention has removed later changes, such as one of partition %d from %s. "
+                                + "Reload your copy, then read from earliest. A longer retention prevents this.")
+                        .formatted(
+                                Stamps.toInstant(after.stamp()),
+                                PartitionIds.partition(trimmed.partition()),
+                                Stamps.toInstant(trimmed.stamp())));
+    }
+}

@@ -1,0 +1,144 @@
+package braid.history;
+
+import braid.host.Disk;
+import braid.wire.Bytes;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/**
+ * Changes one shard's history files, for seals and for copies from other replicas alike. Belongs to one worker.
+ *
+ * <p>A file's <em>parts</em> are its header, which is part 0, and its windows. They depend on the log alone, so a part
+ * is always written in place and nothing beyond it is cut off: what a crash or a copy left there is either the same
+ * again, or not counted by the manifest.
+ */
+final class HistoryWriter {
+    private static final Pattern START = Pattern.compile("[0-7][0-9a-f]{15}");
+
+    /** The place of a part, remembered so that appending need not search the file. */
+    private record Place(long start, int part, long offset) {}
+
+    private final Disk disk;
+    private final int shard;
+    private Place next = new Place(0, 0, 0);
+
+    HistoryWriter(Disk disk, int shard) {
+        this.disk = disk;
+        this.shard = shard;
+    }
+
+    /** Returns the starts of the shard's files. */
+    List<Long> list() throws IOException {
+        String prefix = HistoryFile.prefix(shard);
+        return disk.list(prefix).stream()
+                .map(name -> name.substring(prefix.length()))
+                .filter(START.asMatchPredicate())
+                .map(start -> Long.parseLong(start, 16))
+                .toList();
+    }
+
+    /** Describes a file; one that cannot be read counts as empty. */
+    StoredFile describe(long start) {
+        try {
+            return HistoryFile.use(disk, shard, start, HistoryFile::describe);
+        } catch (DamageException unreadable) {
+            return StoredFile.unended(start, 0);
+        }
+    }
+
+    /** Writes a part after those before it, which must be there. It is not durable until {@link #sync}. */
+    void write(long start, int part, Bytes bytes) throws IOException {
+        long offset = offsetOf(start, part);
+        try (Disk.File file = disk.create(HistoryFile.name(shard, start))) {
+            file.write(offset, bytes);
+        }
+        next = new Place(start, part + 1, offset + bytes.length());
+    }
+
+    /** Makes a file durable, and with {@code isNew} its name too. */
+    StoredFile sync(long start, boolean isNew) {
+        try (Disk.File file = disk.open(HistoryFile.name(shard, start))) {
+            file.sync();
+            if (isNew) {
+                disk.syncFolder();
+            }
+            return StoredFile.unended(start, file.size());
+        } catch (IOException e) {
+            // Even if the cause is a full disk: the kernel may have dropped the pages, so a retry would prove nothing.
+            throw new UncheckedIOException("Could not sync " + HistoryFile.name(shard, start), e);
+        }
+    }
+
+    /** Adds the summary and the trailer to a file whose windows are durable. */
+    StoredFile end(long start, int windowCount, long nowMillis) throws IOException {
+        List<Window> windows = HistoryFile.use(disk, shard, start, file -> file.windows(windowCount));
+        Summary summary = Summary.of(shard, start, windows);
+        long offset = windows.get(windowCount - 1).endOffset();
+        StoredFile before = describe(start);
+        long endedAtMillis = before.end() == summary.through() ? before.endedAtMillis() : nowMillis;
+        Bytes ending = HistoryFile.encodeEnding(summary, offset, endedAtMillis);
+        try (Disk.File file = disk.create(HistoryFile.name(shard, start))) {
+            file.write(offset, ending);
+            file.truncate(offset + ending.length());
+        }
+        return new StoredFile(start, summary.through(), sync(start, false).bytes(), endedAtMillis);
+    }
+
+    /** Returns whether a part is there, sound and as the outline has it, given that those before it are. */
+    boolean has(Outline outline, int part) {
+        try {
+            long offset = offsetOf(outline.start(), part);
+            return HistoryFile.use(disk, shard, outline.start(), file -> {
+                Bytes whole;
+                if (part == 0) {
+                    whole = file.wholeHeader();
+                } else {
+                    Window window = file.window(offset, outline.stampAfter(part - 1));
+                    if (window.directory().through() != outline.stampAfter(part)) {
+                        return false;
+                    }
+                    whole = window.readWhole(file);
+                }
+                next = new Place(outline.start(), part + 1, offset + whole.length());
+                return true;
+            });
+        } catch (DamageException damaged) {
+            return false;
+        }
+    }
+
+    /** Throws a {@link DamageException} unless the open file has as many windows as a manifest says. */
+    void checkOpenFile(Manifest manifest) {
+        if (manifest.openWindows() > 0) {
+            int part = manifest.openWindows() + 1;
+            next = new Place(manifest.openStart(), part, offsetOf(manifest.openStart(), part));
+        }
+    }
+
+    void delete(List<Long> starts) throws IOException {
+        for (long start : starts) {
+            disk.delete(HistoryFile.name(shard, start));
+        }
+        if (starts.contains(next.start)) {
+            next = new Place(0, 0, 0);
+        }
+        disk.syncFolder();
+    }
+
+    private long offsetOf(long start, int part) {
+        if (part == 0) {
+            return 0;
+        } else if (next.start == start && next.part == part) {
+            return next.offset;
+        }
+        return HistoryFile.use(
+                disk,
+                shard,
+                start,
+                file -> part == 1
+                        ? file.wholeHeader().length()
+                        : file.windows(part - 1).get(part - 2).endOffset());
+    }
+}

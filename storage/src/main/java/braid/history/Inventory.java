@@ -1,0 +1,155 @@
+package braid.history;
+
+import static java.util.Objects.requireNonNull;
+
+import braid.host.Loop;
+import braid.host.Worker;
+import braid.link.Futures;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+
+/**
+ * The loop's list of the files that a shard has on disk. It learns their names at start-up, which is all that reads
+ * need, and then their sizes and ages, a few at a time. Files beyond the manifest's open one are listed too: a crash or
+ * an unfinished copy leaves such files, and they are used when the log gets there.
+ */
+final class Inventory {
+    private static final int SURVEY_STEP = 16;
+
+    private final Loop loop;
+    private final Worker worker;
+    private final HistoryWriter writer;
+    private final NavigableMap<Long, StoredFile> files = new TreeMap<>();
+    private final CompletableFuture<Void> listed = new CompletableFuture<>();
+    private final CompletableFuture<Void> surveyed = new CompletableFuture<>();
+    private long bytes;
+
+    Inventory(Loop loop, Worker worker, HistoryWriter writer) {
+        this.loop = loop;
+        this.worker = worker;
+        this.writer = writer;
+        run(writer::list, starts -> {
+            starts.forEach(start -> put(StoredFile.unended(start, 0)));
+            listed.complete(null);
+            survey(starts);
+        });
+    }
+
+    CompletableFuture<Void> listed() {
+        return listed;
+    }
+
+    CompletableFuture<Void> surveyed() {
+        return surveyed;
+    }
+
+    long bytes() {
+        return bytes;
+    }
+
+    long bytesOf(long start) {
+        StoredFile file = files.get(start);
+        return file == null ? 0 : file.bytes();
+    }
+
+    /** Notes a file that has been written, or found to match another replica's. */
+    void onWritten(StoredFile file) {
+        put(file);
+        if (file.isEnded()) {
+            // Only a history that a forced recovery gave up can have left a file that starts inside this one.
+            delete(List.copyOf(
+                    files.subMap(file.start(), false, file.end(), false).keySet()));
+        }
+    }
+
+    /** Returns the starts of the retained files, ending with the open file's whether or not it exists. */
+    long[] starts(long trimmedThrough, long openStart) {
+        LongStream ended = retained(trimmedThrough, openStart).stream().mapToLong(StoredFile::start);
+        return LongStream.concat(ended, LongStream.of(openStart)).toArray();
+    }
+
+    /** Returns the retained files before the open one, oldest first. */
+    List<StoredFile> retained(long trimmedThrough, long openStart) {
+        return List.copyOf(files.subMap(firstRetained(trimmedThrough, openStart), openStart)
+                .values());
+    }
+
+    /** Returns a stamp for each break in the chain of retained files: no sound file is known to follow it. */
+    List<Long> gaps(long trimmedThrough, long openStart) {
+        List<Long> gaps = new ArrayList<>();
+        long reached = trimmedThrough;
+        for (StoredFile file : retained(trimmedThrough, openStart)) {
+            if (file.start() > reached) {
+                gaps.add(reached);
+            }
+            reached = Math.max(file.start(), file.end());
+        }
+        if (reached < openStart) {
+            gaps.add(reached);
+        }
+        return gaps;
+    }
+
+    void deleteTrimmed(long trimmedThrough, long openStart) {
+        delete(List.copyOf(
+                files.headMap(firstRetained(trimmedThrough, openStart)).keySet()));
+    }
+
+    void deleteAll() {
+        files.clear();
+        bytes = 0;
+        run(
+                () -> {
+                    writer.delete(writer.list());
+                    return true;
+                },
+                done -> {});
+    }
+
+    private long firstRetained(long trimmedThrough, long openStart) {
+        Long floor = files.floorKey(trimmedThrough);
+        return floor == null || trimmedThrough == openStart ? trimmedThrough : floor;
+    }
+
+    private void delete(List<Long> starts) {
+        if (starts.isEmpty()) {
+            return;
+        }
+        for (long start : starts) {
+            bytes -= requireNonNull(files.remove(start)).bytes();
+        }
+        run(
+                () -> {
+                    writer.delete(starts);
+                    return true;
+                },
+                done -> {});
+    }
+
+    private void survey(List<Long> starts) {
+        if (starts.isEmpty()) {
+            surveyed.complete(null);
+            return;
+        }
+        List<Long> step = starts.subList(0, Math.min(SURVEY_STEP, starts.size()));
+        run(() -> step.stream().map(writer::describe).toList(), found -> {
+            found.stream().filter(file -> files.containsKey(file.start())).forEach(this::put);
+            survey(starts.subList(step.size(), starts.size()));
+        });
+    }
+
+    private void put(StoredFile file) {
+        StoredFile before = files.put(file.start(), file);
+        bytes += file.bytes() - (before == null ? 0 : before.bytes());
+    }
+
+    private <T> void run(Callable<T> job, Consumer<T> then) {
+        Futures.whenDone(loop, worker.submit(job), then, loop::fail);
+    }
+}

@@ -1,0 +1,69 @@
+package braid.history;
+
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.model.Position;
+import braid.model.Run;
+import braid.wire.Bytes;
+import braid.wire.Records;
+import java.util.List;
+
+/**
+ * A shard's history as of one seal, as its checkpoint records it. It depends on the log alone, so it is the same on
+ * every replica, and it lists no files, so it does not grow with history.
+ *
+ * <p>A file holds the changes after its <em>start</em>, which is the stamp of the last change of the file before. So
+ * the files form a chain, which is kept from the one that holds what follows {@code trimmedThrough}.
+ *
+ * @param through the stamp of the last sealed change
+ * @param openStart the start of the open file, which takes the next window
+ * @param openWindows the number of windows in the open file; while there are none, it need not exist
+ * @param openFirstStamp the stamp of the first change in the open file, or 0
+ * @param trimmedThrough ended files that lie wholly at or below this stamp are gone
+ * @param encodedTips where each partition's log ends. With these here, no damaged file can keep a shard from starting
+ */
+public record Manifest(
+        int version,
+        long through,
+        long openStart,
+        int openWindows,
+        long openFirstStamp,
+        long trimmedThrough,
+        Bytes encodedTips) {
+    public static final Manifest EMPTY = new Manifest(HistoryFile.VERSION, 0, 0, 0, 0, 0, Bytes.EMPTY);
+
+    public static Manifest decode(Bytes state) {
+        Manifest manifest = Records.decode(Manifest.class, Bytes.of(state.copy())); // Let go of the enclosing buffer.
+        if (manifest.version != HistoryFile.VERSION) {
+            throw new BraidException(
+                    ErrorCode.UNSUPPORTED_VERSION,
+                    "This history has format %d, but this release of Braid reads format %d. Run the release that wrote it."
+                            .formatted(manifest.version, HistoryFile.VERSION));
+        }
+        return manifest;
+    }
+
+    public Bytes encode() {
+        return Records.encode(Manifest.class, this);
+    }
+
+    public List<Position> tips() {
+        return Tips.decode(encodedTips);
+    }
+
+    Manifest withWindow(List<Run> runs, List<Position> tips) {
+        long last = runs.get(runs.size() - 1).stamp();
+        long first = openWindows == 0 ? runs.get(0).stamp() : openFirstStamp;
+        return new Manifest(version, last, openStart, openWindows + 1, first, trimmedThrough, Tips.encode(tips));
+    }
+
+    Manifest withFileEnded() {
+        return new Manifest(version, through, through, 0, 0, trimmedThrough, encodedTips);
+    }
+
+    /** Never reaches into the open file, or that file would vanish on ending, with no log entry to say so. */
+    Manifest withTrim(long stamp) {
+        long trimmed = Math.max(trimmedThrough, Math.min(stamp, openStart));
+        return new Manifest(version, through, openStart, openWindows, openFirstStamp, trimmed, encodedTips);
+    }
+}

@@ -1,0 +1,39 @@
+package braid.history;
+
+import braid.model.Run;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One step of a history on its way to the disk: a window, the end of a file, both, or neither.
+ *
+ * @param nowMillis this node's clock when the step was taken
+ */
+record Seal(Manifest before, List<Run> runs, Manifest after, long nowMillis, CompletableFuture<Manifest> done) {
+    boolean endsFile() {
+        return after.openStart() != before.openStart();
+    }
+
+    boolean needsDisk() {
+        return !runs.isEmpty() || endsFile();
+    }
+
+    /** Runs on the writer's worker. May be repeated after a failure. */
+    StoredFile write(int shard, HistoryWriter writer) throws IOException {
+        long start = before.openStart();
+        int windows = before.openWindows();
+        if (!runs.isEmpty()) {
+            if (windows == 0) {
+                writer.write(
+                        start, 0, HistoryFile.encodeHeader(new HistoryFile.Header(shard, start, before.encodedTips())));
+            }
+            writer.write(start, ++windows, WindowEncoder.encode(before.through(), runs));
+            StoredFile file = writer.sync(start, windows == 1);
+            if (!endsFile()) {
+                return file;
+            }
+        }
+        return writer.end(start, windows, nowMillis);
+    }
+}

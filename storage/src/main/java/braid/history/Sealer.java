@@ -1,0 +1,128 @@
+package braid.history;
+
+import braid.host.Disk;
+import braid.link.Futures;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Writes one shard's seals in order. One that meets a full disk or a damaged file waits, and tries again. */
+final class Sealer {
+    private static final int BACKED_UP_SEALS = 16;
+    private static final long RETRY_MICROS = 250_000;
+
+    private final Archive archive;
+    private final int shard;
+    private final HistoryWriter writer;
+    private final BiConsumer<Manifest, @Nullable StoredFile> onDurable;
+    private final Consumer<DamageException> onDamage;
+    private final ArrayDeque<Seal> queue = new ArrayDeque<>();
+    private boolean busy;
+    private boolean diskFull;
+
+    Sealer(
+            Archive archive,
+            int shard,
+            HistoryWriter writer,
+            BiConsumer<Manifest, @Nullable StoredFile> onDurable,
+            Consumer<DamageException> onDamage) {
+        this.archive = archive;
+        this.shard = shard;
+        this.writer = writer;
+        this.onDurable = onDurable;
+        this.onDamage = onDamage;
+    }
+
+    void add(Seal seal) {
+        queue.add(seal);
+        if (!busy) {
+            busy = true;
+            archive.loop().execute(this::next);
+        }
+    }
+
+    boolean isBackedUp() {
+        return diskFull || queue.size() >= BACKED_UP_SEALS;
+    }
+
+    /** Returns the files that the log has ended, but the disk not yet. Their sizes are not known. */
+    List<StoredFile> filesEnding() {
+        return queue.stream()
+                .filter(Seal::endsFile)
+                .map(seal -> new StoredFile(seal.before().openStart(), seal.after().openStart(), 0, seal.nowMillis()))
+                .toList();
+    }
+
+    /** Gives up the waiting seals, because the history that they belong to is being replaced or deleted. */
+    void abandon() {
+        List<Seal> abandoned = List.copyOf(queue);
+        queue.clear();
+        for (Seal seal : abandoned) {
+            seal.done()
+                    .completeExceptionally(new BraidException(
+                            ErrorCode.UNAVAILABLE, "The history of shard " + shard + " was replaced or removed."));
+        }
+    }
+
+    private void next() {
+        while (!queue.isEmpty() && !queue.element().needsDisk()) {
+            finish(null);
+        }
+        Seal seal = queue.peek();
+        if (seal == null) {
+            busy = false;
+            diskFull = false;
+            return;
+        }
+        CompletableFuture<Runnable> outcome = archive.writer(shard)
+                .submit(() -> seal.write(shard, writer))
+                .handle((file, error) -> () -> onWritten(seal, file, error));
+        Futures.whenDone(archive.loop(), outcome, Runnable::run, archive.loop()::fail);
+    }
+
+    private void onWritten(Seal seal, @Nullable StoredFile file, @Nullable Throwable error) {
+        Throwable cause = error == null ? null : Futures.cause(error);
+        diskFull = cause instanceof Disk.FullException;
+        if (cause != null && !diskFull && !(cause instanceof DamageException)) {
+            archive.loop().fail(cause);
+        } else if (queue.isEmpty() || queue.element().done() != seal.done()) {
+            next(); // It was abandoned meanwhile.
+        } else if (cause == null) {
+            finish(file);
+            next();
+        } else {
+            skipTrimmed();
+            if (cause instanceof DamageException damage) {
+                onDamage.accept(damage);
+            } else {
+                archive.onDiskFull();
+            }
+            archive.loop().schedule(RETRY_MICROS, this::next);
+        }
+    }
+
+    /** Passes over the seals of files that a later entry has trimmed already: neither room nor a repair may come. */
+    private void skipTrimmed() {
+        long trimmedThrough = queue.getLast().after().trimmedThrough();
+        long firstKept = queue.stream()
+                .mapToLong(seal -> seal.after().openStart())
+                .filter(start -> start <= trimmedThrough)
+                .max()
+                .orElse(0);
+        while (!queue.isEmpty() && queue.element().before().openStart() < firstKept) {
+            Seal seal = queue.element();
+            finish(StoredFile.unended(seal.before().openStart(), 0)); // Listed, so that any remains get deleted.
+        }
+    }
+
+    private void finish(@Nullable StoredFile file) {
+        Seal seal = queue.remove();
+        onDurable.accept(seal.after(), file);
+        seal.done().complete(seal.after());
+    }
+}

@@ -1,0 +1,60 @@
+package braid.history;
+
+import braid.model.PartitionSet;
+import java.util.Arrays;
+import java.util.List;
+import java.util.TreeMap;
+
+/**
+ * The readiness set of one file: for each partition in it, the windows that hold some of its changes. A reader whose
+ * partitions are not listed skips the whole file.
+ *
+ * @param ends the stamp of each window's last change
+ * @param offsets where each window starts
+ * @param masks for each of the {@code partitions}, a bit for each window
+ */
+record Summary(int shard, long start, long[] ends, long[] offsets, long[] partitions, long[] masks) {
+    static final int MAX_WINDOWS = Long.SIZE;
+
+    static Summary of(int shard, long start, List<Window> windows) {
+        TreeMap<Long, Long> masks = new TreeMap<>();
+        for (int i = 0; i < windows.size(); i++) {
+            for (Directory.Entry entry : windows.get(i).directory().entries()) {
+                masks.merge(entry.partition(), 1L << i, (a, b) -> a | b);
+            }
+        }
+        return new Summary(
+                shard,
+                start,
+                windows.stream().mapToLong(w -> w.directory().through()).toArray(),
+                windows.stream().mapToLong(Window::offset).toArray(),
+                masks.keySet().stream().mapToLong(id -> id).toArray(),
+                masks.values().stream().mapToLong(mask -> mask).toArray());
+    }
+
+    /** Returns the stamp of the last change before a window. */
+    long after(int window) {
+        return window == 0 ? start : ends[window - 1];
+    }
+
+    long through() {
+        return after(ends.length);
+    }
+
+    /** Returns the window that holds what follows a stamp. */
+    int windowAfter(long stamp) {
+        int at = Arrays.binarySearch(ends, stamp);
+        return at >= 0 ? at + 1 : -at - 1;
+    }
+
+    /** Returns a bit for each window that holds any of the wanted partitions. */
+    long windowsOf(PartitionSet wanted) {
+        long windows = 0;
+        for (int i = 0; i < partitions.length; i++) {
+            if ((masks[i] & ~windows) != 0 && wanted.contains(partitions[i])) {
+                windows |= masks[i];
+            }
+        }
+        return windows;
+    }
+}

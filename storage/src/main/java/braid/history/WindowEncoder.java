@@ -1,0 +1,89 @@
+package braid.history;
+
+import braid.history.Directory.Block;
+import braid.history.Directory.Entry;
+import braid.model.PartitionIds;
+import braid.model.Run;
+import braid.wire.ByteWriter;
+import braid.wire.Bytes;
+import braid.wire.Compression;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.agrona.collections.Long2ObjectHashMap;
+
+/** Turns a window's runs into its stored form: a {@link Directory}, then blocks of runs grouped by partition. */
+final class WindowEncoder {
+    /** The most that the reader of one partition expands for the sake of its neighbours. */
+    private static final int BLOCK_BYTES = 16 << 10;
+
+    private final long after;
+    private final List<Block> blocks = new ArrayList<>();
+    private final List<Bytes> stored = new ArrayList<>();
+    private final List<Entry> entries = new ArrayList<>();
+    private final ByteWriter raw = new ByteWriter(2 * BLOCK_BYTES);
+
+    private WindowEncoder(long after) {
+        this.after = after;
+    }
+
+    /** Encodes runs, given in stream order, that follow the stamp {@code after}. */
+    static Bytes encode(long after, List<Run> runs) {
+        Long2ObjectHashMap<List<Run>> byPartition = new Long2ObjectHashMap<>();
+        for (Run run : runs) {
+            byPartition
+                    .computeIfAbsent(run.partition(), (long partition) -> new ArrayList<>())
+                    .add(run);
+        }
+        long[] partitions = byPartition.keySet().stream().mapToLong(id -> id).toArray();
+        Arrays.sort(partitions);
+        WindowEncoder encoder = new WindowEncoder(after);
+        for (long partition : partitions) {
+            encoder.add(partition, byPartition.get(partition));
+        }
+        return encoder.finish(runs.get(runs.size() - 1).stamp());
+    }
+
+    private void add(long partition, List<Run> log) {
+        long bytes = 0;
+        for (Run run : log) {
+            bytes += run.changes().length();
+        }
+        // Tables never share a block, so the reader of a quiet table does not pay for a busy one.
+        if (!entries.isEmpty()
+                && (raw.size() + bytes > BLOCK_BYTES
+                        || PartitionIds.table(partition)
+                                != PartitionIds.table(entries.get(0).partition()))) {
+            endBlock();
+        }
+        int start = raw.size();
+        long stamp = after;
+        for (Run run : log) {
+            raw.writeVarint(run.stamp() - stamp);
+            raw.writeVarint(run.count());
+            raw.writeSized(run.changes());
+            stamp = run.stamp();
+        }
+        long lastSequence = log.get(log.size() - 1).lastSequence();
+        long changes = lastSequence - log.get(0).firstSequence() + 1;
+        entries.add(new Entry(partition, stamp, lastSequence, changes, raw.size() - start));
+    }
+
+    private void endBlock() {
+        Bytes block = Compression.compress(raw.view());
+        stored.add(block);
+        blocks.add(new Block(block.length(), block.checksum(), List.copyOf(entries)));
+        entries.clear();
+        raw.clear();
+    }
+
+    private Bytes finish(long through) {
+        endBlock();
+        Directory directory = new Directory(after, through, blocks);
+        Bytes encoded = directory.encode();
+        ByteWriter out = new ByteWriter(Frames.OVERHEAD + encoded.length() + directory.blockBytes());
+        Frames.write(out, encoded);
+        stored.forEach(out::writeRaw);
+        return out.view();
+    }
+}

@@ -1,0 +1,129 @@
+package braid.readiness;
+
+import static braid.model.Invariants.check;
+
+import braid.model.PartitionSet;
+import braid.model.Position;
+import braid.model.Run;
+import braid.model.Stamps;
+import braid.wire.Bytes;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.agrona.collections.Long2ObjectHashMap;
+
+/** What memory holds of a shard's partition logs: where each one ends, and their recent runs. */
+public final class LiveLogs {
+    private final Long2ObjectHashMap<PartitionLog> logs = new Long2ObjectHashMap<>(8, 0.8f);
+    private final RunBuffer runs = new RunBuffer();
+    private final ReadinessSet readiness;
+    private final Visits visits;
+    private long lastStamp = Stamps.NONE;
+    private long lastPartition;
+    private long forgottenThrough;
+
+    /** Continues logs that end at these {@link #tips()}, with none of their runs in memory. */
+    public LiveLogs(List<Position> tips, Visits visits) {
+        this(tips, visits, new ReadinessSet());
+    }
+
+    LiveLogs(List<Position> tips, Visits visits, ReadinessSet readiness) {
+        this.visits = visits;
+        this.readiness = readiness;
+        for (Position tip : tips) {
+            advance(tip.stamp(), tip.partition()).lastSequence = tip.sequence();
+        }
+        forgottenThrough = lastStamp;
+    }
+
+    /** Adds the shard's next run in stream order, and returns its first sequence number. */
+    public long append(long stamp, long partition, int count, Bytes changes) {
+        PartitionLog log = advance(stamp, partition);
+        long firstSequence = log.lastSequence + 1;
+        log.lastSequence += count;
+        log.newestRun = runs.add(stamp, partition, firstSequence, count, changes, log.newestRun);
+        return firstSequence;
+    }
+
+    /** Returns whether memory has all of these partitions' changes after a position, as it does if there are none. */
+    public boolean covers(PartitionSet partitions, Position after) {
+        return after.completeStamp() >= forgottenThrough || !readiness.isAnyReadyAfter(after, partitions);
+    }
+
+    /** Offers the runs after a position that memory {@link #covers}, visiting only the partitions that have some. */
+    public void read(PartitionSet partitions, Position after, Harvest harvest) {
+        List<PartitionLog> ready = readiness.readyAfter(after, partitions);
+        if (ready.isEmpty()) {
+            return;
+        }
+        long first = runs.firstAfter(after);
+        BitSet news = new BitSet();
+        for (PartitionLog log : ready) {
+            int found = 0;
+            for (long run = log.newestRun; run >= first; run = runs.previous(run)) {
+                news.set((int) (run - first));
+                found++;
+            }
+            visits.count(found);
+        }
+        int next = news.nextSetBit(0);
+        while (next >= 0 && harvest.add(runs.get(first + next))) {
+            next = news.nextSetBit(next + 1);
+        }
+    }
+
+    /** Returns the sum of these partitions' sequence numbers at the end of a stamp that memory {@link #covers}. */
+    public long countThrough(PartitionSet partitions, long stamp) {
+        long count = 0;
+        for (PartitionLog log : readiness.readyAfter(Position.START, partitions)) {
+            count += log.lastSequence;
+        }
+        Harvest later = new Harvest(Long.MAX_VALUE, Long.MAX_VALUE);
+        read(partitions, Position.endOf(stamp), later);
+        return count - later.runs().stream().mapToLong(Run::count).sum();
+    }
+
+    /** Returns every partition's runs after a stamp, in stream order: the window to seal. */
+    public List<Run> runsAfter(long stamp) {
+        check(stamp >= forgottenThrough, "runs were forgotten before they were sealed", stamp, forgottenThrough);
+        List<Run> window = new ArrayList<>();
+        for (long run = runs.firstAfter(Position.endOf(stamp)); run < runs.end(); run++) {
+            window.add(runs.get(run));
+        }
+        return window;
+    }
+
+    /** Returns the position of each partition's last change, in stream order. */
+    public List<Position> tips() {
+        return readiness.tips();
+    }
+
+    /** Returns the stamp of the last change. */
+    public long lastStamp() {
+        return lastStamp;
+    }
+
+    /** Frees the runs up to a stamp. Their partitions stay in the readiness set. */
+    public void forgetThrough(long stamp) {
+        if (stamp > forgottenThrough) {
+            forgottenThrough = stamp;
+            runs.dropBefore(runs.firstAfter(Position.endOf(stamp)));
+        }
+    }
+
+    private PartitionLog advance(long stamp, long partition) {
+        if (stamp < lastStamp || (stamp == lastStamp && partition < lastPartition)) {
+            check(false, "a run is out of stream order", stamp, partition, lastStamp, lastPartition);
+        }
+        lastStamp = stamp;
+        lastPartition = partition;
+        PartitionLog log = logs.get(partition);
+        if (log == null) {
+            log = new PartitionLog(partition);
+            logs.put(partition, log);
+        }
+        log.lastStamp = stamp;
+        readiness.onChanged(log);
+        return log;
+    }
+}

@@ -1,0 +1,33 @@
+package braid.readiness;
+
+import braid.model.Position;
+import org.jspecify.annotations.Nullable;
+
+/** The end of one partition's log. This is all that an idle partition costs, and one never written has none. */
+final class PartitionLog {
+    final long partition;
+    long lastStamp;
+    long lastSequence;
+
+    /** The number of its newest run in the {@link RunBuffer}, from which each run leads to the one before. */
+    long newestRun = RunBuffer.NONE;
+
+    /** Its neighbours in the {@link ReadinessSet}. */
+    @Nullable
+    PartitionLog newer;
+
+    @Nullable
+    PartitionLog older;
+
+    PartitionLog(long partition) {
+        this.partition = partition;
+    }
+
+    boolean changedAfter(Position position) {
+        return position.isBefore(lastStamp, partition, lastSequence);
+    }
+
+    Position tip() {
+        return new Position(lastStamp, partition, lastSequence);
+    }
+}

@@ -1,0 +1,81 @@
+package braid.readiness;
+
+import braid.model.PartitionSet;
+import braid.model.Position;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shard's partitions in the order of their last change, newest first.
+ *
+ * <pre>
+ *   newest -> p7 @ 95 -> p2 @ 95 -> p9 @ 91 -> p4 @ 60 -> p1 @ 12 -> ...
+ *             '---- ready for a reader at 90 ---'   '- not ready; the walk ends at p4
+ * </pre>
+ *
+ * <p>Changes arrive in stream order, so moving a partition to the front when it changes keeps the list sorted. The
+ * partitions with news for a reader are then a prefix of the list, wherever that reader is. One list therefore serves
+ * every reader, holds nothing for any of them, and has no dirty flag that somebody must clear or could lose.
+ */
+final class ReadinessSet {
+    private @Nullable PartitionLog newest;
+
+    /** Moves a partition that has just changed to the front. */
+    void onChanged(PartitionLog log) {
+        remove(log);
+        log.older = newest;
+        if (newest != null) {
+            newest.newer = log;
+        }
+        newest = log;
+    }
+
+    /** Returns exactly those of the wanted partitions that have a change after a position. */
+    List<PartitionLog> readyAfter(Position position, PartitionSet wanted) {
+        return readyAfter(position, wanted, Integer.MAX_VALUE);
+    }
+
+    boolean isAnyReadyAfter(Position position, PartitionSet wanted) {
+        return !readyAfter(position, wanted, 1).isEmpty();
+    }
+
+    /** Returns the position of each partition's last change, in stream order. */
+    List<Position> tips() {
+        List<Position> tips = new ArrayList<>();
+        for (PartitionLog log = newest; log != null; log = log.older) {
+            tips.add(log.tip());
+        }
+        Collections.reverse(tips);
+        return tips;
+    }
+
+    /** Takes a partition out of the list, if it is there. */
+    void remove(PartitionLog log) {
+        if (log == newest) {
+            newest = log.older;
+        }
+        if (log.newer != null) {
+            log.newer.older = log.older;
+        }
+        if (log.older != null) {
+            log.older.newer = log.newer;
+        }
+        log.newer = null;
+        log.older = null;
+    }
+
+    private List<PartitionLog> readyAfter(Position position, PartitionSet wanted, int atMost) {
+        List<PartitionLog> ready = new ArrayList<>();
+        for (PartitionLog log = newest; log != null && log.changedAfter(position); log = log.older) {
+            if (wanted.contains(log.partition)) {
+                ready.add(log);
+                if (ready.size() == atMost) {
+                    break;
+                }
+            }
+        }
+        return ready;
+    }
+}

@@ -1,0 +1,101 @@
+package braid.readiness;
+
+import braid.model.Position;
+import braid.model.Run;
+import braid.wire.Bytes;
+import java.util.Arrays;
+
+/**
+ * A shard's recent runs, numbered as they arrive. They arrive in stream order, so sorting by number merges partitions.
+ * Each run names the previous one of its partition, which threads all the partitions' logs through one buffer.
+ *
+ * <p>Runs are rows of numbers, not objects: they live for seconds, and the garbage collector would copy each one.
+ */
+final class RunBuffer {
+    /** Below every run's number. */
+    static final long NONE = -1;
+
+    private static final int STAMP = 0;
+    private static final int PARTITION = 1;
+    private static final int FIRST_SEQUENCE = 2;
+    private static final int COUNT = 3;
+    private static final int OFFSET_AND_LENGTH = 4;
+    private static final int PREVIOUS = 5;
+    private static final int ROW = 6;
+
+    private final Arena arena = new Arena();
+    private long[] rows = new long[0];
+    private byte[][] arrays = new byte[0][];
+    private long first;
+    private long end;
+
+    /** Copies a run in, and returns its number. */
+    long add(long stamp, long partition, long firstSequence, int count, Bytes changes, long previous) {
+        if (index(end) == arrays.length) {
+            dropBefore(first);
+        }
+        Bytes copy = arena.copy(changes);
+        arrays[index(end)] = copy.array();
+        int row = index(end) * ROW;
+        rows[row + STAMP] = stamp;
+        rows[row + PARTITION] = partition;
+        rows[row + FIRST_SEQUENCE] = firstSequence;
+        rows[row + COUNT] = count;
+        rows[row + OFFSET_AND_LENGTH] = (long) copy.offset() << 32 | copy.length();
+        rows[row + PREVIOUS] = previous;
+        return end++;
+    }
+
+    Run get(long run) {
+        long place = field(run, OFFSET_AND_LENGTH);
+        return new Run(
+                field(run, STAMP),
+                field(run, PARTITION),
+                field(run, FIRST_SEQUENCE),
+                (int) field(run, COUNT),
+                new Bytes(arrays[index(run)], (int) (place >> 32), (int) place));
+    }
+
+    /** Returns the number of the same partition's run before this one, which may have been dropped. */
+    long previous(long run) {
+        return field(run, PREVIOUS);
+    }
+
+    /** Returns the number that the next run will get. */
+    long end() {
+        return end;
+    }
+
+    /** Returns the number of the first run that ends after a position, or {@link #end()}. */
+    long firstAfter(Position position) {
+        long low = first;
+        long high = end;
+        while (low < high) {
+            long run = (low + high) >>> 1;
+            long lastSequence = field(run, FIRST_SEQUENCE) + field(run, COUNT) - 1;
+            if (position.isBefore(field(run, STAMP), field(run, PARTITION), lastSequence)) {
+                high = run;
+            } else {
+                low = run + 1;
+            }
+        }
+        return low;
+    }
+
+    /** Keeps the runs from this one on, with room for as many again. */
+    void dropBefore(long run) {
+        int from = index(run);
+        int to = from + 2 * (int) (end - run) + 8;
+        rows = Arrays.copyOfRange(rows, from * ROW, to * ROW);
+        arrays = Arrays.copyOfRange(arrays, from, to);
+        first = run;
+    }
+
+    private long field(long run, int field) {
+        return rows[index(run) * ROW + field];
+    }
+
+    private int index(long run) {
+        return (int) (run - first);
+    }
+}
