@@ -1,6 +1,130 @@
 package braid.client;
 
-/** Manages tables, feeds and nodes. */
+import braid.link.Request;
+import braid.model.Feed;
+import braid.protocol.AdminProtocol.CheckReady;
+import braid.protocol.AdminProtocol.ClusterStatus;
+import braid.protocol.AdminProtocol.CreateFeed;
+import braid.protocol.AdminProtocol.CreateTable;
+import braid.protocol.AdminProtocol.Created;
+import braid.protocol.AdminProtocol.DrainNode;
+import braid.protocol.AdminProtocol.DropFeed;
+import braid.protocol.AdminProtocol.Feeds;
+import braid.protocol.AdminProtocol.GetStatus;
+import braid.protocol.AdminProtocol.GetTicket;
+import braid.protocol.AdminProtocol.ListFeeds;
+import braid.protocol.AdminProtocol.RecoverShard;
+import braid.protocol.AdminProtocol.Recovered;
+import braid.protocol.AdminProtocol.RemoveNode;
+import braid.protocol.AdminProtocol.Reshape;
+import braid.protocol.AdminProtocol.Reshaped;
+import braid.protocol.AdminProtocol.Shape;
+import braid.wire.Message;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
+
+/**
+ * Manages tables, feeds and nodes. Each call is retried through passing failures until the client's timeout, and takes
+ * effect at most once.
+ */
 public final class Admin {
-    Admin(BraidClient client) {}
+    /** Asks for the default number of streams: a third of the cluster's shards, and at most one a partition. */
+    public static final int DEFAULT_STREAMS = 0;
+
+    private final BraidClient client;
+
+    Admin(BraidClient client) {
+        this.client = client;
+    }
+
+    /** Creates a table that is partitioned by the whole key, and returns the feed of the same name. */
+    public CompletableFuture<Feed> createTable(String name, int partitions) {
+        return createTable(name, partitions, "", DEFAULT_STREAMS);
+    }
+
+    /**
+     * Creates a table, and returns the feed of the same name.
+     *
+     * @param delimiter if not empty, only a key's start, up to and including the first delimiter, picks its partition
+     */
+    public CompletableFuture<Feed> createTable(String name, int partitions, String delimiter, int streams) {
+        return once(ticket -> new CreateTable(ticket, name, partitions, delimiter, streams))
+                .thenApply(Created::feed);
+    }
+
+    public CompletableFuture<Feed> createFeed(String name, List<String> tables, int streams) {
+        return createFeed(name, tables, List.of(), streams);
+    }
+
+    /** Creates a feed over the history that the tables have. With prefixes, it has only the keys that start so. */
+    public CompletableFuture<Feed> createFeed(String name, List<String> tables, List<String> prefixes, int streams) {
+        return once(ticket -> new CreateFeed(ticket, name, tables, prefixes, streams))
+                .thenApply(Created::feed);
+    }
+
+    /** Returns every table and feed, by name; see {@link Feed#isTable()}. */
+    public CompletableFuture<List<Feed>> list() {
+        return client.call(new ListFeeds()).thenApply(Feeds::feeds);
+    }
+
+    /** Drops a feed. Its readers get an error, and its tables keep their changes. */
+    public CompletableFuture<Void> dropFeed(String name) {
+        return client.describe(name)
+                .thenCompose(feed -> client.call(new DropFeed(feed.id())))
+                .thenAccept(done -> {});
+    }
+
+    /** Moves partitions between a feed's streams, changes their number, or evens out their load. */
+    public CompletableFuture<Reshaped> reshape(String feed, Shape shape) {
+        return once(ticket -> new Reshape(ticket, feed, shape, false));
+    }
+
+    /** Says what {@link #reshape} would do now. */
+    public CompletableFuture<Reshaped> previewReshape(String feed, Shape shape) {
+        return client.call(new Reshape(0, feed, shape, true));
+    }
+
+    public CompletableFuture<Reshaped> resize(String feed, int streams) {
+        return reshape(feed, new Shape.Resize(streams));
+    }
+
+    /** Asks every node how it is. Works while the catalog has no majority. */
+    public CompletableFuture<ClusterStatus> status() {
+        return client.call(new GetStatus());
+    }
+
+    /** Completes once the cluster is {@link ClusterStatus#healthy()}. At the timeout, the failure says why it is not. */
+    public CompletableFuture<ClusterStatus> awaitReady() {
+        return client.call(new CheckReady());
+    }
+
+    /** Starts to move every replica off a node, which may be dead. {@link #status()} shows the progress. */
+    public CompletableFuture<Void> drain(int node) {
+        return client.call(new DrainNode(node, true)).thenAccept(done -> {});
+    }
+
+    /** Lets a drained node take its share of the replicas again. */
+    public CompletableFuture<Void> cancelDrain(int node) {
+        return client.call(new DrainNode(node, false)).thenAccept(done -> {});
+    }
+
+    /** Drains a node and retires its id. If the copying outlasts the timeout, fails with {@code BUSY}: call again. */
+    public CompletableFuture<Void> remove(int node) {
+        return client.call(new RemoveNode(node)).thenAccept(done -> {});
+    }
+
+    /** Says what {@link #recover} would keep and put at risk. */
+    public CompletableFuture<Recovered> previewRecovery(int shard) {
+        return client.call(new RecoverShard(0, shard, true));
+    }
+
+    /** Forces a shard that has lost its majority back to life. Acknowledged changes may be lost, and readers are told. */
+    public CompletableFuture<Recovered> recover(int shard) {
+        return once(ticket -> new RecoverShard(ticket, shard, false));
+    }
+
+    private <R extends Message> CompletableFuture<R> once(LongFunction<Request<R>> request) {
+        return client.call(new GetTicket()).thenCompose(ticket -> client.call(request.apply(ticket.number())));
+    }
 }

@@ -1,0 +1,175 @@
+package braid.protocol;
+
+import braid.link.LinkProtocol.Done;
+import braid.link.Request;
+import braid.model.Feed;
+import braid.wire.Message;
+import braid.wire.Tag;
+import braid.wire.Vocabulary;
+import java.util.List;
+
+/**
+ * Managing tables, feeds and nodes. Tags 120 to 159.
+ *
+ * <p>Every request is safe to repeat. One that would otherwise act twice carries a {@link Ticket}, which the catalog
+ * keeps with the result, so a repeat gets the first answer.
+ */
+public final class AdminProtocol implements Vocabulary.Protocol {
+    @Tag(120)
+    public record GetTicket() implements Request<Ticket> {}
+
+    @Tag(121)
+    public record Ticket(long number) implements Message {}
+
+    /** Creates a table; with 0 {@code streams}, its own feed gets the default number. */
+    @Tag(122)
+    public record CreateTable(long ticket, String name, int partitions, String delimiter, int streams)
+            implements Request<Created> {}
+
+    /** Creates a feed; with 0 {@code streams}, it gets the default number. */
+    @Tag(123)
+    public record CreateFeed(long ticket, String name, List<String> tables, List<String> prefixes, int streams)
+            implements Request<Created> {}
+
+    @Tag(124)
+    public record Created(Feed feed) implements Message {}
+
+    @Tag(125)
+    public record ListFeeds() implements Request<Feeds> {}
+
+    /** Every table and feed, by name. */
+    @Tag(126)
+    public record Feeds(List<Feed> feeds) implements Message {}
+
+    @Tag(127)
+    public record DropFeed(int feed) implements Request<Done> {}
+
+    /** Gives a feed a new layout, or with {@code preview} only says what that would be. */
+    @Tag(128)
+    public record Reshape(long ticket, String feed, Shape shape, boolean preview) implements Request<Reshaped> {}
+
+    /** The ways to ask for a new layout. */
+    public sealed interface Shape {
+        /** Moves partitions of one table to a stream. The name may be empty if the feed has no other table. */
+        @Tag(1)
+        record Move(String table, List<Span> partitions, int to) implements Shape {}
+
+        /** Moves a share, from 1 to 100 percent, of one stream's partitions to another. */
+        @Tag(2)
+        record Share(int from, int percent, int to) implements Shape {}
+
+        @Tag(3)
+        record Resize(int streams) implements Shape {}
+
+        /** Evens out the streams by the changes that they carried lately. */
+        @Tag(4)
+        record Rebalance(int windowSeconds) implements Shape {}
+    }
+
+    /** The partitions from {@code first} to {@code last}, both included. */
+    public record Span(int first, int last) {}
+
+    /**
+     * What a new layout changed, or would change.
+     *
+     * @param feed as it is now
+     * @param stamp where the layout took effect; 0 for a preview, and if nothing had to change
+     * @param streams every stream that exists before or after
+     */
+    @Tag(129)
+    public record Reshaped(Feed feed, long stamp, long partitionsMoved, List<StreamChange> streams)
+            implements Message {}
+
+    /** One stream before and after. The changes are those in a rebalance's window, and otherwise 0. */
+    public record StreamChange(
+            int stream, long partitionsBefore, long partitionsAfter, long changesBefore, long changesAfter) {}
+
+    /** Asks every node how it is. Needs no catalog leader. */
+    @Tag(130)
+    public record GetStatus() implements Request<ClusterStatus> {}
+
+    /**
+     * The cluster as its nodes report it.
+     *
+     * @param cluster the cluster's id, or 0 before it is founded
+     * @param available every shard takes writes and serves reads
+     * @param healthy and every node is up, every replica trusted and in place, and every shard has its preferred leader
+     * @param shards the catalog, as shard -1, and then the others
+     * @param problems a sentence for each thing that is not healthy
+     */
+    @Tag(131)
+    public record ClusterStatus(
+            long cluster,
+            boolean available,
+            boolean healthy,
+            List<NodeStatus> nodes,
+            List<ShardStatus> shards,
+            List<String> problems)
+            implements Message {}
+
+    /**
+     * One node. The counts leave out the catalog.
+     *
+     * @param lost it stayed dead for so long that its replicas are rebuilt elsewhere
+     * @param neededBy the shards that would lose their majority if it stopped now
+     */
+    public record NodeStatus(
+            int id,
+            String address,
+            String http,
+            String kafka,
+            String zone,
+            boolean up,
+            boolean draining,
+            boolean lost,
+            boolean diskFull,
+            int replicas,
+            int leads,
+            List<Integer> neededBy) {}
+
+    /**
+     * One shard.
+     *
+     * @param leader the node that leads a majority, or -1
+     * @param replicas the preferred leader first
+     * @param movingTo where its replicas will be after the copying that is under way, or empty
+     * @param waitingFor the nodes whose replicas are down, not trusted yet, or in the way of an election
+     * @param stalls without a leader, the streams that wait for it
+     */
+    public record ShardStatus(
+            int shard,
+            int leader,
+            List<Integer> replicas,
+            List<Integer> movingTo,
+            List<Integer> waitingFor,
+            List<Stalled> stalls) {}
+
+    public record Stalled(String feed, List<Integer> streams) {}
+
+    /** Succeeds if the cluster is {@link ClusterStatus#healthy}, and is otherwise refused with a retry hint. */
+    @Tag(132)
+    public record CheckReady() implements Request<ClusterStatus> {}
+
+    /** Starts to move every replica off a node, or with {@code draining} false lets it take its share again. */
+    @Tag(133)
+    public record DrainNode(int node, boolean draining) implements Request<Done> {}
+
+    /** Drains a node and then forgets it. Refused with a retry hint while it still holds a replica. */
+    @Tag(134)
+    public record RemoveNode(int node) implements Request<Done> {}
+
+    /** Forces a shard without a majority back to life from its best replica, or only says what that would do. */
+    @Tag(135)
+    public record RecoverShard(long ticket, int shard, boolean preview) implements Request<Recovered> {}
+
+    /**
+     * A forced recovery, or its preview.
+     *
+     * @param survivor the node whose log is kept
+     * @param stamp the last stamp in that log; acknowledged changes above it are lost
+     * @param missing the nodes that are down or have lost their replica, and may have had more
+     */
+    @Tag(136)
+    public record Recovered(int shard, int survivor, long stamp, List<Integer> missing, List<Stalled> streams)
+            implements Message {}
+}
