@@ -12,7 +12,7 @@
     <dependencies>
         <dependency>
             <groupId>braid</groupId>
-            <artifactId>braid-node</artifactId>
+            <artifactId>braid-local</artifactId>
             <version>${project.version}</version>
         </dependency>
         <dependency>
@@ -22,7 +22,7 @@
         </dependency>
         <dependency>
             <groupId>braid</groupId>
-            <artifactId>braid-host</artifactId>
+            <artifactId>braid-http</artifactId>
             <version>${project.version}</version>
         </dependency>
         <dependency>

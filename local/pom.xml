@@ -16,4 +16,16 @@
             <version>${project.version}</version>
         </dependency>
     </dependencies>
+
+    <build>
+        <resources>
+            <resource>
+                <directory>../release/conf</directory>
+                <targetPath>braid/local</targetPath>
+                <includes>
+                    <include>node.options</include>
+                </includes>
+            </resource>
+        </resources>
+    </build>
 </project>

@@ -32,6 +32,11 @@ import picocli.CommandLine.UnmatchedArgumentException;
         },
         subcommands = {
             // One command a line, in the order of the help.
+            ClusterCommand.class,
+            NodeCommand.class,
+            PutCommand.class,
+            DeleteCommand.class,
+            TailCommand.class,
         })
 public final class Braid {
     static final int FAILED = 1;

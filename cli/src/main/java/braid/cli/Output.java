@@ -1,9 +1,7 @@
 package braid.cli;
 
+import braid.json.Json;
 import braid.model.BraidException;
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import java.io.PrintStream;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,17 +22,12 @@ final class Output {
 
     /** Prints {@code text}, or else {@code data}: records, lists and maps, with their names in snake case. */
     void print(Object data, String text) {
-        out.println(json ? toJson(data) : text.stripTrailing());
+        out.println(json ? Json.write(data) : text.stripTrailing());
     }
 
     void error(BraidException error) {
-        record Failure(String code, String message, boolean retryable, int retryAfterMs) {}
-        record Reply(Failure error) {}
         String retry = error.isRetryable() ? " (Retry after " + error.retryAfterMillis() + " ms.)" : "";
-        print(
-                new Reply(new Failure(
-                        error.code().name(), error.getMessage(), error.isRetryable(), error.retryAfterMillis())),
-                "error " + error.code() + ": " + error.getMessage() + retry);
+        print(Json.ErrorReply.of(error), "error " + error.code() + ": " + error.getMessage() + retry);
     }
 
     /** Lays out rows under headings, in columns as wide as their content. */
@@ -57,15 +50,5 @@ final class Output {
             text.append(row.toString().stripTrailing()).append('\n');
         }
         return text.toString();
-    }
-
-    private static String toJson(Object data) {
-        try {
-            return new ObjectMapper()
-                    .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-                    .writeValueAsString(data);
-        } catch (JsonProcessingException e) {
-            throw new IllegalArgumentException(e);
-        }
     }
 }

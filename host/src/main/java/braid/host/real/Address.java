@@ -29,6 +29,11 @@ public record Address(String host, int port) {
         return NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host);
     }
 
+    /** Returns whether the host stands for every address of the machine, as 0.0.0.0 does. */
+    public boolean isWildcard() {
+        return isNumeric() && resolve().getAddress().isAnyLocalAddress();
+    }
+
     /** Looks the host up, or throws {@code UNAVAILABLE}. */
     public InetSocketAddress resolve() {
         InetSocketAddress resolved = new InetSocketAddress(host, port);

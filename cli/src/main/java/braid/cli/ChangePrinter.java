@@ -1,0 +1,80 @@
+package braid.cli;
+
+import braid.client.Batch;
+import braid.client.Scan;
+import braid.json.ChangeWriter;
+import braid.json.StreamFinder;
+import braid.model.Header;
+import braid.wire.Bytes;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.util.Base64;
+import java.util.regex.Pattern;
+
+/** Prints one line for each change. */
+final class ChangePrinter {
+    /** What would break a line in two, or be taken by a terminal as an order. */
+    private static final Pattern CONTROL = Pattern.compile("[\\p{Cc}\\u2028\\u2029]");
+
+    private final PrintStream out;
+    private final boolean json;
+    private final StreamFinder streams;
+    private final ChangeWriter writer;
+
+    ChangePrinter(PrintStream out, boolean json, StreamFinder streams) throws IOException {
+        this.out = out;
+        this.json = json;
+        this.streams = streams;
+        this.writer = new ChangeWriter(out);
+    }
+
+    /** Prints up to {@code limit} changes, and returns how many. */
+    long print(Batch batch, long limit) throws IOException {
+        streams.onBatch(batch);
+        Scan change = batch.scan();
+        StringBuilder lines = new StringBuilder();
+        long count = 0;
+        for (; count < limit && change.next(); count++) {
+            if (json) {
+                writer.write(
+                        change, streams.streamOf(batch, change), change.cursor().toString());
+                writer.generator().writeRaw('\n');
+            } else {
+                appendLine(lines, change);
+            }
+        }
+        writer.generator().flush();
+        out.print(lines);
+        return count;
+    }
+
+    /** Returns whether whoever read the output has gone, as {@code head} does. */
+    boolean isClosed() {
+        return out.checkError();
+    }
+
+    private void appendLine(StringBuilder line, Scan change) {
+        Bytes value = change.bytes().value();
+        line.append(ChangeWriter.time(change.stamp())).append("  ");
+        line.append(change.table().name()).append(value == null ? "  delete  " : "  put  ");
+        line.append(shown(change.bytes().key()));
+        if (value != null) {
+            line.append("  ").append(shown(value));
+        }
+        for (Header header : change.bytes().headers()) {
+            line.append("  [" + shown(Bytes.utf8(header.name())) + "=" + shown(header.value()) + "]");
+        }
+        line.append('\n');
+    }
+
+    private String shown(Bytes bytes) {
+        if (!writer.isText(bytes)) {
+            return "base64:" + Base64.getEncoder().encodeToString(bytes.copy());
+        }
+        return CONTROL.matcher(bytes.text()).replaceAll(control -> switch (control.group()) {
+            case "\n" -> "\\\\n";
+            case "\t" -> "\\\\t";
+            default -> "\\\\u%04x".formatted((int) control.group().charAt(0));
+        });
+    }
+}

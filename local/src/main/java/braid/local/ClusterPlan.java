@@ -1,0 +1,43 @@
+package braid.local;
+
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+
+/**
+ * The cluster to start.
+ *
+ * @param port node 0's port, or {@link #ANY_PORT}
+ * @param settings for each node, more lines of its configuration file, which may replace the usual ones
+ * @param javaOptions more options for every node's JVM
+ * @param detached whether the nodes outlive the process that starts them
+ */
+public record ClusterPlan(
+        int nodes, int port, IntFunction<Map<String, String>> settings, List<String> javaOptions, boolean detached) {
+    public static final int ANY_PORT = 0;
+
+    /** Returns a plan for nodes on free ports that end with this process, however it ends. */
+    public static ClusterPlan of(int nodes) {
+        return new ClusterPlan(nodes, ANY_PORT, node -> Map.of(), List.of(), false);
+    }
+
+    public ClusterPlan withPort(int first) {
+        return new ClusterPlan(nodes, first, settings, javaOptions, detached);
+    }
+
+    public ClusterPlan withSettings(Map<String, String> forAll) {
+        return withSettings(node -> forAll);
+    }
+
+    public ClusterPlan withSettings(IntFunction<Map<String, String>> byNode) {
+        return new ClusterPlan(nodes, port, byNode, javaOptions, detached);
+    }
+
+    public ClusterPlan withJavaOptions(List<String> options) {
+        return new ClusterPlan(nodes, port, settings, options, detached);
+    }
+
+    public ClusterPlan detach() {
+        return new ClusterPlan(nodes, port, settings, javaOptions, true);
+    }
+}

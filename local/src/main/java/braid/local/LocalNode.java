@@ -1,0 +1,160 @@
+package braid.local;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import braid.host.real.FolderLock;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.server.Configuration;
+import braid.server.Server;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** One node's folder, with {@code braid.conf}, {@code node.log}, {@code pid} and {@code data}, and its process. */
+final class LocalNode {
+    static final String DATA = "data";
+
+    private static final Pattern REFUSAL = Pattern.compile("^error ([A-Z_]+): (.*)$", Pattern.MULTILINE);
+
+    private final int id;
+    private final Path folder;
+    private final Path config;
+    private final Path log;
+    private final Path pid;
+    /** The process, if this one started it. */
+    private volatile @Nullable Process child;
+
+    private long logStart;
+
+    LocalNode(Path cluster, int id) {
+        this.id = id;
+        this.folder = cluster.resolve("node" + id);
+        this.config = folder.resolve("braid.conf");
+        this.log = folder.resolve("node.log");
+        this.pid = folder.resolve("pid");
+    }
+
+    Path folder() {
+        return folder;
+    }
+
+    Path data() {
+        return folder.resolve(DATA);
+    }
+
+    Path log() {
+        return log;
+    }
+
+    boolean exists() {
+        return Files.exists(config);
+    }
+
+    Configuration configuration() {
+        return Configuration.read(config);
+    }
+
+    void create(Map<String, String> settings) throws IOException {
+        Files.createDirectory(folder);
+        Files.write(
+                config,
+                settings.entrySet().stream()
+                        .map(setting -> setting.getKey() + " = " + setting.getValue())
+                        .toList());
+    }
+
+    /** Returns the running process. A pid is believed only if it runs this node, since the system reuses them. */
+    Optional<ProcessHandle> process() {
+        Process started = child;
+        if (started != null && started.isAlive()) {
+            return Optional.of(started.toHandle());
+        }
+        try {
+            return ProcessHandle.of(Long.parseLong(Files.readString(pid)))
+                    .filter(process -> process.info().commandLine().orElse("").contains(marker()));
+        } catch (IOException | NumberFormatException neverStarted) {
+            return Optional.empty();
+        }
+    }
+
+    /** Starts the process, without waiting for it. */
+    synchronized void launch(Launcher launcher) throws IOException {
+        logStart = Files.exists(log) ? Files.size(log) : 0;
+        List<String> command = launcher.command(marker(), config);
+        Process started = new ProcessBuilder(command)
+                .directory(folder.toFile())
+                .redirectErrorStream(true)
+                .redirectOutput(Redirect.appendTo(log.toFile()))
+                .start();
+        child = started;
+        Files.writeString(pid, Long.toString(started.pid()));
+    }
+
+    /** Returns whether the launched process has opened its ports, or throws the reason why it has stopped. */
+    synchronized boolean hasStarted() {
+        requireNoCrash();
+        return outputSinceLaunch().contains(Server.STARTED);
+    }
+
+    /** Throws the reason if a process that was started here has ended without being killed here. */
+    synchronized void requireNoCrash() {
+        Process started = child;
+        if (started == null || started.isAlive()) {
+            return;
+        }
+        String output = outputSinceLaunch();
+        Matcher refusal = REFUSAL.matcher(output);
+        if (refusal.find()) {
+            throw new BraidException(ErrorCode.valueOf(refusal.group(1)), "Node " + id + ": " + refusal.group(2));
+        }
+        throw new BraidException(ErrorCode.INTERNAL, "Node " + id + " has stopped. Its log says:\n" + output.strip());
+    }
+
+    /** Sends SIGKILL, without waiting. */
+    void kill() {
+        process().ifPresent(ProcessHandle::destroyForcibly);
+    }
+
+    /** Returns whether the process has ended and the system has taken back its files. */
+    boolean hasEnded() {
+        if (process().isPresent()) {
+            return false;
+        }
+        try {
+            if (Files.exists(data().resolve(FolderLock.FILE))) {
+                FolderLock.acquire(data()).close();
+            }
+            Files.deleteIfExists(pid);
+            child = null;
+            return true;
+        } catch (BraidException stillLocked) {
+            return false;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Comes first on the command line, of which the system may show only the start. */
+    private String marker() {
+        return "-Dbraid.local=" + config;
+    }
+
+    private String outputSinceLaunch() {
+        try (InputStream in = Files.newInputStream(log)) {
+            in.skipNBytes(logStart);
+            return new String(in.readAllBytes(), UTF_8);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,127 @@
+package braid.server;
+
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * A configuration file: lines of {@code name = value}, and comments that start with {@code #}. Every line is checked
+ * when the file is read. Unlike in {@link java.util.Properties}, a repeated name is an error, and errors name a line.
+ */
+public final class Configuration {
+    private static final String BYTE_ORDER_MARK = "\uFEFF";
+
+    private record Line(int number, String value) {}
+
+    private final Path file;
+    private final Map<String, Line> lines = new HashMap<>();
+
+    private Configuration(Path file) {
+        this.file = file;
+    }
+
+    /** Reads a file, or throws a {@link BraidException} that names the line and the cause. */
+    public static Configuration read(Path file) {
+        Configuration configuration = new Configuration(file);
+        List<String> text = linesOf(file);
+        for (int i = 0; i < text.size(); i++) {
+            try {
+                configuration.add(i + 1, text.get(i));
+            } catch (BraidException bad) {
+                throw new BraidException(bad.code(), file + ", line " + (i + 1) + ": " + bad.getMessage());
+            }
+        }
+        return configuration;
+    }
+
+    public <T> Optional<T> get(Setting<T> setting) {
+        return Optional.ofNullable(lines.get(setting.name())).map(Line::value).map(setting.parser());
+    }
+
+    public <T> T require(Setting<T> setting) {
+        return get(setting).orElseThrow(() -> invalid("Add the line '" + setting.name() + " = ...'; it is required."));
+    }
+
+    /** Returns a path of the file, in which relative ones start at the file's own folder. */
+    public Path resolve(Path path) {
+        return file.toAbsolutePath().resolveSibling(path).normalize();
+    }
+
+    /** Returns an error about the file as a whole. */
+    public BraidException invalid(String message) {
+        return Values.invalid(file + ": " + message);
+    }
+
+    private void add(int number, String text) {
+        String line =
+                text.replace(BYTE_ORDER_MARK, "").replaceFirst("(^|\\s)#.*", "").strip();
+        if (line.isEmpty()) {
+            return;
+        }
+        int equals = line.indexOf('=');
+        if (equals < 0) {
+            throw Values.invalid("Expected 'name = value', or a comment that starts with #.");
+        }
+        Setting<?> setting = named(line.substring(0, equals).strip());
+        String value = line.substring(equals + 1).strip().replaceFirst("^([\"'])(.*)\\1$", "$2");
+        if (value.isEmpty()) {
+            throw Values.invalid(setting.name() + " has no value. Give one, or remove the line.");
+        }
+        Object unused = setting.parser().apply(value);
+        Line earlier = lines.put(setting.name(), new Line(number, value));
+        if (earlier != null) {
+            throw Values.invalid(setting.name() + " is also set on line " + earlier.number + ". Keep one of the two.");
+        }
+    }
+
+    private static Setting<?> named(String name) {
+        String lower = name.toLowerCase(Locale.ROOT);
+        Setting<?> nearest = Settings.ALL.stream()
+                .min(Comparator.comparingInt(setting -> editDistance(lower, setting.name())))
+                .orElseThrow();
+        if (nearest.name().equals(name)) {
+            return nearest;
+        }
+        String remedy = editDistance(lower, nearest.name()) <= Math.max(2, name.length() / 2)
+                ? "Did you mean '" + nearest.name() + "'?"
+                : "The settings are " + Settings.ALL.stream().map(Setting::name).toList() + ".";
+        throw Values.invalid("There is no setting '" + name + "'. " + remedy);
+    }
+
+    private static int editDistance(String a, String b) {
+        int[] row = new int[b.length() + 1];
+        Arrays.setAll(row, j -> j);
+        for (int i = 1; i <= a.length(); i++) {
+            int diagonal = row[0]++;
+            for (int j = 1; j <= b.length(); j++) {
+                int replaced = diagonal + (a.charAt(i - 1) == b.charAt(j - 1) ? 0 : 1);
+                diagonal = row[j];
+                row[j] = Math.min(replaced, Math.min(row[j], row[j - 1]) + 1);
+            }
+        }
+        return row[b.length()];
+    }
+
+    private static List<String> linesOf(Path file) {
+        try {
+            return Files.readAllLines(file);
+        } catch (NoSuchFileException e) {
+            throw new BraidException(ErrorCode.NOT_FOUND, "There is no configuration file " + file + ".");
+        } catch (CharacterCodingException e) {
+            throw Values.invalid(file + " is not UTF-8 text. Save it as UTF-8.");
+        } catch (IOException e) {
+            throw Values.invalid("Cannot read " + file + ": " + e);
+        }
+    }
+}

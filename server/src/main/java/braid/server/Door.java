@@ -1,0 +1,37 @@
+package braid.server;
+
+import braid.host.real.Address;
+import java.io.Closeable;
+import java.util.function.Consumer;
+
+/**
+ * Another protocol that a node's process serves, on its own threads, as a user of the client library. A module lists
+ * its door in {@code META-INF/services}. Every node opens every door, so one that nobody uses should cost little.
+ */
+public interface Door {
+    /** Returns the prefix of the door's settings, as in {@code http.listen}. */
+    String name();
+
+    /** Starts to listen, or throws a {@code BraidException} such as {@code PORT_IN_USE}. */
+    Closeable open(Context context);
+
+    /**
+     * What a door is handed.
+     *
+     * @param advertised the address that clients are told for this door
+     * @param nodeAddress where the client library finds this node
+     * @param onFailure stops the process
+     */
+    record Context(
+            int nodeId,
+            Address listen,
+            Address advertised,
+            String nodeAddress,
+            Configuration configuration,
+            Consumer<Throwable> onFailure) {
+        /** Reports a bug. */
+        public void fail(Throwable cause) {
+            onFailure.accept(cause);
+        }
+    }
+}

@@ -1,0 +1,40 @@
+package braid.server;
+
+import braid.peer.Counters;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+
+/** What the process costs its machine. A figure that the system does not give is 0. */
+final class ProcessCounters {
+    private static final Path STATUS = Path.of("/proc/self/status");
+
+    private ProcessCounters() {}
+
+    static void addTo(Counters counters) {
+        counters.add("process_cpu_micros_total", ProcessCounters::cpuMicros);
+        counters.add("resident_bytes", () -> statusBytes("VmRSS:"));
+        counters.add("peak_resident_bytes", () -> statusBytes("VmHWM:"));
+    }
+
+    private static long cpuMicros() {
+        return ProcessHandle.current()
+                        .info()
+                        .totalCpuDuration()
+                        .map(Duration::toNanos)
+                        .orElse(0L)
+                / 1000;
+    }
+
+    private static long statusBytes(String label) {
+        try {
+            return Files.readAllLines(STATUS).stream()
+                    .filter(line -> line.startsWith(label))
+                    .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")) << 10)
+                    .sum();
+        } catch (IOException notLinux) {
+            return 0;
+        }
+    }
+}

@@ -1,0 +1,131 @@
+package braid.server;
+
+import braid.config.NodeConfig;
+import braid.host.real.Address;
+import braid.host.real.NetworkOptions;
+import braid.host.real.RealHost;
+import braid.link.Futures;
+import braid.model.BraidException;
+import braid.node.Node;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.ServiceLoader;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A running node with its doors. It has no orderly shutdown, because it must survive a crash anyway. */
+public final class Server implements AutoCloseable {
+    /** Is in the line that is logged once all ports are open. */
+    public static final String STARTED = "has started";
+    /** Ties the process to the one that holds its standard input. */
+    public static final String UNTIL_INPUT_ENDS = "--until-input-ends";
+
+    private static final Logger LOG = LoggerFactory.getLogger(Server.class);
+
+    private final CompletableFuture<Void> failure = new CompletableFuture<>();
+    private final List<Closeable> doors = new ArrayList<>();
+    private final Configuration file;
+    private final NodeConfig config;
+    private final RealHost host;
+
+    private Server(Configuration file) {
+        this.file = file;
+        this.config = Settings.nodeConfig(file);
+        NetworkOptions network = NetworkOptions.DEFAULT.withMaxConnections(
+                file.get(Settings.MAX_CONNECTIONS).orElse(NetworkOptions.DEFAULT.maxConnections()));
+        Path data = file.resolve(file.require(Settings.DATA));
+        this.host = RealHost.start("node", data, network, failure::completeExceptionally);
+    }
+
+    /** Runs the node of a configuration file, as a local cluster does; users have {@code braid node run}. */
+    public static void main(String[] arguments) {
+        if (List.of(arguments).contains(UNTIL_INPUT_ENDS)) {
+            new Thread(Server::haltAtEndOfInput, "parent-watch").start();
+        }
+        try {
+            start(Configuration.read(Path.of(arguments[0]))).awaitFailure();
+        } catch (RuntimeException | Error e) {
+            if (Futures.cause(e) instanceof BraidException refusal) {
+                System.err.println("error " + refusal.code() + ": " + refusal.getMessage());
+            } else {
+                LOG.error("The node has stopped", Futures.cause(e));
+            }
+        }
+        Runtime.getRuntime().halt(1);
+    }
+
+    /** Returns once the node has read its disk and all ports are open. */
+    public static Server start(Configuration file) {
+        Server server = new Server(file);
+        try {
+            server.startNode();
+            server.openDoors();
+        } catch (RuntimeException e) {
+            server.close();
+            throw e;
+        }
+        LOG.info("Node {} {} at {}", server.config.id(), STARTED, server.config.advertise());
+        return server;
+    }
+
+    /** Waits for a bug or a failed disk, and throws it in a {@link CompletionException}. The process must then end. */
+    public void awaitFailure() {
+        failure.join();
+    }
+
+    @Override
+    public void close() {
+        try (host) {
+            for (Closeable door : doors) {
+                door.close();
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void startNode() {
+        CompletableFuture<Node> started = new CompletableFuture<>();
+        host.loop().execute(() -> {
+            try {
+                Node node = Node.start(host, config);
+                ProcessCounters.addTo(node.context().counters());
+                started.complete(node);
+            } catch (IOException e) {
+                host.loop().fail(e);
+            }
+        });
+        CompletableFuture.anyOf(started, failure).join();
+    }
+
+    private void openDoors() {
+        Address listen = Settings.listenIn(file);
+        String own = (listen.isWildcard() ? new Address("127.0.0.1", listen.port()) : listen).toString();
+        for (Door door : ServiceLoader.load(Door.class, Door.class.getClassLoader())) {
+            Settings.DoorSettings settings = door.name().equals(Settings.HTTP.name()) ? Settings.HTTP : Settings.KAFKA;
+            Optional<Address> address = settings.listenIn(file);
+            if (address.isPresent()) {
+                Address advertised = settings.advertisedIn(file).orElseThrow();
+                doors.add(door.open(new Door.Context(
+                        config.id(), address.get(), advertised, own, file, failure::completeExceptionally)));
+            }
+        }
+    }
+
+    private static void haltAtEndOfInput() {
+        try {
+            System.in.transferTo(OutputStream.nullOutputStream());
+        } catch (IOException e) {
+            LOG.warn("Standard input has failed", e);
+        }
+        Runtime.getRuntime().halt(0);
+    }
+}

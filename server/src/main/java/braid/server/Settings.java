@@ -1,0 +1,142 @@
+package braid.server;
+
+import braid.config.NodeConfig;
+import braid.config.NodeConfig.Policy;
+import braid.config.NodeConfig.Tuning;
+import braid.host.real.Address;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+
+/** Every setting of a node, and what they come to. The release's {@code conf/braid.conf} explains each to users. */
+public final class Settings {
+    private static final List<Setting<?>> DEFINED = new ArrayList<>();
+    private static final int MAX_NODES = 10_000;
+    private static final int MAX_FOUNDERS = 3;
+    private static final Address DEFAULT_LISTEN = new Address("127.0.0.1", 7400);
+
+    public static final List<Setting<?>> ALL = Collections.unmodifiableList(DEFINED);
+
+    public static final Setting<Integer> ID = define("id", Values.between(0, MAX_NODES - 1));
+    public static final Setting<Path> DATA = define("data", Values::path);
+    public static final Setting<Address> LISTEN = define("listen", Address::parse);
+    public static final Setting<Address> ADVERTISE = define("advertise", Address::parse);
+    public static final Setting<String> ZONE = define("zone", text -> text);
+    public static final Setting<List<Address>> FOUNDERS = define("cluster.founders", Values::addresses);
+    public static final Setting<Integer> SIZE = define("cluster.size", Values.between(1, MAX_NODES));
+    public static final Setting<Integer> SHARDS = define("cluster.shards", Values.between(1, 2 * MAX_NODES));
+    public static final Setting<Duration> RETENTION = define("retention", Values::positiveDuration);
+    public static final Setting<Long> RETENTION_SIZE = define("retention.size", Values::bytes);
+    public static final Setting<Duration> REPLACE_AFTER = define("replace.after", Values::positiveDuration);
+    public static final DoorSettings HTTP = defineDoor("http", 1);
+    public static final DoorSettings KAFKA = defineDoor("kafka", 2);
+    public static final Setting<Integer> MAX_CONNECTIONS = define("max.connections", Values.between(16, 1_000_000));
+    public static final Setting<Duration> TICK = define("tuning.tick", Values::positiveDuration);
+    public static final Setting<Long> RING = define("tuning.ring", Values::bytes);
+
+    /** A door's two settings. By default it is at the node's own addresses, a fixed number of ports further. */
+    public record DoorSettings(
+            String name, int portOffset, Setting<Optional<Address>> listen, Setting<Address> advertise) {
+        public Optional<Address> listenIn(Configuration file) {
+            return file.get(listen).orElseGet(() -> Optional.of(shifted(Settings.listenIn(file), file)));
+        }
+
+        public Optional<Address> advertisedIn(Configuration file) {
+            return listenIn(file)
+                    .map(local -> file.get(advertise)
+                            .orElseGet(() -> file.get(listen).isEmpty()
+                                    ? shifted(Settings.advertisedIn(file), file)
+                                    : local.isWildcard()
+                                            ? new Address(
+                                                    Settings.advertisedIn(file).host(), local.port())
+                                            : local));
+        }
+
+        private Address shifted(Address own, Configuration file) {
+            if (own.port() + portOffset > 65_535) {
+                throw file.invalid("There is no port left above " + own + ". Set " + listen.name() + ".");
+            }
+            return new Address(own.host(), own.port() + portOffset);
+        }
+    }
+
+    private Settings() {}
+
+    static Address listenIn(Configuration file) {
+        return file.get(LISTEN).orElse(DEFAULT_LISTEN);
+    }
+
+    static Address advertisedIn(Configuration file) {
+        Address address = file.get(ADVERTISE).orElse(listenIn(file));
+        if (address.isWildcard()) {
+            throw file.invalid(
+                    "Others cannot connect to " + address + ". Set advertise to an address of this machine.");
+        }
+        return address;
+    }
+
+    /** Checks the settings against each other, and returns those that the node itself needs. */
+    static NodeConfig nodeConfig(Configuration file) {
+        int id = file.require(ID);
+        Address advertised = advertisedIn(file);
+        List<Address> founders = file.require(FOUNDERS);
+        int size = file.get(SIZE).orElse(founders.size());
+        checkFounders(file, id, advertised, founders, size);
+        return new NodeConfig(
+                id,
+                listenIn(file).toString(),
+                advertised.toString(),
+                file.get(ZONE).orElse(""),
+                founders.stream().map(Address::toString).toList(),
+                size,
+                file.get(SHARDS).orElse(0),
+                HTTP.advertisedIn(file).map(Address::toString).orElse(""),
+                KAFKA.advertisedIn(file).map(Address::toString).orElse(""),
+                new Policy(
+                        file.get(RETENTION).orElse(Policy.DEFAULT.retention()),
+                        file.get(RETENTION_SIZE).orElse(Policy.DEFAULT.retentionBytes()),
+                        file.get(REPLACE_AFTER).orElse(Policy.DEFAULT.replaceAfter())),
+                new Tuning(
+                        file.get(TICK).map(tick -> tick.toMillis() * 1000).orElse(Tuning.DEFAULT.tickMicros()),
+                        Tuning.DEFAULT.windowBytes(),
+                        Tuning.DEFAULT.windowsPerFile(),
+                        Tuning.DEFAULT.pageBytes(),
+                        file.get(RING).orElse(Tuning.DEFAULT.ringBytes())));
+    }
+
+    /** Returns how many of a new cluster's nodes are its founders. */
+    public static int foundersOf(int size) {
+        return Math.min(size, MAX_FOUNDERS);
+    }
+
+    private static void checkFounders(Configuration file, int id, Address own, List<Address> founders, int size) {
+        if (founders.size() != foundersOf(size) || founders.stream().distinct().count() < founders.size()) {
+            throw file.invalid(
+                    "%s must list %d different addresses, those of the first nodes in the order of their ids."
+                            .formatted(FOUNDERS.name(), foundersOf(size)));
+        }
+        int place = founders.indexOf(own);
+        if (place != (id < founders.size() ? id : -1)) {
+            throw file.invalid("This is node %d at %s, but %s has node %d at %s. Correct one of them."
+                    .formatted(id, own, FOUNDERS.name(), place < 0 ? id : place, place < 0 ? founders.get(id) : own));
+        }
+    }
+
+    private static <T> Setting<T> define(String name, Function<String, T> parser) {
+        Setting<T> setting = new Setting<>(name, parser);
+        DEFINED.add(setting);
+        return setting;
+    }
+
+    private static DoorSettings defineDoor(String name, int portOffset) {
+        return new DoorSettings(
+                name,
+                portOffset,
+                define(name + ".listen", Values::addressOrOff),
+                define(name + ".advertise", Address::parse));
+    }
+}
