@@ -31,7 +31,7 @@ abstract class BraidCommand implements Callable<Integer> {
         return Optional.ofNullable(root().servers);
     }
 
-    final String servers() {
+    String servers() {
         return givenServers().or(() -> variable("BRAID_SERVER")).orElse(DEFAULT_SERVER);
     }
 

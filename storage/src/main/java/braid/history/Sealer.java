@@ -54,7 +54,8 @@ final class Sealer {
     List<StoredFile> filesEnding() {
         return queue.stream()
                 .filter(Seal::endsFile)
-                .map(seal -> new StoredFile(seal.before().openStart(), seal.after().openStart(), 0, seal.nowMillis()))
+                .map(seal ->
+                        new StoredFile(seal.before().openStart(), seal.after().openStart(), 0, seal.nowMillis()))
                 .toList();
     }
 
