@@ -54,8 +54,8 @@ public final class Node {
                 host, config, dispatcher, catalog, peers, new Leaders(loop, catalog, peers), beat, new Counters());
         dispatcher.guard(Node::keepClientsOut);
 
-        Storage storage = new Storage(host);
-        Upkeep upkeep = new Upkeep(context, storage);
+        Storage storage = new Storage(host, config.tuning().windowsPerFile());
+        Upkeep upkeep = new Upkeep(context);
         Outlets outlets = new Outlets(dispatcher);
         Inlets inlets = new Inlets(context);
         Locator locator = new Locator(context);

@@ -1,22 +1,78 @@
 package braid.upkeep;
 
-import braid.link.Futures;
+import braid.history.Copies;
+import braid.history.Manifest;
+import braid.model.BraidException;
 import braid.model.ErrorCode;
-import braid.partition.Storage;
 import braid.peer.NodeContext;
 import braid.shard.Shard;
 import braid.shard.Shards;
+import braid.upkeep.UpkeepProtocol.GetOutline;
+import braid.upkeep.UpkeepProtocol.GetPiece;
+import braid.upkeep.UpkeepProtocol.Outlined;
+import braid.upkeep.UpkeepProtocol.Piece;
+import braid.upkeep.UpkeepProtocol.Wish;
 import braid.wire.Bytes;
 import java.util.concurrent.CompletableFuture;
 
-/** Looks after the history files of this node's shards. */
+/** Looks after the history files of this node's shards, and hands out copies of them. */
 public final class Upkeep implements Shards.Fetcher {
-    public Upkeep(NodeContext context, Storage storage) {}
+    static final long ROUND_MICROS = 1_000_000;
 
-    public void start(Shards shards) {}
+    /** Enough for nearly every window. One that ends in a very large entry takes several. */
+    private static final int PIECE_BYTES = 1280 << 10;
+
+    private final NodeContext context;
+    private final Copier copier;
+
+    public Upkeep(NodeContext context) {
+        this.context = context;
+        this.copier = new Copier(context);
+    }
+
+    public void start(Shards shards) {
+        Repair repair = new Repair(context, shards, copier);
+        Scrub scrub = new Scrub(context.loop(), shards);
+        Retention retention = new Retention(context, shards);
+        context.loop().every(ROUND_MICROS, () -> {
+            repair.round();
+            scrub.round();
+            retention.round();
+        });
+        context.dispatcher().on(Wish.class, (link, wish) -> retention.onWish(link.node(), wish));
+        context.dispatcher()
+                .serve(
+                        GetOutline.class,
+                        (link, get) ->
+                                copies(shards, get.shard()).outline(get.stamp()).thenApply(Outlined::new));
+        context.dispatcher()
+                .serve(
+                        GetPiece.class,
+                        (link, get) -> copies(shards, get.shard())
+                                .read(get.start(), get.part())
+                                .thenApply(part -> piece(part, get.offset())));
+        context.counters().add("history_copied_bytes_total", copier::bytesCopied);
+        context.counters().add("history_repairs_total", repair::count);
+        context.counters().add("history_damaged_shards", repair::damagedShards);
+    }
 
     @Override
     public CompletableFuture<Void> fetch(Shard shard, Bytes logsState, int fromNode) {
-        return Futures.refused(ErrorCode.UNAVAILABLE, "Copying history is not built yet.");
+        return copier.fetch(shard, Manifest.decode(logsState), fromNode);
+    }
+
+    private Copies copies(Shards shards, int id) {
+        Shard shard = shards.get(id);
+        if (shard == null) {
+            throw new BraidException(
+                    ErrorCode.UNAVAILABLE, "Node " + context.self() + " has no replica of shard " + id + ".");
+        }
+        return shard.logs().history().copies();
+    }
+
+    private static Piece piece(Bytes part, int offset) {
+        int from = Math.max(0, Math.min(offset, part.length()));
+        int length = Math.min(PIECE_BYTES, part.length() - from);
+        return new Piece(part.slice(from, length), from + length == part.length());
     }
 }

@@ -1,4 +1,7 @@
-/** Looks after history files: copying them, repairing them and trimming them. */
+/**
+ * Looks after history files: copies them for a replica that is far behind, repairs damaged ones, and trims old ones.
+ * All of it is background work between the replicas of a shard. Depends on {@code braid.shard} and the storage module.
+ */
 @NullMarked
 package braid.upkeep;
 

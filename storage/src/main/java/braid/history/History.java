@@ -7,8 +7,8 @@ import braid.model.Position;
 import braid.model.Run;
 import braid.readiness.Harvest;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -132,13 +132,21 @@ public final class History {
         return copies;
     }
 
-    /** Returns a stamp that a damaged or missing file should follow: the first above a given one, or else the first. */
-    public OptionalLong damageAfter(long stamp) {
-        Long next = damage.higher(stamp);
-        return damage.isEmpty() ? OptionalLong.empty() : OptionalLong.of(next == null ? damage.first() : next);
+    /** Returns the start of the first retained file after the one that holds what follows a stamp, if there is one. */
+    public long nextStartAfter(long stamp) {
+        long retained = Math.max(stamp, trimmedThrough());
+        return Arrays.stream(inventory.starts(trimmedThrough(), durable.openStart()))
+                .filter(start -> start > retained)
+                .findFirst()
+                .orElse(Long.MAX_VALUE);
     }
 
-    /** Says that the file for this {@link #damageAfter damage}, and whatever was noted in it up to a stamp, is sound. */
+    /** Names each file known to be damaged or missing, by a stamp that some of its changes should follow. */
+    public List<Long> damage() {
+        return List.copyOf(damage);
+    }
+
+    /** Says that the file named by a stamp, which reaches another, is sound again. */
     public void onRepaired(long stamp, long through) {
         damage.remove(stamp);
         damage.subSet(stamp, Math.max(stamp, through)).clear();

@@ -1,0 +1,142 @@
+package braid.upkeep;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import braid.history.Copies;
+import braid.history.Manifest;
+import braid.history.Outline;
+import braid.link.Futures;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.peer.NodeContext;
+import braid.shard.Shard;
+import braid.upkeep.UpkeepProtocol.GetOutline;
+import braid.upkeep.UpkeepProtocol.GetPiece;
+import braid.wire.ByteWriter;
+import braid.wire.Bytes;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/**
+ * Brings history here from other replicas: only the parts that are missing or damaged, one piece at a time, and for all
+ * of a node's shards together at a bounded rate.
+ */
+final class Copier {
+    private static final long BYTES_PER_MICRO = 128;
+
+    private final NodeContext context;
+    private long bytesCopied;
+    private long nextPieceAtMicros = Long.MIN_VALUE;
+
+    Copier(NodeContext context) {
+        this.context = context;
+    }
+
+    long bytesCopied() {
+        return bytesCopied;
+    }
+
+    /**
+     * Makes all that a manifest refers to durable here. It goes from the oldest file on, which is the one that the
+     * sender may trim. If it does, this fails, and the next attempt, with a later checkpoint, keeps what has arrived.
+     */
+    CompletableFuture<Void> fetch(Shard shard, Manifest manifest, int fromNode) {
+        List<Integer> sources = Stream.concat(Stream.of(fromNode), others(shard).stream())
+                .distinct()
+                .toList();
+        return new Job(shard, manifest, sources, false).filesAfter(manifest.trimmedThrough());
+    }
+
+    /** Checks every part of the file that follows a stamp, and replaces the unsound. Returns the file's last stamp. */
+    CompletableFuture<Long> repair(Shard shard, long stamp) {
+        return new Job(shard, shard.logs().history().durable(), others(shard), true).fileAfter(stamp, 0);
+    }
+
+    private List<Integer> others(Shard shard) {
+        return shard.replica().members().voters().stream()
+                .filter(node -> node != context.self())
+                .toList();
+    }
+
+    /** Completes when the node's rate allows for bytes that have just arrived. */
+    private CompletableFuture<Void> paidFor(int bytes) {
+        long now = context.loop().nowMicros();
+        bytesCopied += bytes;
+        nextPieceAtMicros = Math.max(nextPieceAtMicros, now) + bytes / BYTES_PER_MICRO;
+        CompletableFuture<Void> paid = new CompletableFuture<>();
+        context.loop().schedule(nextPieceAtMicros - now, () -> paid.complete(null));
+        return paid;
+    }
+
+    private final class Job {
+        private final int shard;
+        private final Copies copies;
+        private final Manifest manifest;
+        private final List<Integer> sources;
+        private final boolean distrustEnded;
+
+        Job(Shard shard, Manifest manifest, List<Integer> sources, boolean distrustEnded) {
+            this.shard = shard.id();
+            this.copies = shard.logs().history().copies();
+            this.manifest = manifest;
+            this.sources = sources;
+            this.distrustEnded = distrustEnded;
+        }
+
+        CompletableFuture<Void> filesAfter(long stamp) {
+            return stamp >= manifest.through()
+                    ? completedFuture(null)
+                    : fileAfter(stamp, 0).thenCompose(this::filesAfter);
+        }
+
+        /** Tries each source in turn. What one could give is kept, so replicas damaged in different places add up. */
+        CompletableFuture<Long> fileAfter(long stamp, int source) {
+            if (sources.isEmpty()) {
+                return Futures.refused(ErrorCode.UNAVAILABLE, "Shard " + shard + " has no other replica.");
+            }
+            int node = sources.get(source);
+            return context.peers()
+                    .call(node, new GetOutline(shard, stamp))
+                    .thenCompose(reply -> file(node, reply.outline()))
+                    .exceptionallyCompose(
+                            error -> Futures.cause(error) instanceof BraidException && source + 1 < sources.size()
+                                    ? fileAfter(stamp, source + 1)
+                                    : CompletableFuture.failedFuture(error));
+        }
+
+        private CompletableFuture<Long> file(int node, Outline theirs) {
+            if (!theirs.reaches(manifest)) {
+                return Futures.refused(ErrorCode.UNAVAILABLE, "Node " + node + " is behind with shard " + shard + ".");
+            }
+            Outline outline = theirs.asOf(manifest);
+            return (distrustEnded ? completedFuture(false) : copies.hasEnded(outline))
+                    .thenCompose(here -> here ? completedFuture(null) : partsFrom(node, outline, 0))
+                    .thenApply(done -> outline.through());
+        }
+
+        private CompletableFuture<Void> partsFrom(int node, Outline outline, int part) {
+            if (part == outline.parts()) {
+                return copies.finish(outline);
+            }
+            return copies.has(outline, part)
+                    .thenCompose(here -> here
+                            ? completedFuture(null)
+                            : pieces(node, outline.start(), part, new ByteWriter())
+                                    .thenCompose(bytes -> copies.write(outline, part, bytes)))
+                    .thenCompose(done -> partsFrom(node, outline, part + 1));
+        }
+
+        private CompletableFuture<Bytes> pieces(int node, long start, int part, ByteWriter received) {
+            return context.peers()
+                    .call(node, new GetPiece(shard, start, part, received.size()))
+                    .thenCompose(piece -> {
+                        received.writeRaw(piece.bytes());
+                        return paidFor(piece.bytes().length())
+                                .thenCompose(paid -> piece.last()
+                                        ? completedFuture(received.view())
+                                        : pieces(node, start, part, received));
+                    });
+        }
+    }
+}

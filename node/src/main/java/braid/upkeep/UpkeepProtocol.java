@@ -1,0 +1,41 @@
+package braid.upkeep;
+
+import braid.history.Outline;
+import braid.link.Request;
+import braid.wire.Bytes;
+import braid.wire.Message;
+import braid.wire.Tag;
+import braid.wire.Vocabulary;
+
+/** What the replicas of a shard say to each other about their history. Tags 100 to 119. */
+public final class UpkeepProtocol implements Vocabulary.Protocol {
+    /** Asks for the shape of the file that holds what follows a stamp. */
+    @Tag(100)
+    public record GetOutline(int shard, long stamp) implements Request<Outlined> {}
+
+    @Tag(101)
+    public record Outlined(Outline outline) implements Message {}
+
+    /** Asks for a file's header, which is part 0, or one of its windows, from an offset in that part. */
+    @Tag(102)
+    public record GetPiece(int shard, long start, int part, int offset) implements Request<Piece> {}
+
+    @Tag(103)
+    public record Piece(Bytes bytes, boolean last) implements Message {}
+
+    /**
+     * What a replica would have its leader trim. Sent again and again, but only while there is something.
+     *
+     * @param oldThrough the end of the last file that is past retention by this replica's own clock, or 0
+     * @param excessThrough the end of the last file that must go to keep this replica's node within its size, or 0
+     * @param endFile whether the open file has grown too large a share of that size
+     * @param openStart names the open file
+     */
+    @Tag(104)
+    public record Wish(int shard, long oldThrough, long excessThrough, boolean endFile, long openStart)
+            implements Message {
+        boolean isEmpty() {
+            return oldThrough == 0 && excessThrough == 0 && !endFile;
+        }
+    }
+}

@@ -1,0 +1,163 @@
+package braid.partition;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.history.Copies;
+import braid.history.Manifest;
+import braid.history.Outline;
+import braid.link.Futures;
+import braid.model.PartitionSet;
+import braid.model.Position;
+import braid.model.Run;
+import braid.readiness.PlainLogs;
+import braid.testing.SimDisk;
+import braid.testing.SimHost;
+import braid.testing.World;
+import braid.wire.Bytes;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+
+/** One replica's partition logs on a simulated machine, with a log to replay after a crash and a plain twin. */
+final class TestingShard {
+    static final int ID = 3;
+
+    final World world;
+    final SimHost host;
+    final PlainLogs twin = new PlainLogs();
+    Storage storage;
+    PartitionLogs logs;
+    long stamp;
+    Bytes checkpoint;
+
+    private final int windowsPerFile;
+    private final List<Consumer<PartitionLogs>> log = new ArrayList<>();
+    private int checkpointed;
+
+    TestingShard(long seed, int windowsPerFile) {
+        this(new World(seed), "node", windowsPerFile);
+    }
+
+    TestingShard(World world, String name, int windowsPerFile) {
+        this.world = world;
+        this.host = world.host(name);
+        this.windowsPerFile = windowsPerFile;
+        open();
+    }
+
+    SimDisk disk() {
+        return host.disk();
+    }
+
+    List<String> files() {
+        return disk().list("history.");
+    }
+
+    /** Appends one entry, with a run of 100 bytes for each of these rising partitions. Returns its stamp. */
+    long write(long... partitions) {
+        stamp++;
+        for (long partition : partitions) {
+            append(partition, 1, 100);
+        }
+        return stamp;
+    }
+
+    /** Appends a run at the present stamp. Its bytes do not compress. */
+    void append(long partition, int count, int bytes) {
+        byte[] changes = new byte[bytes];
+        new SplittableRandom(stamp * 31 + partition).nextBytes(changes);
+        long at = stamp;
+        long sequence = twin.append(at, partition, count, Bytes.of(changes));
+        apply(logs ->
+                assertThat(logs.append(at, partition, count, Bytes.of(changes))).isEqualTo(sequence));
+    }
+
+    void seal(boolean endFile) {
+        long at = ++stamp;
+        int index = log.size() + 1;
+        apply(logs -> Futures.whenDone(
+                host.loop(),
+                logs.seal(at, endFile),
+                state -> {
+                    assertThat(index).as("seals complete in order").isGreaterThan(checkpointed);
+                    checkpoint = state;
+                    checkpointed = index;
+                    logs.onCheckpointed(state);
+                },
+                abandoned -> {}));
+    }
+
+    /** Writes windows of one entry each, and waits until they are durable. */
+    void writeWindows(int count, long... partitions) {
+        for (int i = 0; i < count; i++) {
+            write(partitions);
+            seal(false);
+        }
+        settle();
+    }
+
+    void trim(long throughStamp) {
+        apply(logs -> logs.trim(throughStamp));
+        seal(false);
+    }
+
+    void settle() {
+        world.runFor(Duration.ofSeconds(5));
+    }
+
+    /** Restarts from the last checkpoint, after a power cut if the machine is up, and replays the log from there. */
+    void restart() {
+        host.restart();
+        open();
+        List.copyOf(log.subList(checkpointed, log.size())).forEach(entry -> entry.accept(logs));
+    }
+
+    /** Reads up to the present in small slices. */
+    List<Run> read(PartitionSet partitions, Position after) {
+        return read(partitions, after, 1000);
+    }
+
+    List<Run> read(PartitionSet partitions, Position after, int maxBytes) {
+        List<Run> runs = new ArrayList<>();
+        for (Position at = after; at.completeStamp() < stamp; ) {
+            Slice slice = world.await(logs.read(partitions, at, stamp, maxBytes));
+            assertThat(slice.through()).isGreaterThan(at.completeStamp());
+            runs.addAll(slice.runs());
+            at = Position.endOf(slice.through());
+        }
+        return runs;
+    }
+
+    void assertServesAllAfter(Position after) {
+        assertThat(read(PartitionSet.ALL, after)).isEqualTo(twin.read(PartitionSet.ALL, after, stamp));
+    }
+
+    /** Makes the file that follows a stamp whole from another replica, and returns how many parts that took. */
+    int copyFile(TestingShard from, Manifest manifest, long after) {
+        Copies theirs = from.logs.history().copies();
+        Copies ours = logs.history().copies();
+        Outline outline = world.await(theirs.outline(after)).asOf(manifest);
+        int copied = 0;
+        for (int part = 0; part < outline.parts(); part++) {
+            if (!world.await(ours.has(outline, part))) {
+                world.await(ours.write(outline, part, world.await(theirs.read(outline.start(), part))));
+                copied++;
+            }
+        }
+        world.await(ours.finish(outline));
+        logs.history().onRepaired(after, outline.through());
+        return copied;
+    }
+
+    private void apply(Consumer<PartitionLogs> entry) {
+        log.add(entry);
+        entry.accept(logs);
+    }
+
+    private void open() {
+        storage = new Storage(host, windowsPerFile);
+        logs = storage.open(ID, checkpoint);
+    }
+}
