@@ -1,12 +1,17 @@
 package braid.replication;
 
+import braid.model.Limits;
 import braid.raft.Members;
+import braid.raft.Raft;
 import braid.wire.Bytes;
 import java.util.concurrent.CompletableFuture;
 
 /** This node's copy of one shard's log, as its state machine sees it. Used only on the loop. */
 public interface Replica {
-    int NO_LEADER = -1;
+    int NO_LEADER = Raft.NO_LEADER;
+
+    /** The most that an entry's payload or a checkpoint's state may hold. */
+    int MAX_BYTES = Limits.FRAME_BYTES - (64 << 10);
 
     int shard();
 
@@ -15,7 +20,7 @@ public interface Replica {
     /** Returns whether this replica leads, and has applied every entry of earlier terms, and takes proposals. */
     boolean isLeader();
 
-    /** Returns the node believed to lead, or {@link #NO_LEADER}. */
+    /** Returns the node believed to lead, or to be about to, or {@link #NO_LEADER}. */
     int leader();
 
     /** Returns whether this replica has caught up since its node started. Until then it must answer no reader. */

@@ -1,45 +1,296 @@
 package braid.replication;
 
+import static java.util.Objects.requireNonNull;
+
 import braid.host.Host;
+import braid.host.Loop;
+import braid.journal.Journal;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.raft.Budgets;
+import braid.raft.HardState;
 import braid.raft.Members;
+import braid.raft.Parcel;
+import braid.raft.Raft;
+import braid.replication.ReplicationProtocol.PeerMessage;
 import braid.wire.Message;
+import braid.wire.Records;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** All replicas of one node. Only the signatures are here so far. */
+/**
+ * All replicas of one node. Events only change their state. One flush a turn of the loop then sends each peer one
+ * message, starts one sync, and applies what has been committed. Used only on the loop.
+ */
 public final class Replicas {
-    private Replicas() {}
+    private static final Logger LOG = LoggerFactory.getLogger(Replicas.class);
+    /** A commit notice that no append has carried goes alone after two of these at most. */
+    private static final long NOTICE_MICROS = 25_000;
+
+    private final Loop loop;
+    private final StateMachine.Factory factory;
+    private final Peers peers;
+    private final GroupCommit commits;
+    private final Surroundings surroundings;
+    private final Absences absences;
+    private final Map<Integer, HostedReplica> byShard = new TreeMap<>();
+    /** A copy to go through, since a state machine may add or remove replicas. */
+    private List<HostedReplica> all = List.of();
+
+    private boolean flushDue;
+    private boolean noticeTimerSet;
+
+    private Replicas(
+            Loop loop, int self, Transport transport, StateMachine.Factory factory, Journal journal, Budgets budgets) {
+        this.loop = loop;
+        this.factory = factory;
+        peers = new Peers(self, loop.random().nextLong() | 1, transport, new PeerEvents());
+        commits = new GroupCommit(loop, journal, new SyncEvents());
+        surroundings = new Surroundings(self, loop, peers, commits, budgets, this::wake);
+        absences = new Absences(surroundings, this::create);
+    }
 
     /** Replays the journal and starts every stored replica, untrusted. Blocks. */
     public static Replicas open(Host host, int self, Transport transport, StateMachine.Factory factory)
             throws IOException {
-        return new Replicas();
+        return open(host, self, transport, factory, Journal.SEGMENT_BYTES, Budgets.DEFAULT);
     }
 
-    public void onMessage(int fromNode, Message message) {}
+    public static Replicas open(
+            Host host, int self, Transport transport, StateMachine.Factory factory, int segmentBytes, Budgets budgets)
+            throws IOException {
+        Map<Integer, Replay> stored = new TreeMap<>();
+        Journal journal = Journal.open(host, segmentBytes, (bytes, segment) -> {
+            Stored record = Records.decode(Stored.class, bytes);
+            stored.computeIfAbsent(record.shard(), shard -> new Replay()).add(record, segment);
+        });
+        Replicas replicas = new Replicas(host.loop(), self, transport, factory, journal, budgets);
+        stored.forEach(replicas::resume);
+        host.loop().every(Raft.TICK_MICROS, replicas::tick);
+        return replicas;
+    }
 
-    public void onPeerLost(int node) {}
+    /** Takes a {@link PeerMessage}. */
+    public void onMessage(int fromNode, Message message) {
+        if (fromNode < 0 || fromNode == surroundings.self() || !(message instanceof PeerMessage parcels)) {
+            throw new BraidException(ErrorCode.FORBIDDEN, "Only the cluster's other nodes take part in replication.");
+        }
+        peers.get(fromNode).receive(parcels);
+        wake();
+    }
 
-    public void ensure(int shard, Members members, boolean neverLed) {}
+    /** The connection to a node was reset or has fallen silent. Its shards look for new leaders at once. */
+    public void onPeerLost(int node) {
+        peers.lose(node);
+    }
 
-    public void remove(int shard) {}
+    /**
+     * Starts an empty replica, unless there is one.
+     *
+     * @param members the catalog's idea of them, which holds until the log says otherwise
+     * @param neverLed whether the catalog knows of no leader that the shard has had, so that empty replicas may found it
+     */
+    public void ensure(int shard, Members members, boolean neverLed) {
+        HostedReplica replica = byShard.get(shard);
+        if (replica == null) {
+            absences.create(shard, new HardState(0, true, neverLed, members));
+        } else if (!neverLed) {
+            replica.touch().onKnownToHaveBeenLed();
+        }
+    }
+
+    /** Ends this node's replica of a shard, and deletes its data. The shard's members must no longer name this node. */
+    public void remove(int shard) {
+        HostedReplica replica = byShard.remove(shard);
+        absences.cancelCreation(shard);
+        if (replica != null) {
+            all = List.copyOf(byShard.values());
+            absences.bury(shard, replica.remove(), replica::onRemovalSaved);
+        }
+    }
 
     public List<Integer> shards() {
-        return List.of();
+        return List.copyOf(byShard.keySet());
     }
 
+    /** Returns null if this node has no replica of the shard. */
     public @Nullable ReplicaStatus status(int shard) {
-        return null;
+        HostedReplica replica = byShard.get(shard);
+        return replica == null ? null : replica.status();
     }
 
     public boolean isDiskFull() {
-        return false;
+        return commits.isFull();
     }
 
-    public void transferLeadership(int shard, int node) {}
+    /** Tries for a moment to pass leadership on. It does nothing unless this node leads and that one is a sound voter. */
+    public void transferLeadership(int shard, int node) {
+        command(shard, raft -> raft.transferLeadership(node));
+    }
 
-    public void changeMembers(int shard, List<Integer> voters) {}
+    /**
+     * Moves toward these voters, if this node leads. A new leader may not know of it, so repeat the call until the
+     * shard's members are these.
+     */
+    public void changeMembers(int shard, List<Integer> voters) {
+        requireVoters(voters);
+        command(shard, raft -> raft.changeMembers(voters));
+    }
 
-    public void forceRecover(int shard, List<Integer> voters) {}
+    /**
+     * The operator's override for a shard without a majority. This replica becomes its only voter, commits its whole
+     * log, and grows to these voters. Whatever it lacks is lost, and other replicas are discarded on first contact.
+     */
+    public void forceRecover(int shard, List<Integer> voters) {
+        requireVoters(voters);
+        HostedReplica replica = byShard.get(shard);
+        if (replica == null) {
+            throw new BraidException(
+                    ErrorCode.NOT_FOUND,
+                    "Node %d has no replica of shard %d. Recover it from one that has."
+                            .formatted(surroundings.self(), shard));
+        }
+        if (replica.isInstalling()) {
+            throw new BraidException(ErrorCode.BUSY, "Shard " + shard + " is being copied to this node. Try again.");
+        }
+        LOG.warn("Forcing the recovery of shard {} from this node's log: {}", shard, replica.status());
+        replica.touch().forceRecover(voters);
+    }
+
+    private static void requireVoters(List<Integer> voters) {
+        if (voters.isEmpty() || new TreeSet<>(voters).size() < voters.size()) {
+            throw new BraidException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "A shard needs at least one voter, each named once, not " + voters + ".");
+        }
+    }
+
+    private void command(int shard, Consumer<Raft> command) {
+        HostedReplica replica = byShard.get(shard);
+        if (replica != null) {
+            command.accept(replica.touch());
+        }
+    }
+
+    private void resume(int shard, Replay stored) {
+        HardState state = stored.state();
+        if (state != null) {
+            start(shard, state, stored);
+        } else {
+            absences.remember(shard, requireNonNull(stored.tombstone(), "The journal lacks a shard's state"));
+        }
+    }
+
+    private void create(int shard, HardState state) {
+        start(shard, state, new Replay());
+    }
+
+    private void start(int shard, HardState state, Replay stored) {
+        byShard.put(shard, new HostedReplica(shard, surroundings, state, stored, factory));
+        all = List.copyOf(byShard.values());
+        watchContacts();
+        wake();
+    }
+
+    private void tick() {
+        peers.tick();
+        commits.tick();
+        all.forEach(replica -> replica.touch().tick());
+        watchContacts();
+        wake();
+    }
+
+    private void watchContacts() {
+        Set<Integer> contacts = new TreeSet<>();
+        all.forEach(replica -> replica.raft().forEachContact(contacts::add));
+        peers.watch(contacts);
+    }
+
+    private void wake() {
+        if (!flushDue) {
+            flushDue = true;
+            loop.execute(this::flush);
+        }
+    }
+
+    /** Messages go first, so that followers save an entry while its leader does. */
+    private void flush() {
+        flushDue = false;
+        all.forEach(HostedReplica::flushLog);
+        peers.flush();
+        commits.flush();
+        all.forEach(HostedReplica::flushMachine);
+        if (!noticeTimerSet && all.stream().anyMatch(replica -> replica.raft().owesCommitNotice())) {
+            noticeTimerSet = true;
+            loop.schedule(NOTICE_MICROS, this::onNoticeTimer);
+        }
+    }
+
+    private void onNoticeTimer() {
+        noticeTimerSet = false;
+        all.forEach(replica -> replica.touch().onNoticeTimer());
+    }
+
+    private final class PeerEvents implements Peer.Listener {
+        @Override
+        public void onRestarted(int node) {
+            all.forEach(replica -> replica.touch().onPeerRestarted(node));
+        }
+
+        @Override
+        public void onUnreachable(int node) {
+            LOG.info("Lost touch with node {}", node);
+            all.forEach(replica -> replica.touch().onPeerUnreachable(node));
+        }
+
+        @Override
+        public void onMessagesLost(int node) {
+            all.forEach(replica -> replica.touch().onMessagesLost(node));
+        }
+
+        @Override
+        public void onParcel(int node, Parcel parcel) {
+            HostedReplica replica = byShard.get(parcel.shard());
+            if (replica == null) {
+                absences.receive(node, parcel);
+            } else if (replica.raft().isSupersededBy(parcel)) {
+                LOG.warn("Discarding shard {}: it was recovered by force without this node", parcel.shard());
+                remove(parcel.shard());
+                absences.create(parcel.shard(), new HardState(parcel.term(), true, false, replica.members()));
+            } else {
+                if (parcel.body() instanceof Parcel.Append append
+                        && !append.entries().isEmpty()) {
+                    commits.onEntriesFrom(node);
+                }
+                replica.touch().receive(node, parcel);
+            }
+        }
+    }
+
+    private final class SyncEvents implements GroupCommit.Listener {
+        @Override
+        public void onSyncStarted() {
+            all.forEach(HostedReplica::onSyncStarted);
+        }
+
+        @Override
+        public void onSynced() {
+            all.forEach(HostedReplica::onSynced);
+            wake();
+        }
+
+        @Override
+        public void onReleasing(long segment) {
+            all.forEach(replica -> replica.copyForward(segment));
+            absences.copyForward();
+        }
+    }
 }

@@ -1,12 +1,24 @@
 package braid.replication;
 
+import braid.raft.Parcel;
 import braid.wire.Message;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;
+import java.util.List;
 
 /** What nodes that share shards say to each other. Tags 80 to 99. */
 public final class ReplicationProtocol implements Vocabulary.Protocol {
-    /** The only message of this layer. */
+    /**
+     * All that one turn of a node's loop has for another node. With no parcels it is a heartbeat.
+     *
+     * @param incarnation drawn at random when the sender's node started
+     * @param sequence counts that incarnation's messages to the receiver, so that a loss shows
+     * @param token changes each time the sender loses the receiver
+     * @param echo the receiver's token, or 0 if the sender does not hear it
+     * @param wanted whether the sender needs heartbeats in return
+     */
     @Tag(80)
-    public record PeerMessage(long from, long to) implements Message {}
+    public record PeerMessage(
+            long incarnation, long sequence, long token, long echo, boolean wanted, List<Parcel> parcels)
+            implements Message {}
 }

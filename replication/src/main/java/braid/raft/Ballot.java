@@ -1,0 +1,65 @@
+package braid.raft;
+
+import braid.raft.Parcel.Vote;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The votes of one round, and the two ways to win it. */
+final class Ballot {
+    /** A vote, and the incarnation that cast it. */
+    record Cast(long incarnation, Vote vote) {}
+
+    private final int candidate;
+    private final Members members;
+    private final Map<Integer, Cast> votes = new TreeMap<>();
+
+    Ballot(int candidate, Members members) {
+        this.candidate = candidate;
+        this.members = members;
+    }
+
+    void add(int node, long incarnation, Vote vote) {
+        if (members.isVoter(node)) {
+            votes.put(node, new Cast(incarnation, vote));
+        }
+    }
+
+    Map<Integer, Cast> votes() {
+        return votes;
+    }
+
+    boolean isWon() {
+        return (isTrusted(candidate) && members.hasMajority(this::isTrusted)) || isWonUnanimously();
+    }
+
+    /** Returns the voters that have not voted, or if all have, those whose empty disks stand in the way. */
+    List<Integer> waitingFor() {
+        List<Integer> silent = members.voters().stream()
+                .filter(voter -> !votes.containsKey(voter))
+                .toList();
+        return silent.isEmpty() ? blankVoters() : silent;
+    }
+
+    /**
+     * A committed entry was on two disks at least. If only one has lost data, another voter still has the entry, and
+     * votes for no log that lacks it. Two blank voters are proof that this cannot be counted on.
+     */
+    private boolean isWonUnanimously() {
+        return votes.size() == members.voters().size()
+                && (blankVoters().size() < Math.min(2, votes.size())
+                        || votes.values().stream().allMatch(cast -> cast.vote.mayFound()));
+    }
+
+    private List<Integer> blankVoters() {
+        return votes.entrySet().stream()
+                .filter(each -> each.getValue().vote.blank())
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    private boolean isTrusted(int node) {
+        Cast cast = votes.get(node);
+        return cast != null && cast.vote.trusted();
+    }
+}

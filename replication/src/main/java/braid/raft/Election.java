@@ -1,0 +1,171 @@
+package braid.raft;
+
+import braid.raft.Parcel.Canvass;
+import braid.raft.Parcel.Vote;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Standing and voting. A trial round comes first, so that a replica that cannot win raises no term. */
+final class Election {
+    /** The others notice a lost leader at about the same time, so the first retries come a tick apart. */
+    private static final int QUICK_ATTEMPTS = 6;
+    /** Time for one that got this replica's vote to win and say so. */
+    private static final int COURTESY_TICKS = 2;
+
+    private final Self self;
+    private final long leastIndex;
+    private final Runnable enterNextTerm;
+    private long votedTerm;
+    private @Nullable Ballot trial;
+    private @Nullable Ballot binding;
+    private int ticksLeft;
+    private int attempts;
+
+    /** Starts after the inquiry, which found the present term and an index known to be committed. */
+    Election(Self self, long leastIndex, Runnable enterNextTerm) {
+        this.self = self;
+        this.leastIndex = leastIndex;
+        this.enterNextTerm = enterNextTerm;
+        this.votedTerm = self.term(); // An earlier incarnation may have.
+    }
+
+    Role role() {
+        return binding != null ? Role.CANDIDATE : trial != null ? Role.PRE_CANDIDATE : Role.FOLLOWER;
+    }
+
+    /** Ends any round, because there is a leader or a higher term. */
+    void withdraw() {
+        trial = null;
+        binding = null;
+        attempts = 0;
+        ticksLeft = COURTESY_TICKS + turn();
+    }
+
+    /** There is no leader, and a new chance to elect one. Voters stand in their order, so that votes do not split. */
+    void hurry() {
+        attempts = 0;
+        ticksLeft = turn();
+        if (ticksLeft == 0 && binding == null) {
+            startTrial();
+        }
+    }
+
+    /** Called while there is no leader. */
+    void tick() {
+        if (self.isStateSaved() && --ticksLeft <= 0) {
+            startTrial();
+        }
+    }
+
+    /** Asks for binding votes in a new term. */
+    void stand() {
+        enterNextTerm.run();
+        castVote(self.log.last());
+        ticksLeft = 2 * COURTESY_TICKS + self.environment.random().nextInt(3);
+        binding = canvass(true);
+    }
+
+    /** Handles a request of the present term. A replica that is {@code loyal} has a working leader. */
+    void onCanvass(int node, long incarnation, Canvass canvass, boolean loyal) {
+        if (canvass.binding() ? votedTerm == self.term() : loyal) {
+            return;
+        }
+        if (self.log.last().isAfter(canvass.last()) || canvass.last().index() < leastIndex) {
+            if (!loyal && role() == Role.FOLLOWER) {
+                startTrial(); // The asker has lost the leader too, and this log is the better one.
+            }
+            return;
+        }
+        if (canvass.binding()) {
+            castVote(canvass.last());
+        }
+        if (canvass.binding() || canvass.last().isAfter(self.log.last()) || comesFirst(node)) {
+            trial = null;
+            ticksLeft = Math.max(ticksLeft, COURTESY_TICKS);
+        }
+        self.send(node, incarnation, vote(canvass.binding()));
+    }
+
+    void onVote(int node, long incarnation, Vote vote) {
+        Ballot ballot = vote.binding() ? binding : trial;
+        if (ballot != null) {
+            ballot.add(node, incarnation, vote);
+            standIfTrialIsWon();
+        }
+    }
+
+    /** Returns the binding round if it is won. It stays open through later trials, as voters' disks may be slow. */
+    @Nullable
+    Ballot victory() {
+        return binding != null && binding.isWon() ? binding : null;
+    }
+
+    List<Integer> waitingFor() {
+        List<Integer> unreachable = self.members().voters().stream()
+                .filter(voter -> !self.reaches(voter))
+                .toList();
+        return unreachable.isEmpty() && trial != null ? trial.waitingFor() : unreachable;
+    }
+
+    private void startTrial() {
+        boolean quick = ++attempts <= QUICK_ATTEMPTS && turn() == 0;
+        ticksLeft = quick ? 1 : 3 + self.environment.random().nextInt(4);
+        trial = couldWin() ? canvass(false) : null;
+        standIfTrialIsWon();
+    }
+
+    private void standIfTrialIsWon() {
+        if (trial != null && trial.isWon() && victory() == null) {
+            stand();
+        }
+    }
+
+    private boolean couldWin() {
+        Members members = self.members();
+        return members.isVoter(self.node)
+                && !self.fetching
+                && self.log.lastIndex() >= leastIndex
+                && (self.isTrusted()
+                        ? members.hasMajority(self::reaches)
+                        : members.voters().stream().allMatch(self::reaches));
+    }
+
+    private Ballot canvass(boolean isBinding) {
+        Ballot ballot = new Ballot(self.node, self.members());
+        ballot.add(self.node, self.incarnation, vote(isBinding));
+        for (int voter : self.members().voters()) {
+            if (voter != self.node && self.reaches(voter)) {
+                self.send(voter, Parcel.ANYONE, new Canvass(isBinding, self.log.last()));
+            }
+        }
+        return ballot;
+    }
+
+    private void castVote(LogPosition candidateLog) {
+        votedTerm = self.term();
+        if (candidateLog.index() == 0 && self.mayFound()) {
+            self.ceaseToBeBlank(); // A founder has lost nothing, even if power fails before the first entry reaches it.
+        }
+    }
+
+    private Vote vote(boolean isBinding) {
+        return new Vote(isBinding, self.isTrusted(), self.state().blank(), self.mayFound());
+    }
+
+    /** Returns how many ticks to leave to the reachable voters that come before this one. */
+    private int turn() {
+        int before = 0;
+        for (int voter : self.members().voters()) {
+            if (voter == self.node) {
+                break;
+            }
+            before += self.reaches(voter) ? 1 : 0;
+        }
+        return before * (self.isTrusted() ? 1 : 4); // After a start there is time to let the preferred leader win.
+    }
+
+    private boolean comesFirst(int node) {
+        List<Integer> voters = self.members().voters();
+        return voters.contains(node) && voters.indexOf(node) < voters.indexOf(self.node);
+    }
+}

@@ -1,0 +1,37 @@
+package braid.raft;
+
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/**
+ * The node around a {@link Raft}. No method may call back into it. Writes become durable in the order in which they are
+ * made, at some time before the next {@link Raft#onSynced} that follows a {@link Raft#onSyncStarted}.
+ */
+public interface Environment {
+    /** Sends a parcel. If it is lost, the receiver must get {@link Raft#onMessagesLost} before any later one. */
+    void send(int node, Parcel parcel);
+
+    /** Returns whether that node and this one hear each other. */
+    boolean isReachable(int node);
+
+    /** Returns whether there is room to send entries to a node. */
+    boolean isWritable(int node);
+
+    void writeState(HardState state);
+
+    /** Writes entries, which replace all from the index of the first. */
+    void writeEntries(List<Entry> entries);
+
+    /** Writes a checkpoint, which replaces the entries up to its index, or all of them. */
+    void writeCheckpoint(Checkpoint checkpoint, boolean replacesLog);
+
+    /** Returns whether the disk is full, or has not finished a sync for a long time. */
+    boolean isDiskStuck();
+
+    /** Starts to copy what a checkpoint refers to. {@link Raft#onFetched} or {@link Raft#onFetchFailed} follows. */
+    void fetch(Checkpoint checkpoint, int fromNode);
+
+    RandomGenerator random();
+
+    Budgets budgets();
+}

@@ -1,0 +1,170 @@
+package braid.raft;
+
+import static braid.model.Invariants.check;
+
+import braid.raft.Parcel.Ack;
+import braid.raft.Parcel.Append;
+import braid.raft.Parcel.Reject;
+import java.util.List;
+
+/**
+ * A follower's part in one term. There are no heartbeats for a shard: it believes in its leader for as long as their
+ * nodes hear each other and no message between them is lost.
+ */
+final class Following {
+    private static final int DOUBT_TICKS = 14;
+    private static final int BEHIND_TICKS = 10;
+
+    private final Self self;
+    private int leader = Raft.NO_LEADER;
+    private boolean believed;
+    private boolean leaderInTouch;
+    private long leaderCommit;
+    private long trustIndex;
+    private long matched;
+    private long reportedSaved;
+    private boolean ackDue;
+    private boolean doubting;
+    private int doubtTicks;
+    private int behindTicks;
+
+    Following(Self self) {
+        this.self = self;
+    }
+
+    int leader() {
+        return believed ? leader : Raft.NO_LEADER;
+    }
+
+    boolean hasWorkingLeader() {
+        return believed && leaderInTouch;
+    }
+
+    /** A replica that is left behind, as with a stuck disk, must not look idle to its readers. */
+    boolean isInTouch() {
+        return hasWorkingLeader() && !self.fetching && behindTicks < BEHIND_TICKS;
+    }
+
+    void loseLeader() {
+        believed = false;
+        doubting = false;
+    }
+
+    /** The leader may have resigned unheard, so it must show itself again. */
+    void doubtLeader() {
+        if (!doubting) {
+            doubting = true;
+            doubtTicks = 0;
+        }
+        poll(leader);
+    }
+
+    /** Asks a node to show itself if it leads. */
+    void poll(int node) {
+        self.send(node, Parcel.ANYONE, ack(true));
+    }
+
+    void report() {
+        ackDue = true;
+    }
+
+    void tick() {
+        behindTicks = leaderCommit > self.commit() ? behindTicks + 1 : 0;
+        if (doubting && ++doubtTicks >= DOUBT_TICKS) {
+            loseLeader();
+        } else if (doubting && doubtTicks % 2 == 0) {
+            poll(leader);
+        }
+    }
+
+    void onAppend(int node, Append append) {
+        onHeard(node);
+        leaderInTouch = append.inTouch();
+        leaderCommit = append.commit();
+        if (append.trustIndex() != 0) {
+            trustIndex = append.trustIndex();
+        }
+        if (self.fetching) {
+            return;
+        }
+        LogPosition previous = append.previous();
+        if (!has(previous.index(), previous.term())) {
+            long hint = Math.max(self.log.lastPossibleMatch(previous), self.log.baseIndex());
+            self.send(node, Parcel.ANYONE, new Reject(previous.index(), self.log.position(hint), self.isTrusted()));
+            return;
+        }
+        boolean hasRoom = self.log.bytesAfter(self.log.savedIndex()) < self.budgets.unsavedBytes();
+        List<Entry> entries = hasRoom ? append.entries() : List.of();
+        int known = 0;
+        while (known < entries.size()
+                && has(entries.get(known).index(), entries.get(known).term())) {
+            known++;
+        }
+        if (known < entries.size()) {
+            self.append(entries.subList(known, entries.size()));
+        }
+        matched = Math.max(matched, previous.index() + entries.size());
+        self.commitThrough(Math.min(leaderCommit, matched));
+        ackDue |= append.wantsAck();
+    }
+
+    void onInstall(int node, Checkpoint checkpoint) {
+        onHeard(node);
+        if (self.fetching) {
+            return;
+        }
+        if (has(checkpoint.index(), checkpoint.term())) {
+            self.commitThrough(checkpoint.index());
+            ackDue = true;
+        } else {
+            self.fetching = true;
+            self.environment.fetch(checkpoint, node);
+        }
+    }
+
+    /** Tells the leader what has become durable. */
+    void flush() {
+        if (leader == Raft.NO_LEADER) {
+            return;
+        }
+        if (!self.isTrusted() && trustIndex != 0 && saved() >= trustIndex) {
+            self.becomeTrusted();
+            ackDue = true;
+        }
+        if (ackDue || saved() > reportedSaved) {
+            ackDue = false;
+            reportedSaved = saved();
+            self.send(leader, Parcel.ANYONE, ack(false));
+        }
+    }
+
+    private void onHeard(int node) {
+        check(
+                leader == Raft.NO_LEADER || leader == node,
+                "Two leaders in a term",
+                self.shard,
+                self.term(),
+                leader,
+                node);
+        leader = node;
+        believed = self.reaches(node);
+        doubting = false;
+    }
+
+    /** Returns whether the log has this entry of the leader's, or had it before a checkpoint. */
+    private boolean has(long index, long term) {
+        return index < self.log.baseIndex() || self.log.holds(index, term);
+    }
+
+    private long matched() {
+        return Math.max(matched, self.commit());
+    }
+
+    private long saved() {
+        return Math.min(matched(), self.log.savedIndex());
+    }
+
+    private Ack ack(boolean wantsAppend) {
+        return new Ack(matched(), saved(), self.isTrusted(), self.wantsCommits, wantsAppend);
+    }
+}

@@ -1,0 +1,47 @@
+package braid.raft;
+
+import braid.raft.Parcel.TakeOver;
+import java.util.List;
+
+/**
+ * One attempt to pass leadership on. Proposals go on until the successor has shown that it keeps up, and stop only for
+ * the last entries to commit, so a slow successor costs nothing and a sound one a few syncs.
+ */
+final class Handover {
+    private static final int CATCH_UP_TICKS = 20;
+    private static final int DRAIN_TICKS = 6;
+
+    final Progress successor;
+    private final Self self;
+    private final long catchUpIndex;
+    private int ticksLeft = CATCH_UP_TICKS;
+    private boolean draining;
+    private boolean told;
+
+    Handover(Self self, Progress successor) {
+        this.self = self;
+        this.successor = successor;
+        this.catchUpIndex = self.log.lastIndex();
+    }
+
+    boolean isDraining() {
+        return draining;
+    }
+
+    /** Returns whether to keep trying. */
+    boolean tick() {
+        return --ticksLeft > 0 && successor.isUsable();
+    }
+
+    void flush(List<Integer> wantedVoters) {
+        if (!draining && successor.saved() >= catchUpIndex) {
+            draining = true;
+            ticksLeft = DRAIN_TICKS;
+        }
+        long last = self.log.lastIndex();
+        if (draining && !told && successor.saved() == last && self.commit() == last) {
+            told = true;
+            self.send(successor.node, successor.incarnation(), new TakeOver(wantedVoters));
+        }
+    }
+}

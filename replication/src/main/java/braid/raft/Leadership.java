@@ -1,0 +1,273 @@
+package braid.raft;
+
+import braid.raft.Parcel.Absent;
+import braid.raft.Parcel.Ack;
+import braid.raft.Parcel.Canvass;
+import braid.raft.Parcel.Inquiry;
+import braid.raft.Parcel.Invite;
+import braid.raft.Parcel.Reject;
+import braid.raft.Parcel.Resign;
+import braid.wire.Bytes;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A leader's part in its term: it appends, counts what trusted voters have saved, and changes the members. */
+final class Leadership {
+    private static final int STUCK_DISK_RETRY_TICKS = 100;
+    private static final int SLOW_COMMIT_TICKS = 20;
+
+    private final Self self;
+    private final List<Progress> followers = new ArrayList<>();
+    private final long firstIndex;
+    private List<Integer> wantedVoters;
+    private @Nullable Handover handover;
+    private int stuckDiskPause;
+    private int ticksWithoutCommit;
+
+    /** Opens the term with an entry, which names the members if they are given. */
+    Leadership(Self self, Map<Integer, Ballot.Cast> votes, @Nullable Members members, List<Integer> wantedVoters) {
+        this.self = self;
+        this.wantedVoters = wantedVoters;
+        firstIndex = appendOwn(members);
+        votes.forEach((node, cast) -> {
+            Progress voter = follower(node);
+            if (voter != null) {
+                voter.onHeard(cast.incarnation(), cast.vote().trusted());
+            }
+        });
+    }
+
+    /** Returns the index of the term's first entry. */
+    long firstIndex() {
+        return firstIndex;
+    }
+
+    List<Progress> followers() {
+        return followers;
+    }
+
+    /** Returns the node that is about to lead, during which time there are no proposals, or else this node. */
+    int proposer() {
+        return handover != null && handover.isDraining() ? handover.successor.node : self.node;
+    }
+
+    boolean isInTouch() {
+        return self.members().hasMajority(this::isUsable);
+    }
+
+    long append(long stamp, Bytes payload, @Nullable Members members) {
+        long index = self.log.lastIndex() + 1;
+        self.append(List.of(new Entry(index, self.term(), stamp, payload, members)));
+        return index;
+    }
+
+    void wantVoters(List<Integer> voters) {
+        wantedVoters = voters;
+    }
+
+    void handOverTo(int node) {
+        Progress successor = follower(node);
+        if (handover == null
+                && successor != null
+                && successor.isUsable()
+                && self.members().isVoter(node)) {
+            handover = new Handover(self, successor);
+        }
+    }
+
+    void resign() {
+        followers.forEach(this::dismiss);
+    }
+
+    /** Handles a parcel of this term, or an inquiry of any. */
+    void receive(int node, Parcel parcel) {
+        Progress follower = follower(node);
+        Parcel.Body body = parcel.body();
+        if (follower == null) {
+            return;
+        }
+        if (body instanceof Ack ack) {
+            follower.onHeard(parcel.from(), ack.trusted());
+            follower.onAck(ack);
+        } else if (body instanceof Reject reject) {
+            follower.onHeard(parcel.from(), reject.trusted());
+            follower.onReject(reject);
+        } else if (body instanceof Canvass) {
+            follower.probe();
+        } else if (body instanceof Inquiry && follower.incarnation() != Parcel.ANYONE) {
+            onPeerRestarted(node);
+        } else if (body instanceof Absent) {
+            follower.reset();
+            self.send(node, parcel.from(), new Invite(self.members()));
+        }
+    }
+
+    void onPeerRestarted(int node) {
+        Progress follower = follower(node);
+        if (follower != null) {
+            follower.reset();
+        }
+    }
+
+    void probe(int node) {
+        Progress follower = follower(node);
+        if (follower != null) {
+            follower.probe();
+        }
+    }
+
+    void tick() {
+        followers.forEach(Progress::tick);
+        ticksWithoutCommit = self.commit() < self.log.lastIndex() ? ticksWithoutCommit + 1 : 0;
+        if (handover != null && !handover.tick()) {
+            handover = null;
+        }
+        stuckDiskPause = Math.max(0, stuckDiskPause - 1);
+        if (stuckDiskPause == 0 && self.environment.isDiskStuck()) {
+            stuckDiskPause = STUCK_DISK_RETRY_TICKS;
+            handOverToBestOf(self.members().voters());
+        } else if (!wantedVoters.isEmpty() && isLastToLeave()) {
+            handOverToBestOf(wantedVoters);
+        }
+    }
+
+    void flush() {
+        advanceCommit();
+        if (!wantedVoters.isEmpty() && handover == null && isSettled()) {
+            stepMembers();
+        }
+        boolean inTouch = isInTouch();
+        for (Progress follower : followers) {
+            follower.flush(inTouch);
+        }
+        if (handover != null) {
+            handover.flush(wantedVoters);
+        }
+    }
+
+    /** Returns the index after which some follower needs the log and is near enough to be kept it. */
+    long neededAfter() {
+        long index = Long.MAX_VALUE;
+        for (Progress follower : followers) {
+            long allowed = self.reaches(follower.node) ? self.budgets.catchUpBytes() : self.budgets.awayBytes();
+            if (follower.settled() >= self.log.baseIndex() && self.log.bytesAfter(follower.settled()) <= allowed) {
+                index = Math.min(index, follower.settled());
+            }
+        }
+        return index;
+    }
+
+    List<Integer> waitingFor() {
+        boolean slow = ticksWithoutCommit >= SLOW_COMMIT_TICKS;
+        return isInTouch() && !slow
+                ? List.of()
+                : self.members().voters().stream()
+                        .filter(voter -> !isUsable(voter) || (slow && counted(voter) <= self.commit()))
+                        .toList();
+    }
+
+    private void advanceCommit() {
+        long index = savedByMajority(self.members());
+        long changeIndex = self.log.membersIndex();
+        if (changeIndex > self.commit()) {
+            // A third voter and one of the two would be a majority. If that one then lost its disk, the two would agree
+            // that nothing had happened. So both must have the change.
+            Members before = self.log.membersAt(changeIndex - 1);
+            if (before.voters().size() == 2
+                    && self.members().voters().size() == 3
+                    && savedByMajority(before) < changeIndex) {
+                return;
+            }
+        }
+        if (index > self.commit() && index >= firstIndex) {
+            self.commitThrough(index);
+            ticksWithoutCommit = 0;
+        }
+    }
+
+    private long savedByMajority(Members members) {
+        long best = 0;
+        for (int voter : members.voters()) {
+            long index = counted(voter);
+            if (index > best && members.hasMajority(other -> counted(other) >= index)) {
+                best = index;
+            }
+        }
+        return best;
+    }
+
+    /** Returns how much of the log a voter counts as having. */
+    private long counted(int node) {
+        if (node == self.node) {
+            return self.log.savedIndex();
+        }
+        Progress follower = follower(node);
+        return follower != null && follower.isTrusted() ? follower.saved() : 0;
+    }
+
+    /** Members may change only once this term and the last change are committed, or two changes could cross. */
+    private boolean isSettled() {
+        return self.commit() >= Math.max(firstIndex, self.log.membersIndex());
+    }
+
+    private void stepMembers() {
+        Members next = MemberSteps.next(self.members(), wantedVoters, self.node, this::isUsable, this::isCaughtUp);
+        if (!next.equals(self.members())) {
+            appendOwn(next);
+        } else if (next.equals(Members.of(wantedVoters))) {
+            wantedVoters = List.of();
+        }
+    }
+
+    private boolean isLastToLeave() {
+        List<Integer> voters = self.members().voters();
+        return !wantedVoters.contains(self.node)
+                && voters.size() == wantedVoters.size() + 1
+                && voters.containsAll(wantedVoters);
+    }
+
+    private void handOverToBestOf(List<Integer> nodes) {
+        nodes.stream()
+                .filter(node -> node != self.node && isUsable(node))
+                .max(Comparator.comparingLong(this::counted))
+                .ifPresent(this::handOverTo);
+    }
+
+    private long appendOwn(@Nullable Members members) {
+        List<Integer> nodes = (members == null ? self.members() : members).all();
+        followers.stream().filter(each -> !nodes.contains(each.node)).forEach(this::dismiss);
+        followers.removeIf(each -> !nodes.contains(each.node));
+        for (int node : nodes) {
+            if (node != self.node && follower(node) == null) {
+                followers.add(new Progress(self, node));
+            }
+        }
+        return append(self.log.entry(self.log.lastIndex()).stamp() + 1, Bytes.EMPTY, members);
+    }
+
+    private void dismiss(Progress follower) {
+        self.send(follower.node, Parcel.ANYONE, new Resign());
+    }
+
+    private boolean isUsable(int node) {
+        Progress follower = follower(node);
+        return follower == null ? node == self.node : follower.isUsable();
+    }
+
+    private boolean isCaughtUp(int node) {
+        Progress follower = follower(node);
+        return follower != null && follower.isCaughtUp();
+    }
+
+    private @Nullable Progress follower(int node) {
+        for (Progress follower : followers) {
+            if (follower.node == node) {
+                return follower;
+            }
+        }
+        return null;
+    }
+}

@@ -1,0 +1,9 @@
+package braid.raft;
+
+/** Where a log ends. */
+public record LogPosition(long term, long index) {
+    /** Returns whether a log that ends here is more up to date than one that ends there. */
+    boolean isAfter(LogPosition other) {
+        return term != other.term ? term > other.term : index > other.index;
+    }
+}

@@ -1,0 +1,199 @@
+package braid.raft;
+
+import static braid.model.Invariants.check;
+import static java.util.Objects.requireNonNull;
+
+import braid.raft.Parcel.Ack;
+import braid.raft.Parcel.Append;
+import braid.raft.Parcel.Install;
+import braid.raft.Parcel.Reject;
+import java.util.List;
+
+/**
+ * What a leader knows of one incarnation of one follower, and the flow of entries to it. It probes until it finds where
+ * their logs agree, and then streams.
+ */
+final class Progress {
+    private static final int RETRY_TICKS = 4;
+    private static final int INSTALL_PAUSE_TICKS = 10;
+
+    final int node;
+    private final Self self;
+    private long incarnation = Parcel.ANYONE;
+    private boolean trusted;
+    private long trustIndex;
+    private long saved;
+    /** The last entry sent, or the one to probe at. */
+    private long sent;
+    /** The last entry that will not have to be sent again. */
+    private long settled;
+
+    private boolean probing;
+    private boolean probeDue;
+    private int ticksWaited;
+    private int installPause;
+
+    private boolean wantsCommits;
+    private long sentCommit;
+    private boolean sentInTouch;
+    private boolean sentLately;
+    private boolean noticeDue;
+
+    /** Starts by assuming that the follower has the log so far. */
+    Progress(Self self, int node) {
+        this.self = self;
+        this.node = node;
+        sent = self.log.lastIndex();
+        settled = sent;
+    }
+
+    long incarnation() {
+        return incarnation;
+    }
+
+    long saved() {
+        return saved;
+    }
+
+    long settled() {
+        return settled;
+    }
+
+    boolean isTrusted() {
+        return trusted;
+    }
+
+    /** Returns whether its acks count and can be expected. */
+    boolean isUsable() {
+        return trusted && self.reaches(node);
+    }
+
+    boolean isCaughtUp() {
+        return isUsable() && !probing && self.log.bytesAfter(saved) <= self.budgets.appendBytes();
+    }
+
+    /** Forgets all, because the follower has started again, on who knows what disk. */
+    void reset() {
+        incarnation = Parcel.ANYONE;
+        trusted = false;
+        trustIndex = 0;
+        saved = 0;
+        wantsCommits = false;
+        probeAt(self.log.lastIndex());
+    }
+
+    /** Notes who speaks for the node. A replica votes or acks only once its inquiry is over. */
+    void onHeard(long speaker, boolean isTrusted) {
+        if (speaker != incarnation) {
+            if (incarnation != Parcel.ANYONE) {
+                reset();
+            }
+            incarnation = speaker;
+            // The whole log, not the commit index: an earlier incarnation's ack may yet commit any entry of it.
+            trustIndex = self.log.lastIndex();
+            probeDue |= !isTrusted;
+        }
+        trusted |= isTrusted;
+    }
+
+    void onAck(Ack ack) {
+        check(ack.matched() <= self.log.lastIndex(), "A follower is ahead of its leader", self.shard, node, ack);
+        if (ack.saved() > saved) {
+            saved = ack.saved();
+            ticksWaited = 0;
+        }
+        if (ack.matched() >= sent) {
+            sent = ack.matched();
+            probing = false;
+        }
+        settled = Math.max(settled, saved);
+        wantsCommits = ack.wantsCommits();
+        probeDue |= ack.wantsAppend();
+    }
+
+    void onReject(Reject reject) {
+        if (probing ? reject.previousIndex() != sent : reject.previousIndex() <= saved) {
+            return; // It answers an append from before the last change of course.
+        }
+        long match = Math.min(self.log.lastPossibleMatch(reject.hint()), reject.previousIndex() - 1);
+        if (match >= self.log.baseIndex()) {
+            probeAt(match);
+        } else {
+            offerCheckpoint();
+        }
+    }
+
+    void probe() {
+        probeDue = true;
+    }
+
+    void tick() {
+        installPause = Math.max(0, installPause - 1);
+        if (!probing && trusted && saved >= sent) {
+            ticksWaited = 0;
+        } else if (++ticksWaited >= RETRY_TICKS) {
+            ticksWaited = 0;
+            probeDue = true;
+        }
+    }
+
+    boolean isOwedCommit() {
+        return sentCommit < self.commit() && self.reaches(node);
+    }
+
+    /** A commit waits for the next append, but not if none has gone out since the last call. */
+    void onNoticeTimer() {
+        noticeDue = !sentLately;
+        sentLately = false;
+    }
+
+    void flush(boolean inTouch) {
+        if (!self.reaches(node)) {
+            return;
+        }
+        if (sent < self.log.baseIndex()) {
+            probeAt(self.log.baseIndex());
+        }
+        while (mayStream()) {
+            send(self.log.after(sent, self.budgets.appendBytes()), inTouch);
+        }
+        if (probeDue || inTouch != sentInTouch || (isOwedCommit() && (wantsCommits || noticeDue))) {
+            send(List.of(), inTouch);
+        }
+    }
+
+    private boolean mayStream() {
+        return !probing
+                && sent < self.log.lastIndex()
+                && self.log.bytesBetween(Math.max(settled, self.log.baseIndex()), sent) < self.budgets.windowBytes()
+                && self.environment.isWritable(node);
+    }
+
+    private void send(List<Entry> entries, boolean inTouch) {
+        Append append = new Append(self.log.position(sent), entries, self.commit(), trustIndex, inTouch, probeDue);
+        self.send(node, incarnation, append);
+        sent += entries.size();
+        sentCommit = self.commit();
+        sentInTouch = inTouch;
+        sentLately = true;
+        probeDue = false;
+        noticeDue = false;
+    }
+
+    /** The follower is silent while it fetches. If it rejects a probe instead, the fetch has failed. */
+    private void offerCheckpoint() {
+        probeAt(self.log.checkpointIndex());
+        probeDue = false;
+        if (installPause == 0 && self.environment.isWritable(node)) {
+            installPause = INSTALL_PAUSE_TICKS;
+            self.send(node, incarnation, new Install(requireNonNull(self.log.checkpoint())));
+        }
+    }
+
+    private void probeAt(long index) {
+        sent = index;
+        settled = index;
+        probing = true;
+        probeDue = true;
+    }
+}

@@ -1,0 +1,439 @@
+package braid.raft;
+
+import static braid.model.Invariants.check;
+import static java.util.Objects.requireNonNull;
+
+import braid.raft.Parcel.Ack;
+import braid.raft.Parcel.Answer;
+import braid.raft.Parcel.Append;
+import braid.raft.Parcel.Body;
+import braid.raft.Parcel.Canvass;
+import braid.raft.Parcel.Inquiry;
+import braid.raft.Parcel.Install;
+import braid.raft.Parcel.Outdated;
+import braid.raft.Parcel.Resign;
+import braid.raft.Parcel.TakeOver;
+import braid.raft.Parcel.Vote;
+import braid.wire.Bytes;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica of one shard, for one incarnation. Its owner reports events, calls {@link #tick} every {@link
+ * #TICK_MICROS}, calls {@link #flush} after any run of calls, and then applies entries up to {@link #commitIndex}.
+ *
+ * <pre>
+ * inquiring -> follower    enough members have told their terms                 TermInquiry
+ * follower  -> candidate   it has no leader and won a trial, or was handed to   Election
+ * candidate -> leader      a trusted majority voted for it, or every voter did  Ballot
+ * any       -> follower    a higher term; or a leader cannot reach a majority
+ * untrusted -> trusted     it saved the leader's whole log, or became leader    Following, Progress
+ * </pre>
+ */
+public final class Raft {
+    public static final int NO_LEADER = -1;
+    public static final long TICK_MICROS = 50_000;
+
+    /**
+     * A member as its leader sees it.
+     *
+     * @param savedIndex how much of the log it has made durable
+     */
+    public record FollowerView(int node, long savedIndex, boolean trusted) {}
+
+    private final Self self;
+    private final RaftLog log;
+    private @Nullable TermInquiry inquiry;
+    /** Null exactly while there is an inquiry. */
+    private @Nullable Election election;
+
+    private Following following;
+    private @Nullable Leadership leadership;
+    private List<Integer> inheritedVoters = List.of();
+
+    /** Starts untrusted, from what is durable. */
+    public Raft(
+            int shard,
+            int node,
+            HardState state,
+            @Nullable Checkpoint checkpoint,
+            List<Entry> entries,
+            Environment environment) {
+        log = new RaftLog(state.firstMembers(), checkpoint, entries);
+        self = new Self(shard, node, state, log, environment);
+        following = new Following(self);
+        inquiry = new TermInquiry(self);
+    }
+
+    // Events
+
+    /** Returns whether a parcel shows that a forced recovery has left this replica out, so that it must be discarded. */
+    public boolean isSupersededBy(Parcel parcel) {
+        return Eras.of(parcel.term()) > Eras.of(term());
+    }
+
+    public void receive(int node, Parcel parcel) {
+        Body body = parcel.body();
+        boolean fromLeader = body instanceof Append || body instanceof Install;
+        if (Eras.of(parcel.term()) < Eras.of(term())) {
+            self.send(node, Parcel.ANYONE, new Outdated());
+        } else if (parcel.to() != Parcel.ANYONE && parcel.to() != self.incarnation) {
+            if (fromLeader && inquiry == null) {
+                following.poll(node); // It learns the new incarnation from this.
+            }
+        } else if (body instanceof Inquiry) {
+            onInquiry(node, parcel);
+        } else if (inquiry != null) {
+            if (body instanceof Answer answer) {
+                inquiry.onAnswer(node, parcel.term(), answer);
+                concludeInquiry();
+            } else if (fromLeader) {
+                inquiry.ask(node);
+            }
+        } else if (parcel.term() < term()) {
+            if (fromLeader || body instanceof Canvass || body instanceof Ack) {
+                self.send(node, Parcel.ANYONE, new Outdated());
+            }
+        } else {
+            if (parcel.term() > term()) {
+                enterTerm(parcel.term());
+            }
+            receiveInTerm(node, parcel);
+        }
+    }
+
+    public void tick() {
+        if (inquiry != null) {
+            inquiry.tick();
+        } else if (leadership != null) {
+            leadership.tick();
+        } else {
+            following.tick();
+            if (following.leader() == NO_LEADER) {
+                election().tick();
+            }
+        }
+        log.forget(leadership == null ? Long.MAX_VALUE : leadership.neededAfter(), self.budgets.slackBytes());
+    }
+
+    /** Acts on the events since the last call, so that they share their messages. */
+    public void flush() {
+        concludeInquiry();
+        leadIfElected();
+        if (leadership != null) {
+            leadership.flush();
+        } else {
+            following.flush();
+        }
+    }
+
+    /** A node has become reachable, or some of what it sent has been lost. */
+    public void onMessagesLost(int node) {
+        if (inquiry != null) {
+            inquiry.onPeerFound(node);
+        } else if (leadership != null) {
+            leadership.probe(node);
+        } else if (following.leader() == node) {
+            following.doubtLeader();
+        } else if (following.leader() == NO_LEADER && members().isVoter(node)) {
+            following.poll(node);
+        }
+    }
+
+    public void onPeerUnreachable(int node) {
+        if (leadership != null && !members().hasMajority(self::reaches)) {
+            stepDown();
+        }
+        loseLeaderIf(node);
+    }
+
+    public void onPeerRestarted(int node) {
+        if (leadership != null) {
+            leadership.onPeerRestarted(node);
+        }
+        loseLeaderIf(node);
+    }
+
+    /** All writes so far are about to be synced. Only one sync runs at a time. */
+    public void onSyncStarted() {
+        self.onSyncStarted();
+    }
+
+    public void onSynced() {
+        self.onSynced();
+    }
+
+    /** Returns whether some follower has yet to hear of a commit, so that {@link #onNoticeTimer} should be called. */
+    public boolean owesCommitNotice() {
+        if (leadership != null) {
+            for (Progress follower : leadership.followers()) {
+                if (follower.isOwedCommit()) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    /** Releases the commit notices for followers that have been sent nothing since the last call. */
+    public void onNoticeTimer() {
+        if (leadership != null) {
+            leadership.followers().forEach(Progress::onNoticeTimer);
+        }
+    }
+
+    public void onFetched(Checkpoint checkpoint) {
+        self.fetching = false;
+        log.replaceBy(checkpoint, self.commit());
+        self.commitThrough(checkpoint.index());
+        self.environment.writeCheckpoint(checkpoint, true);
+    }
+
+    public void onFetchFailed() {
+        self.fetching = false;
+    }
+
+    /** The catalog knows that the shard has had a leader, so it must never be founded again. */
+    public void onKnownToHaveBeenLed() {
+        self.onKnownToHaveBeenLed();
+    }
+
+    // Commands
+
+    public long propose(long stamp, Bytes payload) {
+        check(leader() == self.node, "Only a leader takes proposals", self.shard);
+        return requireNonNull(leadership).append(stamp, payload, null);
+    }
+
+    /** Records the state after a committed entry, unless a later checkpoint has been installed. */
+    public void checkpoint(long index, Bytes state) {
+        check(index <= self.commit(), "A checkpoint is ahead of the commit index", self.shard, index);
+        if (index > 0 && index >= log.checkpointIndex()) {
+            self.environment.writeCheckpoint(log.takeCheckpoint(index, state), false);
+        }
+    }
+
+    public void wantPromptCommits(boolean wanted) {
+        if (self.wantsCommits != wanted) {
+            self.wantsCommits = wanted;
+            following.report();
+        }
+    }
+
+    public void transferLeadership(int node) {
+        if (leadership != null) {
+            leadership.handOverTo(node);
+        }
+    }
+
+    public void changeMembers(List<Integer> voters) {
+        if (leadership != null) {
+            leadership.wantVoters(List.copyOf(voters));
+        }
+    }
+
+    /** Leads alone in a new era with the log as it is, and then grows to these voters. */
+    public void forceRecover(List<Integer> voters) {
+        check(!self.fetching, "A recovery was forced during a fetch", self.shard);
+        openElections(0);
+        enterTerm(Eras.firstTermAfter(term(), self.node));
+        self.becomeTrusted();
+        leadership = new Leadership(self, Map.of(), Members.of(List.of(self.node)), List.copyOf(voters));
+    }
+
+    /** Ends this replica for good. */
+    public Tombstone remove() {
+        stepDown();
+        return new Tombstone(term(), new Answer(members(), log.last(), self.commit(), false));
+    }
+
+    // Questions
+
+    public HardState hardState() {
+        return self.state();
+    }
+
+    public long term() {
+        return self.term();
+    }
+
+    public Role role() {
+        return leadership != null ? Role.LEADER : election == null ? Role.FOLLOWER : election.role();
+    }
+
+    /** Returns the node that proposals should go to, or {@link #NO_LEADER}. */
+    public int leader() {
+        return leadership != null ? leadership.proposer() : following.leader();
+    }
+
+    /** Returns whether this replica takes proposals, and every entry of earlier terms is at or below an index. */
+    public boolean leadsFrom(long index) {
+        return leadership != null && leadership.proposer() == self.node && index >= leadership.firstIndex();
+    }
+
+    public boolean isTrusted() {
+        return self.isTrusted();
+    }
+
+    public boolean isInTouch() {
+        return leadership != null ? leadership.isInTouch() : following.isInTouch();
+    }
+
+    public Members members() {
+        return self.members();
+    }
+
+    public long commitIndex() {
+        return self.commit();
+    }
+
+    /** Returns the last entry. If only a checkpoint is left of it, it has no payload. */
+    public Entry lastEntry() {
+        return log.entry(log.lastIndex());
+    }
+
+    public Entry entry(long index) {
+        return log.entry(index);
+    }
+
+    /** Returns the entries after an index: as many as fit, and at least one if there is any. */
+    public List<Entry> entriesAfter(long index, long maxBytes) {
+        return log.after(index, maxBytes);
+    }
+
+    public long payloadBytesAfter(long index) {
+        return log.payloadBytesAfter(index);
+    }
+
+    public @Nullable Checkpoint lastCheckpoint() {
+        return log.checkpoint();
+    }
+
+    public List<FollowerView> followers() {
+        return leadership == null
+                ? List.of()
+                : leadership.followers().stream()
+                        .map(each -> new FollowerView(each.node, each.saved(), each.isTrusted()))
+                        .toList();
+    }
+
+    /** Returns the voters that keep this replica, or the whole shard, from going on. */
+    public List<Integer> waitingFor() {
+        if (inquiry != null) {
+            return inquiry.waitingFor();
+        } else if (leadership != null) {
+            return leadership.waitingFor();
+        }
+        return following.hasWorkingLeader() ? List.of() : election().waitingFor();
+    }
+
+    /** Names the nodes whose reachability matters here; maybe this one too, and some twice. */
+    public void forEachContact(IntConsumer action) {
+        members().all().forEach(action::accept);
+        if (inquiry != null) {
+            inquiry.asked().forEach(action::accept);
+        }
+    }
+
+    private void receiveInTerm(int node, Parcel parcel) {
+        Body body = parcel.body();
+        if (leadership != null) {
+            check(!(body instanceof Append), "Two leaders in a term", self.shard, term(), self.node, node);
+            leadership.receive(node, parcel);
+        } else if (body instanceof Append append) {
+            election().withdraw();
+            following.onAppend(node, append);
+        } else if (body instanceof Install install) {
+            election().withdraw();
+            following.onInstall(node, install.checkpoint());
+        } else if (body instanceof Canvass canvass) {
+            loseLeaderIf(node);
+            election().onCanvass(node, parcel.from(), canvass, following.hasWorkingLeader());
+        } else if (body instanceof Vote vote) {
+            election().onVote(node, parcel.from(), vote);
+            leadIfElected();
+        } else if (body instanceof Resign) {
+            loseLeaderIf(node);
+        } else if (body instanceof TakeOver takeOver && mayTakeOver()) {
+            election().stand();
+            inheritedVoters = takeOver.wantedVoters();
+        }
+    }
+
+    private boolean mayTakeOver() {
+        return isTrusted() && !self.fetching && !self.environment.isDiskStuck();
+    }
+
+    private void onInquiry(int node, Parcel parcel) {
+        self.send(node, parcel.from(), new Answer(members(), log.last(), self.commit(), isTrusted()));
+        if (inquiry != null) {
+            inquiry.ask(node);
+        } else if (leadership != null) {
+            leadership.receive(node, parcel);
+        }
+        loseLeaderIf(node);
+    }
+
+    private void concludeInquiry() {
+        TermInquiry asking = inquiry;
+        if (asking == null || asking.outcome().isEmpty()) {
+            return;
+        }
+        long term = asking.outcome().getAsLong();
+        if (term > term()) {
+            self.enterTerm(term);
+        }
+        openElections(asking.highestCommit());
+        for (int node : asking.asked()) {
+            if (self.reaches(node)) {
+                following.poll(node);
+            }
+        }
+        election().hurry();
+    }
+
+    private void openElections(long leastIndex) {
+        inquiry = null;
+        election = new Election(self, leastIndex, () -> enterTerm(term() + 1));
+    }
+
+    private void leadIfElected() {
+        Ballot victory = election == null ? null : election.victory();
+        if (victory != null) {
+            election().withdraw();
+            self.becomeTrusted();
+            // A log starts by naming its members, so that no replica depends on what its maker told it.
+            leadership =
+                    new Leadership(self, victory.votes(), log.lastIndex() == 0 ? members() : null, inheritedVoters);
+            inheritedVoters = List.of();
+        }
+    }
+
+    private void enterTerm(long term) {
+        stepDown(); // First, so that the followers hear of it even if the disk is stuck.
+        self.enterTerm(term);
+        following = new Following(self);
+        inheritedVoters = List.of();
+        election().withdraw();
+    }
+
+    private void stepDown() {
+        if (leadership != null) {
+            leadership.resign();
+            leadership = null;
+        }
+    }
+
+    private void loseLeaderIf(int node) {
+        if (following.leader() == node) {
+            following.loseLeader();
+            election().hurry();
+        }
+    }
+
+    private Election election() {
+        return requireNonNull(election);
+    }
+}

@@ -1,0 +1,139 @@
+package braid.raft;
+
+import static braid.model.Invariants.check;
+
+import braid.raft.Parcel.Body;
+import java.util.ArrayList;
+import java.util.List;
+
+/** What a replica is and knows whatever its role. Nothing that it says leaves before the state it rests on is durable. */
+final class Self {
+    /** Beyond this, parcels that wait for a stuck disk are dropped. Those who asked will ask again. */
+    private static final int MAX_HELD = 64;
+
+    private record Held(long stateWrites, int node, Parcel parcel) {}
+
+    final int shard;
+    final int node;
+    final long incarnation;
+    final RaftLog log;
+    final Environment environment;
+    final Budgets budgets;
+
+    /** Whether readers wait here for commits. */
+    boolean wantsCommits;
+    /** Whether a checkpoint is being copied, during which the log stands still. */
+    boolean fetching;
+
+    private final List<Held> held = new ArrayList<>();
+    private HardState state;
+    private boolean trusted;
+    private long commit;
+    private long stateWrites;
+    private long stateWritesSaving;
+    private long stateWritesSaved;
+
+    Self(int shard, int node, HardState state, RaftLog log, Environment environment) {
+        this.shard = shard;
+        this.node = node;
+        this.incarnation = environment.random().nextLong() | 1; // Never ANYONE.
+        this.log = log;
+        this.environment = environment;
+        this.budgets = environment.budgets();
+        this.commit = log.checkpointIndex();
+        this.state = state;
+    }
+
+    HardState state() {
+        return state;
+    }
+
+    long term() {
+        return state.term();
+    }
+
+    void enterTerm(long term) {
+        promise(new HardState(term, state.blank(), state.neverLed(), state.firstMembers()));
+    }
+
+    boolean isTrusted() {
+        return trusted;
+    }
+
+    void becomeTrusted() {
+        trusted = true;
+        ceaseToBeBlank();
+    }
+
+    void ceaseToBeBlank() {
+        if (state.blank()) {
+            promise(new HardState(term(), false, state.neverLed(), state.firstMembers()));
+        }
+    }
+
+    void onKnownToHaveBeenLed() {
+        if (state.neverLed()) {
+            state = new HardState(term(), state.blank(), false, state.firstMembers());
+            environment.writeState(state);
+        }
+    }
+
+    boolean mayFound() {
+        return state.neverLed() && log.lastIndex() == 0;
+    }
+
+    long commit() {
+        return commit;
+    }
+
+    void commitThrough(long index) {
+        commit = Math.max(commit, index);
+    }
+
+    Members members() {
+        return log.members();
+    }
+
+    boolean reaches(int other) {
+        return other == node || environment.isReachable(other);
+    }
+
+    void append(List<Entry> entries) {
+        check(entries.get(0).index() > commit, "A committed entry would be replaced", shard, entries.get(0), commit);
+        log.append(entries);
+        environment.writeEntries(entries);
+    }
+
+    void send(int to, long toIncarnation, Body body) {
+        Parcel parcel = new Parcel(shard, term(), incarnation, toIncarnation, body);
+        if (isStateSaved()) {
+            environment.send(to, parcel);
+        } else if (held.size() < MAX_HELD) {
+            held.add(new Held(stateWrites, to, parcel));
+        }
+    }
+
+    boolean isStateSaved() {
+        return stateWritesSaved == stateWrites;
+    }
+
+    void onSyncStarted() {
+        stateWritesSaving = stateWrites;
+        log.onSyncStarted();
+    }
+
+    void onSynced() {
+        stateWritesSaved = stateWritesSaving;
+        log.onSynced();
+        while (!held.isEmpty() && held.get(0).stateWrites <= stateWritesSaved) {
+            Held next = held.remove(0);
+            environment.send(next.node, next.parcel);
+        }
+    }
+
+    private void promise(HardState next) {
+        state = next;
+        stateWrites++;
+        environment.writeState(next);
+    }
+}

@@ -1,0 +1,111 @@
+package braid.raft;
+
+import braid.raft.Parcel.Answer;
+import braid.raft.Parcel.Inquiry;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * The first thing a replica does. An earlier incarnation may have voted in terms that this disk has forgotten, so it
+ * finds a term that is at least as high as any of those. Every such term is known to the candidate that asked.
+ *
+ * <p>The disk may have forgotten the members too. So the members that count are those of the most up-to-date log among
+ * the answers, and each answer may name more nodes to ask.
+ */
+final class TermInquiry {
+    private static final int RETRY_TICKS = 4;
+    /** How long to wait for everyone before settling for less, which costs an election. */
+    private static final int PATIENCE_TICKS = 20;
+
+    private final Self self;
+    private final TreeSet<Integer> asked = new TreeSet<>();
+    private final TreeMap<Integer, Answer> answers = new TreeMap<>();
+    private Members members;
+    private LogPosition membersKnownAt;
+    private long highestTerm;
+    private long highestCommit;
+    private int ticks;
+
+    TermInquiry(Self self) {
+        this.self = self;
+        members = self.members();
+        membersKnownAt = self.log.last();
+        highestTerm = self.term();
+        members.all().forEach(this::ask);
+    }
+
+    /** Asks a node, unless it has answered. */
+    void ask(int node) {
+        if (node != self.node && !answers.containsKey(node)) {
+            asked.add(node);
+            send(node);
+        }
+    }
+
+    void onPeerFound(int node) {
+        if (asked.contains(node)) {
+            send(node);
+        }
+    }
+
+    void tick() {
+        if (++ticks % RETRY_TICKS == 0) {
+            asked.forEach(this::send); // Also those that have answered: they may since have dropped a dead member.
+        }
+    }
+
+    void onAnswer(int node, long term, Answer answer) {
+        answers.put(node, answer);
+        highestTerm = Math.max(highestTerm, term);
+        highestCommit = Math.max(highestCommit, answer.commit());
+        if (answer.last().isAfter(membersKnownAt)) {
+            membersKnownAt = answer.last();
+            members = answer.members();
+            members.all().stream().filter(each -> !asked.contains(each)).forEach(this::ask);
+        }
+    }
+
+    /** Returns the term to start from, once enough have answered. */
+    OptionalLong outcome() {
+        if (members.all().stream().allMatch(this::isHeard)) {
+            return OptionalLong.of(highestTerm);
+        }
+        boolean enough = members.voters().stream().allMatch(this::isHeard) || members.hasMajority(this::vouches);
+        if (enough && !members.isVoter(self.node)) {
+            return OptionalLong.of(highestTerm);
+        }
+        // One that is silent may be a candidate holding an earlier incarnation's vote. But it stood only after a
+        // majority had the term before, so its term is at most one above the highest heard.
+        return enough && ticks >= PATIENCE_TICKS ? OptionalLong.of(highestTerm + 1) : OptionalLong.empty();
+    }
+
+    /** Returns an index that every rightful leader's log reaches. */
+    long highestCommit() {
+        return highestCommit;
+    }
+
+    Iterable<Integer> asked() {
+        return asked;
+    }
+
+    List<Integer> waitingFor() {
+        return members.voters().stream().filter(voter -> !isHeard(voter)).toList();
+    }
+
+    private boolean isHeard(int node) {
+        return node == self.node || answers.containsKey(node);
+    }
+
+    private boolean vouches(int node) {
+        Answer answer = answers.get(node);
+        return answer != null && answer.trusted();
+    }
+
+    private void send(int node) {
+        if (self.reaches(node)) {
+            self.send(node, Parcel.ANYONE, new Inquiry());
+        }
+    }
+}

@@ -1,0 +1,9 @@
+package braid.raft;
+
+import braid.raft.Parcel.Answer;
+
+/**
+ * What is left of a removed replica. It never votes. It does answer inquiries, and so leads a replica with an old disk
+ * on to the later members.
+ */
+public record Tombstone(long term, Answer answer) {}

@@ -1,0 +1,96 @@
+package braid.replication;
+
+import braid.raft.HardState;
+import braid.raft.Parcel;
+import braid.raft.Tombstone;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
+
+/**
+ * Speaks for the shards of which this node has no replica. Only the catalog or a leader's invitation makes one; a
+ * request for a term or a vote never does.
+ */
+final class Absences {
+    private final Surroundings node;
+    private final BiConsumer<Integer, HardState> start;
+    private final Map<Integer, Tombstone> tombstones = new TreeMap<>();
+    /** Shards whose old files are still there, so that a new replica must wait. */
+    private final Set<Integer> burying = new TreeSet<>();
+
+    private final Map<Integer, HardState> waitingToStart = new TreeMap<>();
+    /** Drawn again at each removal, so that an invitation from before it brings nothing back. */
+    private long incarnation;
+
+    Absences(Surroundings node, BiConsumer<Integer, HardState> start) {
+        this.node = node;
+        this.start = start;
+        this.incarnation = node.loop().random().nextLong() | 1;
+    }
+
+    void remember(int shard, Tombstone tombstone) {
+        tombstones.put(shard, tombstone);
+    }
+
+    void bury(int shard, Tombstone tombstone, Runnable deleteFiles) {
+        remember(shard, tombstone);
+        write(shard, tombstone);
+        burying.add(shard);
+        incarnation = node.loop().random().nextLong() | 1;
+        node.commits().whenDurable(() -> {
+            deleteFiles.run();
+            burying.remove(shard);
+            HardState next = waitingToStart.remove(shard);
+            if (next != null) {
+                create(shard, next);
+            }
+        });
+        node.wake().run();
+    }
+
+    /** Starts an empty replica. One that follows a removed replica knows that the shard has had a leader. */
+    void create(int shard, HardState state) {
+        if (burying.contains(shard)) {
+            waitingToStart.putIfAbsent(shard, state);
+            return;
+        }
+        Tombstone last = tombstones.remove(shard);
+        long term = Math.max(state.term(), last == null ? 0 : last.term());
+        start.accept(shard, new HardState(term, true, state.neverLed() && term == 0, state.firstMembers()));
+    }
+
+    void cancelCreation(int shard) {
+        waitingToStart.remove(shard);
+    }
+
+    void receive(int from, Parcel parcel) {
+        int shard = parcel.shard();
+        if (burying.contains(shard)) {
+            return;
+        }
+        Tombstone tombstone = tombstones.get(shard);
+        long term = tombstone == null ? 0 : tombstone.term();
+        Parcel.Body body = parcel.body();
+        if (body instanceof Parcel.Inquiry && tombstone != null) {
+            reply(from, parcel, term, tombstone.answer());
+        } else if (body instanceof Parcel.Append) {
+            reply(from, parcel, Math.max(term, parcel.term()), new Parcel.Absent());
+        } else if (body instanceof Parcel.Invite invite && parcel.to() == incarnation) {
+            create(shard, new HardState(parcel.term(), true, false, invite.members()));
+        }
+    }
+
+    void copyForward() {
+        tombstones.forEach(this::write);
+    }
+
+    private void write(int shard, Tombstone tombstone) {
+        node.commits().write(new Stored.Removed(shard, tombstone), new Footprint());
+    }
+
+    private void reply(int to, Parcel request, long term, Parcel.Body body) {
+        node.peers().send(to, new Parcel(request.shard(), term, incarnation, request.from(), body));
+    }
+}

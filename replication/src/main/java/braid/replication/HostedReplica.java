@@ -1,0 +1,284 @@
+package braid.replication;
+
+import static braid.model.Invariants.check;
+
+import braid.link.Futures;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.raft.Checkpoint;
+import braid.raft.Entry;
+import braid.raft.HardState;
+import braid.raft.Members;
+import braid.raft.Raft;
+import braid.raft.Role;
+import braid.raft.Tombstone;
+import braid.wire.Bytes;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Joins a {@link Raft} to its {@link StateMachine}. */
+final class HostedReplica implements Replica {
+    private static final Logger LOG = LoggerFactory.getLogger(HostedReplica.class);
+    /** A long backlog is applied over several turns of the loop, so that the node's other work goes on. */
+    private static final long APPLY_BYTES = 2 << 20;
+
+    /** What the state machine was last told. */
+    private record Standing(
+            long term, int leader, boolean isLeader, boolean trusted, boolean inTouch, Members members) {}
+
+    private record Fetch(Checkpoint checkpoint, int fromNode) {}
+
+    private final int shard;
+    private final Surroundings node;
+    private final ReplicaIo io;
+    private final Raft raft;
+    private final StateMachine machine;
+    private Standing standing;
+    private long applied;
+    private @Nullable Fetch fetchDue;
+    /** From the start of a fetch until the state machine has the checkpoint. */
+    private boolean installing;
+
+    private boolean touched = true;
+    private boolean flushed;
+    private boolean syncing;
+    private boolean removed;
+
+    HostedReplica(int shard, Surroundings node, HardState state, Replay stored, StateMachine.Factory factory) {
+        this.shard = shard;
+        this.node = node;
+        io = new ReplicaIo(shard, node, stored.footprint, (checkpoint, from) -> fetchDue = new Fetch(checkpoint, from));
+        if (stored.state() == null) {
+            io.writeState(state);
+        }
+        raft = new Raft(shard, node.self(), state, stored.checkpoint(), stored.entries(), io);
+        applied = raft.commitIndex();
+        standing = standing();
+        machine = factory.create(this, stored.checkpoint());
+    }
+
+    /** Returns the core, to give it an event or a command. */
+    Raft touch() {
+        touched = true;
+        node.wake().run();
+        return raft;
+    }
+
+    /** Returns the core, to ask it something. */
+    Raft raft() {
+        return raft;
+    }
+
+    boolean isInstalling() {
+        return installing || fetchDue != null;
+    }
+
+    void flushLog() {
+        if (touched) {
+            touched = false;
+            flushed = true;
+            raft.flush();
+        }
+    }
+
+    /** Brings the state machine up to date. Whatever it does in turn waits for the next flush. */
+    void flushMachine() {
+        if (!flushed || removed) {
+            return;
+        }
+        flushed = false;
+        if (fetchDue != null && !installing) {
+            startFetch(fetchDue);
+        } else if (!installing && applied < raft.commitIndex()) {
+            apply();
+        }
+        Standing now = standing();
+        if (!now.equals(standing) && !removed) {
+            if (now.isLeader && !standing.isLeader) {
+                LOG.info("Leading shard {} in term {}", shard, now.term);
+            }
+            standing = now;
+            machine.onStatusChanged();
+        }
+    }
+
+    void onSyncStarted() {
+        syncing = io.takeWritten();
+        if (syncing) {
+            raft.onSyncStarted();
+        }
+    }
+
+    void onSynced() {
+        if (syncing) {
+            touch().onSynced();
+        }
+    }
+
+    void copyForward(long segment) {
+        io.copyForward(raft, segment);
+    }
+
+    /** Stops at once. The state machine keeps its files until {@link #onRemovalSaved}, since a crash would undo this. */
+    Tombstone remove() {
+        removed = true;
+        node.loop().execute(() -> {
+            if (!standing.equals(standing())) {
+                machine.onStatusChanged();
+            }
+        });
+        return raft.remove();
+    }
+
+    void onRemovalSaved() {
+        standing = standing();
+        machine.onRemoved();
+    }
+
+    ReplicaStatus status() {
+        Entry last = raft.lastEntry();
+        List<ReplicaStatus.Follower> followers = raft.followers().stream()
+                .map(each -> new ReplicaStatus.Follower(
+                        each.node(),
+                        each.savedIndex(),
+                        each.trusted(),
+                        node.peers().isReachable(each.node())))
+                .toList();
+        return new ReplicaStatus(
+                shard,
+                raft.role(),
+                raft.role() == Role.LEADER ? node.self() : leader(),
+                term(),
+                isTrusted(),
+                isInTouch(),
+                members(),
+                last.index(),
+                last.term(),
+                last.stamp(),
+                raft.commitIndex(),
+                followers,
+                raft.waitingFor());
+    }
+
+    @Override
+    public int shard() {
+        return shard;
+    }
+
+    @Override
+    public long term() {
+        return raft.term();
+    }
+
+    @Override
+    public boolean isLeader() {
+        return raft.leadsFrom(applied);
+    }
+
+    @Override
+    public int leader() {
+        return removed ? NO_LEADER : raft.leader();
+    }
+
+    @Override
+    public boolean isTrusted() {
+        return !removed && raft.isTrusted();
+    }
+
+    @Override
+    public boolean isInTouch() {
+        return !removed && !installing && raft.isInTouch();
+    }
+
+    @Override
+    public Members members() {
+        return raft.members();
+    }
+
+    @Override
+    public long lastStamp() {
+        return raft.lastEntry().stamp();
+    }
+
+    @Override
+    public long unappliedBytes() {
+        return raft.payloadBytesAfter(applied);
+    }
+
+    @Override
+    public long propose(long stamp, Bytes payload) {
+        check(isLeader(), "Only a leader takes proposals", shard);
+        check(payload.length() <= MAX_BYTES, "An entry is too large", shard, payload);
+        node.commits().onEntriesFrom(node.self());
+        return touch().propose(stamp, payload);
+    }
+
+    @Override
+    public CompletableFuture<Void> checkpoint(long index, Bytes state) {
+        if (removed) {
+            return Futures.refused(ErrorCode.CLOSED, "Shard " + shard + " has left this node.");
+        }
+        check(state.length() <= MAX_BYTES, "A checkpoint is too large", shard, state);
+        touch().checkpoint(index, state);
+        CompletableFuture<Void> durable = new CompletableFuture<>();
+        node.commits().whenDurable(() -> durable.complete(null));
+        return durable;
+    }
+
+    @Override
+    public void wantPromptCommits(boolean wanted) {
+        touch().wantPromptCommits(wanted);
+    }
+
+    private void apply() {
+        long bytes = 0;
+        while (applied < raft.commitIndex() && bytes < APPLY_BYTES && !removed) {
+            Entry entry = raft.entry(applied + 1);
+            machine.apply(entry);
+            applied++;
+            bytes += entry.payload().length();
+        }
+        machine.onApplied();
+        if (applied < raft.commitIndex()) {
+            touch();
+        }
+    }
+
+    private void startFetch(Fetch fetch) {
+        LOG.info("Shard {} is copying entry {} from node {}", shard, fetch.checkpoint.index(), fetch.fromNode);
+        fetchDue = null;
+        installing = true;
+        CompletableFuture<Void> fetched = machine.fetch(fetch.checkpoint, fetch.fromNode);
+        Futures.whenDone(node.loop(), fetched, done -> onFetched(fetch.checkpoint), this::onFetchFailed);
+    }
+
+    /** The state machine may delete the old state's files when it restores, so the journal must be past them first. */
+    private void onFetched(Checkpoint checkpoint) {
+        if (!removed) {
+            touch().onFetched(checkpoint);
+            node.commits().whenDurable(() -> restore(checkpoint));
+        }
+    }
+
+    private void restore(Checkpoint checkpoint) {
+        if (!removed) {
+            machine.restore(checkpoint);
+            applied = checkpoint.index();
+            installing = false;
+            touch();
+        }
+    }
+
+    private void onFetchFailed(BraidException cause) {
+        LOG.info("Shard {} could not copy a checkpoint, and will try again: {}", shard, cause.getMessage());
+        installing = false;
+        touch().onFetchFailed();
+    }
+
+    private Standing standing() {
+        return new Standing(term(), leader(), isLeader(), isTrusted(), isInTouch(), members());
+    }
+}

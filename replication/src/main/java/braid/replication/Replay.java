@@ -1,0 +1,60 @@
+package braid.replication;
+
+import braid.raft.Checkpoint;
+import braid.raft.Entry;
+import braid.raft.HardState;
+import braid.raft.Tombstone;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** What the journal says of one shard. It starts mid-history, so entries may come before what they follow. */
+final class Replay {
+    final Footprint footprint = new Footprint();
+    private final TreeMap<Long, Entry> entries = new TreeMap<>();
+    private @Nullable HardState state;
+    private @Nullable Checkpoint checkpoint;
+    private @Nullable Tombstone tombstone;
+
+    void add(Stored record, long segment) {
+        footprint.add(record, segment);
+        if (record instanceof Stored.State latest) {
+            state = latest.state();
+            tombstone = null;
+        } else if (record instanceof Stored.Entries more) {
+            if (!more.copies()) {
+                entries.tailMap(more.entries().get(0).index()).clear();
+            }
+            more.entries().forEach(entry -> entries.put(entry.index(), entry));
+        } else if (record instanceof Stored.Saved saved) {
+            checkpoint = saved.checkpoint();
+            (saved.replacesLog() ? entries : entries.headMap(checkpoint.index(), true)).clear();
+        } else if (record instanceof Stored.Removed removed) {
+            tombstone = removed.tombstone();
+            state = null;
+            checkpoint = null;
+            entries.clear();
+        }
+    }
+
+    /** Returns null if the replica was removed. */
+    @Nullable
+    HardState state() {
+        return state;
+    }
+
+    @Nullable
+    Tombstone tombstone() {
+        return tombstone;
+    }
+
+    @Nullable
+    Checkpoint checkpoint() {
+        return checkpoint;
+    }
+
+    List<Entry> entries() {
+        return new ArrayList<>(entries.values());
+    }
+}

@@ -1,0 +1,28 @@
+package braid.replication;
+
+import braid.raft.Checkpoint;
+import braid.raft.Entry;
+import braid.raft.HardState;
+import braid.raft.Tombstone;
+import braid.wire.Tag;
+import java.util.List;
+
+/** A record in the journal. Writing a shard's present state again changes nothing, so it may be cut off anywhere. */
+sealed interface Stored {
+    int shard();
+
+    @Tag(1)
+    record State(int shard, HardState state) implements Stored {}
+
+    /** Entries that replace all from the index of the first, or, if they are copies, replace nothing. */
+    @Tag(2)
+    record Entries(int shard, List<Entry> entries, boolean copies) implements Stored {}
+
+    /** A checkpoint that replaces the entries up to its index, or all of them. */
+    @Tag(3)
+    record Saved(int shard, Checkpoint checkpoint, boolean replacesLog) implements Stored {}
+
+    /** Replaces all that came before for the shard. */
+    @Tag(4)
+    record Removed(int shard, Tombstone tombstone) implements Stored {}
+}

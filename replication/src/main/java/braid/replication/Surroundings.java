@@ -1,0 +1,11 @@
+package braid.replication;
+
+import braid.host.Loop;
+import braid.raft.Budgets;
+
+/**
+ * What a node's replicas share.
+ *
+ * @param wake asks for a flush later in this turn of the loop
+ */
+record Surroundings(int self, Loop loop, Peers peers, GroupCommit commits, Budgets budgets, Runnable wake) {}

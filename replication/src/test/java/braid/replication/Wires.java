@@ -1,0 +1,99 @@
+package braid.replication;
+
+import braid.raft.Parcel;
+import braid.replication.ReplicationProtocol.PeerMessage;
+import braid.testing.World;
+import braid.wire.Bytes;
+import braid.wire.Records;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+
+/** A network that is worse than TCP: it can lose, repeat and delay single messages, also past a restart. */
+final class Wires {
+    /** A message under way. */
+    record Sent(int from, int to, PeerMessage message) {
+        boolean has(Class<? extends Parcel.Body> kind) {
+            return message.parcels().stream().anyMatch(parcel -> kind.isInstance(parcel.body()));
+        }
+
+        boolean isBetween(int sender, int receiver) {
+            return from == sender && to == receiver;
+        }
+    }
+
+    private record Direction(int from, int to) {}
+
+    /** The chance of each of loss, repetition and long delay. */
+    double mishapChance;
+
+    long messages;
+    long parcels;
+    private final World world;
+    private final Consumer<Sent> receiver;
+    private final Set<Direction> cuts = new HashSet<>();
+    private final Map<Direction, Long> lastArrival = new HashMap<>();
+    private final Map<Predicate<Sent>, List<Sent>> traps = new LinkedHashMap<>();
+
+    Wires(World world, Consumer<Sent> receiver) {
+        this.world = world;
+        this.receiver = receiver;
+    }
+
+    void cutOneWay(int from, int to) {
+        cuts.add(new Direction(from, to));
+    }
+
+    void cut(int one, int other) {
+        cutOneWay(one, other);
+        cutOneWay(other, one);
+    }
+
+    void join(int one, int other) {
+        cuts.remove(new Direction(one, other));
+        cuts.remove(new Direction(other, one));
+    }
+
+    void heal() {
+        cuts.clear();
+        traps.clear();
+    }
+
+    /** Until {@link #heal}, puts the matching messages in the returned list and does not deliver them. */
+    List<Sent> trap(Predicate<Sent> which) {
+        return traps.computeIfAbsent(which, unused -> new ArrayList<>());
+    }
+
+    void send(int from, int to, PeerMessage message) {
+        messages++;
+        parcels += message.parcels().size();
+        Bytes encoded = Records.encode(PeerMessage.class, message);
+        Sent sent = new Sent(from, to, Records.decode(PeerMessage.class, encoded));
+        for (var trap : traps.entrySet()) {
+            if (trap.getKey().test(sent)) {
+                trap.getValue().add(sent);
+                return;
+            }
+        }
+        Direction direction = new Direction(from, to);
+        RandomGenerator random = world.random();
+        if (cuts.contains(direction) || random.nextDouble() < mishapChance) {
+            return;
+        }
+        long arrival = lastArrival.merge(direction, world.nowMicros() + random.nextLong(100, 400), Math::max);
+        boolean late = random.nextDouble() < mishapChance;
+        if (late || random.nextDouble() < mishapChance) {
+            world.schedule(random.nextLong(1L << random.nextInt(10, 23)), () -> receiver.accept(sent));
+        }
+        if (!late) {
+            world.schedule(arrival - world.nowMicros(), () -> receiver.accept(sent));
+        }
+    }
+}
