@@ -82,7 +82,13 @@ public final class Shards {
         this.outlets = outlets;
         this.leading = new Leading(context);
         this.admission = new Admission(context.catalog());
-        this.replicas = Replicas.open(context.host(), context.self(), new PeerTransport(context.peers()), this::create);
+        this.replicas = Replicas.open(
+                context.host(),
+                context.self(),
+                new PeerTransport(context.peers()),
+                this::create,
+                context.config().tuning().windowBytes());
+        context.counters().add("elections_total", replicas::electionsWon);
         context.peers().onLost(replicas::onPeerLost);
         context.loop().every(RAISE_AGAIN_MICROS, () -> all().forEach(Shard::askToClose));
         context.loop()

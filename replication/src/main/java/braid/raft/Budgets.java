@@ -7,8 +7,6 @@ package braid.raft;
  * @param slackBytes log kept before the checkpoint, in case this replica comes to lead one that is a little behind
  */
 public record Budgets(int appendBytes, int slackBytes) {
-    public static final Budgets DEFAULT = new Budgets(1 << 20, 1 << 20);
-
     /** Entries sent to a follower that it has yet to save. */
     long windowBytes() {
         return 4L * appendBytes;

@@ -37,6 +37,7 @@ final class HostedReplica implements Replica {
     private final Raft raft;
     private final StateMachine machine;
     private Standing standing;
+    private long termLed;
     private long applied;
     private @Nullable Fetch fetchDue;
     /** From the start of a fetch until the state machine has the checkpoint. */
@@ -97,7 +98,9 @@ final class HostedReplica implements Replica {
         }
         Standing now = standing();
         if (!now.equals(standing) && !removed) {
-            if (now.isLeader && !standing.isLeader) {
+            if (now.isLeader && now.term != termLed) {
+                termLed = now.term;
+                node.onElected().run();
                 LOG.info("Leading shard {} in term {}", shard, now.term);
             }
             standing = now;

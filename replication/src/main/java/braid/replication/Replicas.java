@@ -35,6 +35,8 @@ public final class Replicas {
     /** A commit notice that no append has carried goes alone after two of these at most. */
     private static final long NOTICE_MICROS = 25_000;
 
+    private static final int MIN_SEGMENT_BYTES = 16 << 10;
+
     private final Loop loop;
     private final StateMachine.Factory factory;
     private final Peers peers;
@@ -45,6 +47,7 @@ public final class Replicas {
     /** A copy to go through, since a state machine may add or remove replicas. */
     private List<HostedReplica> all = List.of();
 
+    private long electionsWon;
     private boolean flushDue;
     private boolean noticeTimerSet;
 
@@ -54,17 +57,23 @@ public final class Replicas {
         this.factory = factory;
         peers = new Peers(self, loop.random().nextLong() | 1, transport, new PeerEvents());
         commits = new GroupCommit(loop, journal, new SyncEvents());
-        surroundings = new Surroundings(self, loop, peers, commits, budgets, this::wake);
+        surroundings = new Surroundings(self, loop, peers, commits, budgets, this::wake, () -> electionsWon++);
         absences = new Absences(surroundings, this::create);
     }
 
-    /** Replays the journal and starts every stored replica, untrusted. Blocks. */
-    public static Replicas open(Host host, int self, Transport transport, StateMachine.Factory factory)
+    /**
+     * Replays the journal and starts every stored replica, untrusted. Blocks.
+     *
+     * @param checkpointBytes about how much log lies between a shard's checkpoints; all buffers are sized from it
+     */
+    public static Replicas open(
+            Host host, int self, Transport transport, StateMachine.Factory factory, int checkpointBytes)
             throws IOException {
-        return open(host, self, transport, factory, Journal.SEGMENT_BYTES, Budgets.DEFAULT);
+        int segmentBytes = Math.max(MIN_SEGMENT_BYTES, 4 * checkpointBytes);
+        return open(host, self, transport, factory, segmentBytes, new Budgets(checkpointBytes, checkpointBytes));
     }
 
-    public static Replicas open(
+    static Replicas open(
             Host host, int self, Transport transport, StateMachine.Factory factory, int segmentBytes, Budgets budgets)
             throws IOException {
         Map<Integer, Replay> stored = new TreeMap<>();
@@ -125,6 +134,11 @@ public final class Replicas {
     public @Nullable ReplicaStatus status(int shard) {
         HostedReplica replica = byShard.get(shard);
         return replica == null ? null : replica.status();
+    }
+
+    /** Returns how often a replica of this node has come to lead, since the node started. */
+    public long electionsWon() {
+        return electionsWon;
     }
 
     public boolean isDiskFull() {

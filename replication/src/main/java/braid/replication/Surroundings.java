@@ -8,4 +8,5 @@ import braid.raft.Budgets;
  *
  * @param wake asks for a flush later in this turn of the loop
  */
-record Surroundings(int self, Loop loop, Peers peers, GroupCommit commits, Budgets budgets, Runnable wake) {}
+record Surroundings(
+        int self, Loop loop, Peers peers, GroupCommit commits, Budgets budgets, Runnable wake, Runnable onElected) {}

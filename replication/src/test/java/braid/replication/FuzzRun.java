@@ -190,7 +190,7 @@ final class FuzzRun {
     private boolean isRepaired(int shard) {
         Ledger ledger = cluster.ledger(damaged, shard);
         return cluster.host(damaged).isUp()
-                && (hasWantedMembers(shard) && !wanted.get(shard).contains(damaged)
+                && ((hasWantedMembers(shard) && !wanted.get(shard).contains(damaged))
                         ? cluster.replicas(damaged).status(shard) == null
                         : ledger != null && ledger.serves());
     }
