@@ -16,6 +16,15 @@
             <version>${project.version}</version>
         </dependency>
         <dependency>
+            <groupId>braid</groupId>
+            <artifactId>braid-local</artifactId>
+            <version>${project.version}</version>
+        </dependency>
+        <dependency>
+            <groupId>info.picocli</groupId>
+            <artifactId>picocli</artifactId>
+        </dependency>
+        <dependency>
             <groupId>org.hdrhistogram</groupId>
             <artifactId>HdrHistogram</artifactId>
         </dependency>

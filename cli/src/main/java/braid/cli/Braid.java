@@ -37,6 +37,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
             PutCommand.class,
             DeleteCommand.class,
             TailCommand.class,
+            BenchCommand.class,
+            DemoCommand.class,
         })
 public final class Braid {
     static final int FAILED = 1;

@@ -1,6 +1,7 @@
 package braid.server;
 
 import braid.config.NodeConfig;
+import braid.host.faults.FaultSwitch;
 import braid.host.real.Address;
 import braid.host.real.NetworkOptions;
 import braid.host.real.RealHost;
@@ -96,7 +97,8 @@ public final class Server implements AutoCloseable {
         CompletableFuture<Node> started = new CompletableFuture<>();
         host.loop().execute(() -> {
             try {
-                Node node = Node.start(host, config);
+                boolean switched = file.get(Settings.FAULT_SWITCH).orElse(false);
+                Node node = Node.start(switched ? FaultSwitch.fit(host) : host, config);
                 ProcessCounters.addTo(node.context().counters());
                 started.complete(node);
             } catch (IOException e) {

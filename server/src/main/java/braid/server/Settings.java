@@ -37,6 +37,7 @@ public final class Settings {
     public static final Setting<Integer> MAX_CONNECTIONS = define("max.connections", Values.between(16, 1_000_000));
     public static final Setting<Duration> TICK = define("tuning.tick", Values::positiveDuration);
     public static final Setting<Long> RING = define("tuning.ring", Values::bytes);
+    public static final Setting<Boolean> FAULT_SWITCH = define("testing.fault.switch", Values::flag);
 
     /** A door's two settings. By default it is at the node's own addresses, a fixed number of ports further. */
     public record DoorSettings(

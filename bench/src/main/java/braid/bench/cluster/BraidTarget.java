@@ -1,0 +1,280 @@
+package braid.bench.cluster;
+
+import braid.bench.load.Keys;
+import braid.bench.load.Schedule;
+import braid.bench.target.Assignment;
+import braid.bench.target.Logs;
+import braid.bench.target.Processes;
+import braid.bench.target.Receiver;
+import braid.bench.target.Sender;
+import braid.bench.target.Target;
+import braid.bench.target.Write;
+import braid.bench.workload.Event;
+import braid.bench.workload.Workload;
+import braid.bench.workload.Workload.TeamSet;
+import braid.client.Admin;
+import braid.client.BraidClient;
+import braid.client.Saved;
+import braid.client.Writer;
+import braid.host.faults.FaultProtocol;
+import braid.host.real.NettyLoop;
+import braid.link.Futures;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.model.Feed;
+import braid.model.Header;
+import braid.protocol.AdminProtocol.NodeStatus;
+import braid.protocol.AdminProtocol.Shape;
+import braid.protocol.StatsProtocol.GetStats;
+import braid.protocol.StatsProtocol.Stats;
+import braid.wire.Bytes;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** A Braid cluster with a workload's tables and feeds. */
+public final class BraidTarget implements Target {
+    private static final Duration PATIENCE = Duration.ofSeconds(60);
+
+    /**
+     * How to reach the cluster.
+     *
+     * @param namePrefix starts the name of every table, feed and group, to keep runs on one cluster apart
+     * @param generators how many processes share the workload
+     * @param liveThreads threads for the clients of live teams; 0 chooses by the rate
+     * @param groups whether teams are groups even if nothing moves
+     */
+    public record Access(
+            String servers, String token, String namePrefix, int generators, int liveThreads, boolean groups) {}
+
+    private final Workload workload;
+    private final Access access;
+    private final @Nullable LocalNodes local;
+    private final ClientLoops loops;
+    private final BraidClient client;
+    private final Admin admin;
+    private final NodeCalls nodeCalls;
+    private final PartitionLogs logs;
+    private final Feed mainFeed;
+    private final Map<String, Feed> ownFeeds = new ConcurrentHashMap<>();
+    private final CompletableFuture<Throwable> bug = new CompletableFuture<>();
+    private @Nullable List<String> distantNodes;
+
+    /** Makes the tables and the main feed. The caller keeps {@code local}, and closes it after this. */
+    public BraidTarget(Workload workload, Access access, @Nullable LocalNodes local) {
+        this.workload = workload;
+        this.access = access;
+        this.local = local;
+        loops = new ClientLoops(workload, access.generators, access.liveThreads, bug::complete);
+        client = connect(loops.control());
+        admin = client.admin();
+        nodeCalls = new NodeCalls(loops.control(), access.token);
+        try {
+            if (local != null) {
+                client.await(admin.awaitReady());
+            }
+            logs = new PartitionLogs(workload.tables().stream()
+                    .map(table -> createTable(table).tables().get(0))
+                    .toList());
+            mainFeed = createFeed(
+                    "all-tables",
+                    IntStream.range(0, workload.tables().size()).boxed().toList(),
+                    workload.streams());
+        } catch (RuntimeException e) {
+            loops.close();
+            throw e;
+        }
+    }
+
+    @Override
+    public String description() {
+        return local == null ? "Braid at " + access.servers : "Braid on this machine";
+    }
+
+    @Override
+    public void onFailure(Consumer<Throwable> listener) {
+        var unused = bug.thenAccept(listener);
+    }
+
+    @Override
+    public Logs logs() {
+        return logs;
+    }
+
+    @Override
+    public Sender sender(int number) {
+        Writer writer = connect(loops.ofWriter(number)).writer();
+        return (write, receipt) -> send(writer, write, receipt);
+    }
+
+    @Override
+    public void createFeed(TeamSet set) {
+        String name = "feed-of-set-" + workload.teams().indexOf(set);
+        ownFeeds.computeIfAbsent(
+                set.name(),
+                key -> createFeed(name, set.feed().tables(), set.feed().streams()));
+    }
+
+    @Override
+    public Reading read(Assignment assignment, Receiver receiver) {
+        NettyLoop loop = loops.of(assignment);
+        Feed feed = ownFeeds.getOrDefault(assignment.set().name(), mainFeed);
+        WorkerClient worker = new WorkerClient(connect(loop), loop, feed, logs, assignment, receiver);
+        worker.read();
+        return worker;
+    }
+
+    @Override
+    public Optional<Processes> processes() {
+        return Optional.ofNullable(local);
+    }
+
+    @Override
+    public Map<String, Map<String, Long>> counters() {
+        Map<String, CompletableFuture<Stats>> asked = new TreeMap<>();
+        addresses().forEach(address -> asked.put(address, nodeCalls.call(address, new GetStats())));
+        Map<String, Map<String, Long>> counters = new TreeMap<>();
+        asked.forEach((address, reply) -> {
+            Stats stats = reply.exceptionally(down -> new Stats(-1, List.of())).join();
+            Map<String, Long> values = counters.computeIfAbsent(address, key -> new TreeMap<>());
+            stats.counters().forEach(counter -> values.put(counter.name(), counter.value()));
+        });
+        return counters;
+    }
+
+    @Override
+    public void cut(List<Integer> nodes, Event.Cut cut) {
+        List<String> addresses = nodes.stream().map(owned()::address).toList();
+        var request = new FaultProtocol.Cut(nodes, addresses, cut.clients(), Schedule.micros(cut.seconds()));
+        client.await(Futures.all(nodes.stream()
+                .filter(node -> owned().pid(node).isPresent())
+                .map(node -> nodeCalls.call(owned().address(node), request))
+                .toList()));
+    }
+
+    @Override
+    public void move(Event.Move move) {
+        int percent = (int) Math.max(1, Math.round(100 * move.share()));
+        client.await(admin.reshape(mainFeed.name(), new Shape.Share(move.from(), percent, move.to())));
+    }
+
+    @Override
+    public void setStreams(int streams) {
+        client.await(admin.resize(mainFeed.name(), streams));
+    }
+
+    @Override
+    public void addNodes(int count) throws InterruptedException {
+        List<Integer> added = owned().add(count);
+        while (!hasSettled(added)) {
+            Thread.sleep(200);
+        }
+    }
+
+    @Override
+    public void removeNodes(List<Integer> nodes) {
+        client.await(Futures.all(nodes.stream().map(admin::drain).toList()));
+        for (int node : nodes) {
+            client.await(admin.remove(node));
+            owned().apply(Event.Step.KILL, node);
+        }
+    }
+
+    @Override
+    public void close() {
+        client.abort();
+        loops.close();
+    }
+
+    private BraidClient connect(NettyLoop loop) {
+        return BraidClient.builder()
+                .servers(access.servers)
+                .token(access.token)
+                .timeout(PATIENCE)
+                .refuseWhenFull()
+                .loop(loop, loop.network())
+                .build();
+    }
+
+    private boolean send(Writer writer, Write write, Sender.Receipt receipt) {
+        int table = write.table();
+        Bytes body = Bytes.of(write.body());
+        CompletableFuture<Saved> result;
+        try {
+            result = writer.write(
+                    logs.tableName(table),
+                    Bytes.of(write.key()),
+                    write.isDelete() ? null : body,
+                    write.isDelete() ? List.of(new Header(Write.ID_HEADER, body)) : List.of());
+        } catch (BraidException refusal) {
+            if (refusal.isRetryable()) {
+                return false;
+            }
+            throw refusal;
+        }
+        var unused = result.whenComplete((saved, failure) -> {
+            if (failure == null) {
+                receipt.onSaved(logs.of(table, saved.partition()), saved.sequence());
+            } else {
+                receipt.onFailed(failure);
+            }
+        });
+        return true;
+    }
+
+    private Feed createTable(Workload.Table table) {
+        String name = access.namePrefix + table.name();
+        return orExisting(name, admin.createTable(name, table.partitions(), Keys.DELIMITER, Admin.DEFAULT_STREAMS));
+    }
+
+    private Feed createFeed(String name, List<Integer> tables, int streams) {
+        List<String> names = tables.stream().map(logs::tableName).toList();
+        return orExisting(access.namePrefix + name, admin.createFeed(access.namePrefix + name, names, streams));
+    }
+
+    /** Every generator asks for the same tables and feeds, and one is first. */
+    private Feed orExisting(String name, CompletableFuture<Feed> creation) {
+        try {
+            return client.await(creation);
+        } catch (BraidException refusal) {
+            if (refusal.code() == ErrorCode.ALREADY_EXISTS && access.generators > 1) {
+                return client.await(client.describe(name));
+            }
+            throw refusal;
+        }
+    }
+
+    /** Returns whether these nodes have joined, and the copying that gives them their part is over. */
+    private boolean hasSettled(List<Integer> nodes) {
+        var status = client.await(admin.status());
+        List<NodeStatus> joined = status.nodes().stream()
+                .filter(node -> nodes.contains(node.id()))
+                .toList();
+        return joined.size() == nodes.size()
+                && joined.stream().anyMatch(node -> node.replicas() > 0)
+                && status.shards().stream().allMatch(shard -> shard.movingTo().isEmpty());
+    }
+
+    private synchronized List<String> addresses() {
+        if (local != null) {
+            return List.of(local.servers().split(",", -1));
+        }
+        if (distantNodes == null) {
+            distantNodes = client.await(admin.status()).nodes().stream()
+                    .map(NodeStatus::address)
+                    .toList();
+        }
+        return distantNodes;
+    }
+
+    private LocalNodes owned() {
+        return Optional.ofNullable(local).orElseThrow();
+    }
+}

@@ -1,0 +1,153 @@
+package braid.bench.cluster;
+
+import braid.bench.target.Processes;
+import braid.bench.workload.Event;
+import braid.bench.workload.Workload;
+import braid.local.ClusterPlan;
+import braid.local.Folders;
+import braid.local.LocalCluster;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.server.Settings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** A cluster on this machine that lasts for one run. */
+public final class LocalNodes implements Processes, AutoCloseable {
+    private final LocalCluster cluster;
+    private final Set<Integer> shouldRun = new ConcurrentSkipListSet<>();
+    private final Thread onExit = new Thread(this::end);
+    private volatile boolean keepsLogs;
+    private volatile boolean keepsData;
+
+    /**
+     * Where and how to start the nodes.
+     *
+     * @param folder null for a temporary one
+     * @param settings lines of every node's configuration
+     */
+    public record Options(@Nullable Path folder, int port, Map<String, String> settings, List<String> javaOptions) {
+        public static final Options DEFAULT = new Options(null, ClusterPlan.ANY_PORT, Map.of(), List.of());
+    }
+
+    public LocalNodes(Workload workload, Options options) throws IOException {
+        Map<String, String> settings = new LinkedHashMap<>();
+        settings.put(Settings.RETENTION.name(), Math.round(workload.retention() * 1000) + "ms");
+        if (workload.has(Event.Cut.class)) {
+            settings.put(Settings.FAULT_SWITCH.name(), "true");
+        }
+        settings.putAll(options.settings);
+        Path folder = options.folder != null ? options.folder : Files.createTempDirectory("braid-bench-");
+        if (LocalCluster.isIn(folder)) {
+            throw new BraidException(
+                    ErrorCode.FOLDER_IN_USE, folder + " holds a cluster, and a run needs a new one. Choose another.");
+        }
+        try {
+            cluster = LocalCluster.up(
+                    folder,
+                    ClusterPlan.of(workload.nodes())
+                            .withPort(options.port)
+                            .withSettings(settings)
+                            .withJavaOptions(options.javaOptions));
+        } catch (RuntimeException e) {
+            if (options.folder == null) {
+                Folders.delete(folder);
+            }
+            throw e;
+        }
+        IntStream.range(0, cluster.size()).forEach(shouldRun::add);
+        Runtime.getRuntime().addShutdownHook(onExit);
+    }
+
+    public String servers() {
+        return cluster.servers();
+    }
+
+    /** Leaves the nodes' logs behind, and perhaps their data. Returns the folder that has them. */
+    public Path keep(boolean data) {
+        keepsLogs = true;
+        keepsData = data;
+        return cluster.folder();
+    }
+
+    @Override
+    public int count() {
+        return cluster.size();
+    }
+
+    @Override
+    public OptionalLong pid(int node) {
+        return cluster.pid(node);
+    }
+
+    @Override
+    public Optional<String> findCrash() {
+        return shouldRun.stream()
+                .filter(node -> pid(node).isEmpty() && shouldRun.contains(node))
+                .findFirst()
+                .map(node -> "Node " + node + " stopped by itself. See " + cluster.log(node) + ".");
+    }
+
+    @Override
+    public void apply(Event.Step step, int node) {
+        switch (step) {
+            case KILL -> {
+                shouldRun.remove(node);
+                cluster.kill(node);
+            }
+            case RESTART -> {
+                cluster.start(node);
+                shouldRun.add(node);
+            }
+            case WIPE_DISK -> cluster.wipeDisk(node);
+            case COPY_DISK -> cluster.copyDisk(node);
+            case RESTORE_DISK -> cluster.restoreDisk(node);
+        }
+    }
+
+    @Override
+    public void setPaused(int node, boolean paused) {
+        if (paused) {
+            cluster.pause(node);
+        } else {
+            cluster.resume(node);
+        }
+    }
+
+    @Override
+    public void close() {
+        Runtime.getRuntime().removeShutdownHook(onExit);
+        end();
+    }
+
+    String address(int node) {
+        return cluster.address(node);
+    }
+
+    /** Starts empty nodes, and returns their numbers. */
+    synchronized List<Integer> add(int count) {
+        List<Integer> added = IntStream.range(count(), count() + count).boxed().toList();
+        cluster.add(count);
+        shouldRun.addAll(added);
+        return added;
+    }
+
+    private void end() {
+        cluster.close();
+        if (!keepsLogs) {
+            cluster.delete();
+        } else if (!keepsData) {
+            IntStream.range(0, count()).forEach(cluster::wipeDisk);
+        }
+    }
+}

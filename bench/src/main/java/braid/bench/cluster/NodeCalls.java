@@ -1,0 +1,35 @@
+package braid.bench.cluster;
+
+import braid.host.real.NettyLoop;
+import braid.link.Dispatcher;
+import braid.link.Link;
+import braid.link.LinkProtocol;
+import braid.link.LinkProtocol.Hello;
+import braid.link.Links;
+import braid.link.Request;
+import braid.wire.Message;
+import java.util.concurrent.CompletableFuture;
+
+/** Asks one particular node, once: the client library would try again, and try others. */
+final class NodeCalls {
+    private static final long TIMEOUT_MICROS = 2_000_000;
+
+    private final NettyLoop loop;
+    private final CompletableFuture<Links> links;
+
+    NodeCalls(NettyLoop loop, String token) {
+        this.loop = loop;
+        this.links = CompletableFuture.supplyAsync(
+                () -> new Links(loop, loop.network(), new Dispatcher(), () -> Hello.of(0, LinkProtocol.CLIENT, token)),
+                loop);
+    }
+
+    <R extends Message> CompletableFuture<R> call(String address, Request<R> request) {
+        return links.thenComposeAsync(
+                dialler -> {
+                    Link link = dialler.dial(address);
+                    return link.call(request, TIMEOUT_MICROS).whenComplete((reply, failure) -> link.close());
+                },
+                loop);
+    }
+}

@@ -1,0 +1,56 @@
+package braid.bench.cluster;
+
+import braid.bench.load.Values;
+import braid.bench.target.Batch;
+import braid.bench.target.Delivery;
+import braid.client.Scan;
+import braid.model.ChangeFormat;
+import braid.model.Cursor;
+
+/** One of the client's batches, read with no allocation for each change. */
+final class ScannedBatch implements Batch {
+    private final braid.client.Batch batch;
+    private final PartitionLogs logs;
+    private final Scan scan;
+    private boolean ended;
+
+    ScannedBatch(braid.client.Batch batch, PartitionLogs logs) {
+        this.batch = batch;
+        this.logs = logs;
+        this.scan = batch.scan();
+    }
+
+    @Override
+    public int stream() {
+        return batch.stream();
+    }
+
+    @Override
+    public boolean next(Delivery window) {
+        if (!scan.next()) {
+            ended = true;
+            return false;
+        }
+        ChangeFormat change = scan.bytes();
+        window.log = logs.ofPartitionId(scan.partitionId());
+        window.sequence = scan.sequence();
+        window.isDelete = change.valueLength() < 0;
+        window.setKey(change.array(), change.keyOffset(), change.keyLength());
+        if (window.isDelete) { // The value of its one header ends the headers.
+            int length = Math.min(Values.ID_BODY_BYTES, change.headersLength());
+            window.setBody(change.array(), change.headersOffset() + change.headersLength() - length, length);
+        } else {
+            window.setBody(change.array(), change.valueOffset(), change.valueLength());
+        }
+        return true;
+    }
+
+    @Override
+    public byte[] cursor() {
+        return position().toBytes();
+    }
+
+    Cursor position() {
+        return ended ? batch.cursor() : scan.cursor();
+    }
+}

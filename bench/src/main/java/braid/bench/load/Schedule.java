@@ -1,0 +1,127 @@
+package braid.bench.load;
+
+import braid.bench.target.Write;
+import braid.bench.workload.Workload;
+import braid.bench.workload.Workload.Load;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/**
+ * Every write of a workload, writer by writer. A Poisson load whose writes go to uniformly random writers is the same
+ * as an independent, slower Poisson load at each writer, which is how it is drawn. Threads may share a schedule.
+ */
+public final class Schedule {
+    /** The due time of what comes after a writer's last write. */
+    public static final long NEVER = Long.MAX_VALUE;
+
+    private record Source(Load load, long seed, Keys keys, Slots slots, Zipf slotZipf, Zipf keyZipf) {}
+
+    private final Workload workload;
+    private final List<Source> sources = new ArrayList<>();
+
+    public Schedule(Workload workload) {
+        this.workload = workload;
+        List<Keys> keys = workload.tables().parallelStream()
+                .map(table -> new Keys(table.partitions()))
+                .toList();
+        for (Load load : workload.loads()) {
+            long seed = Mix.of(workload.seed(), sources.size());
+            int partitions = workload.tables().get(load.table()).partitions();
+            sources.add(new Source(
+                    load,
+                    seed,
+                    keys.get(load.table()),
+                    new Slots(load, partitions, new SplittableRandom(seed)),
+                    new Zipf(load.partitionZipf(), load.busy()),
+                    new Zipf(load.keyZipf(), load.keys())));
+        }
+    }
+
+    public static long micros(double seconds) {
+        return Math.round(seconds * 1e6);
+    }
+
+    public Writes of(int writer) {
+        return new Writes(writer);
+    }
+
+    /** One writer's writes, in the order in which they fall due. One thread owns an instance. */
+    public final class Writes {
+        private final Values values = new Values();
+        private final List<Arrivals> loads = new ArrayList<>();
+        private final int writer;
+        private long drawn;
+        private long due = NEVER;
+
+        private Writes(int writer) {
+            this.writer = writer;
+            for (Source source : sources) {
+                loads.add(new Arrivals(source, writer));
+            }
+            loads.forEach(load -> due = Math.min(due, load.due));
+        }
+
+        /** Returns when the next write is due, in microseconds from the start of measurement. */
+        public long due() {
+            return due;
+        }
+
+        public Write next() {
+            int first = 0;
+            while (loads.get(first).due != due) {
+                first++;
+            }
+            int serial = (int) (drawn++ % (Values.SERIALS / workload.writers())) * workload.writers() + writer;
+            Write write = loads.get(first).next(Values.id(due + micros(workload.warmup()), serial), values);
+            due = NEVER;
+            for (int i = 0; i < loads.size(); i++) {
+                due = Math.min(due, loads.get(i).due);
+            }
+            return write;
+        }
+    }
+
+    /** The writes of one load at one writer. */
+    private final class Arrivals {
+        private final Source source;
+        private final Load load;
+        private final int writer;
+        private final SplittableRandom random;
+        private double time;
+        private long swept = -1;
+        private long due;
+
+        Arrivals(Source source, int writer) {
+            this.source = source;
+            this.load = source.load;
+            this.writer = writer;
+            this.random = new SplittableRandom(Mix.of(source.seed, writer));
+            this.time = load.from();
+            advance();
+        }
+
+        Write next(long id, Values values) {
+            int slot = load.sweep() ? (int) (swept % load.busy()) : source.slotZipf.next(random);
+            int partition = source.slots.partition(slot, time);
+            byte[] key = source.keys.of(partition, source.keyZipf.next(random));
+            boolean isDelete = random.nextDouble() < load.deleteShare();
+            int size = isDelete ? Values.ID_BODY_BYTES : Values.drawSize(load.valueBytes(), random);
+            Write write = new Write(due, load.table(), partition, key, isDelete, values.body(id, size, random));
+            advance();
+            return write;
+        }
+
+        private void advance() {
+            if (load.sweep()) {
+                do {
+                    swept++;
+                } while (Math.floorMod(Mix.of(source.seed, ~swept), workload.writers()) != writer);
+                time = load.from() + swept / load.rate();
+            } else {
+                time += random.nextExponential() * workload.writers() / load.rate();
+            }
+            due = time < load.to() ? Math.min(micros(time), micros(load.to()) - 1) : NEVER;
+        }
+    }
+}

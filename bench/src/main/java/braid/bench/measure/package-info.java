@@ -1,0 +1,8 @@
+/**
+ * Measures waits and the use of processors, memory and disks, in forms that can be added up across processes. Depends
+ * on {@code braid.bench.target}.
+ */
+@NullMarked
+package braid.bench.measure;
+
+import org.jspecify.annotations.NullMarked;

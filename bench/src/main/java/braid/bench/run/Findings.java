@@ -1,0 +1,30 @@
+package braid.bench.run;
+
+import braid.bench.check.Tally;
+import braid.bench.measure.CatchUps.CatchUp;
+import braid.bench.measure.Timeline;
+import java.util.List;
+
+/** All that one generator has seen, to be merged with the others'. Its size does not grow with the rate. */
+record Findings(
+        List<String> violations,
+        List<OfSet> sets,
+        Timeline lateness,
+        Timeline acknowledgements,
+        long[] orderSample,
+        long clockErrorMicros,
+        Usage.Figures usage) {
+
+    /** One set of teams: what its feed must hold of this generator's writes, and what its workers here got. */
+    record OfSet(Tally acknowledged, List<OfTeam> teams, Timeline waits) {}
+
+    /** {@code expiredAt} has the time, in seconds, if the team was stopped by an expired cursor. */
+    record OfTeam(
+            int number,
+            String name,
+            Tally delivered,
+            long repeats,
+            int cursorBytesMax,
+            List<CatchUp> catchUps,
+            List<Double> expiredAt) {}
+}

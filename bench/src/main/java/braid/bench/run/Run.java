@@ -1,0 +1,272 @@
+package braid.bench.run;
+
+import braid.bench.check.History;
+import braid.bench.check.Violations;
+import braid.bench.crew.Crew;
+import braid.bench.crew.Share;
+import braid.bench.load.Schedule;
+import braid.bench.measure.Timeline;
+import braid.bench.target.Logs;
+import braid.bench.target.Processes;
+import braid.bench.target.Target;
+import braid.bench.workload.Event;
+import braid.bench.workload.Workload;
+import braid.bench.workload.Workload.TeamSet;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.HdrHistogram.Histogram;
+
+/** One generator's part in one run, from the first connection to the report. */
+public final class Run {
+    /** Teams connect this long before the first write. */
+    static final double LEAD_SECONDS = 1;
+    /** Once every team has everything, they read on for this long, to catch anything more. */
+    private static final long LINGER_MILLIS = 300;
+
+    private static final long ENDGAME_POLL_MILLIS = 50;
+    private static final double WRITES_PER_THREAD = 200_000;
+    private static final int RANGES_BETWEEN_GENERATORS = 4096;
+
+    private final Stage stage;
+    private final Workload workload;
+    private final Crew crew;
+    private final Observer observer;
+    private final Writers writers;
+    private final Usage usage;
+    private final Events events;
+    private final List<Timeline> waitsBySet = new ArrayList<>();
+    /** The set of each of the workload's teams, whether it is in this generator or not. */
+    private final List<TeamSet> setOfTeam = new ArrayList<>();
+
+    private final List<Team> teams = new ArrayList<>();
+    private final List<CompletableFuture<Void>> scripts = new ArrayList<>();
+
+    private Run(Stage stage, List<Writers.Writer> clients, Observer observer) {
+        this.stage = stage;
+        this.observer = observer;
+        workload = stage.workload();
+        crew = stage.clock().crew();
+        Share share = crew.share();
+        writers = new Writers(stage, clients, (int) (workload.peakRate() / share.count() / WRITES_PER_THREAD) + 1);
+        usage = new Usage(stage);
+        events = new Events(stage, share.isLeader() ? workload.events() : List.of(), usage, observer::onEvent);
+        workload.teams().forEach(this::addTeams);
+    }
+
+    /** Refuses a workload that cannot be run, or cannot be fully checked, in this way. */
+    public static void validate(Workload workload, Share share, boolean ownsServers) {
+        for (Event event : workload.events()) {
+            boolean remote = event.action() instanceof Event.Move || event.action() instanceof Event.SetStreams;
+            if (!remote && !ownsServers) {
+                throw new BraidException(
+                        ErrorCode.INVALID_ARGUMENT,
+                        "The event " + event.name() + " needs the nodes' processes, which a run with --server does not "
+                                + "own. Leave out --server, or take the event out and cause the fault yourself.");
+            }
+        }
+        if (share.count() > 1 && workload.outlastsRetention()) {
+            throw new BraidException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "Several generators cannot judge an expired cursor. Use one, or a retention_s longer than the run.");
+        }
+    }
+
+    /** Runs the workload and returns the report. */
+    public static Report conduct(Workload workload, Target target, Crew crew, Observer observer)
+            throws InterruptedException {
+        Schedule schedule = new Schedule(workload);
+        List<Writers.Writer> clients = IntStream.range(0, workload.writers())
+                .filter(crew.share()::hasWriter)
+                .mapToObj(writer -> new Writers.Writer(target.sender(writer), schedule.of(writer)))
+                .toList();
+        long lead = Schedule.micros(workload.warmup() + LEAD_SECONDS);
+        long zero = crew.pool(true, Boolean.class, ready -> crew.nowMicros() + lead, Long.class);
+        Stage stage = new Stage(
+                workload, target, new RunClock(crew, zero), new Violations(), Executors.newCachedThreadPool());
+        try {
+            return new Run(stage, clients, observer).conduct();
+        } finally {
+            stage.threads().shutdownNow();
+            stage.threads().awaitTermination(10, TimeUnit.SECONDS);
+        }
+    }
+
+    private void addTeams(TeamSet set) {
+        Timeline waits = new Timeline();
+        waitsBySet.add(waits);
+        for (int i = 0; i < set.count(); i++) {
+            int number = setOfTeam.size();
+            setOfTeam.add(set);
+            List<Integer> workers = IntStream.range(0, set.workers())
+                    .filter(worker -> crew.share().hasWorker(workload, number, worker))
+                    .boxed()
+                    .toList();
+            if (!workers.isEmpty()) {
+                teams.add(new Team(stage, set, number, set.name() + "-" + i, workers, waits));
+            }
+        }
+    }
+
+    private Report conduct() throws InterruptedException {
+        stage.target().onFailure(cause -> stage.fail("A thread of the clients", cause));
+        scripts.add(usage.start(crew.share().isLeader()));
+        teams.forEach(team -> scripts.add(stage.spawn("Team " + team.name, new TeamScript(stage, team)::run)));
+        scripts.add(stage.spawn("The events", events::run));
+        writers.start();
+        Status last = watch();
+        double endedAt = stage.clock().seconds();
+        Thread.sleep(LINGER_MILLIS);
+        teams.parallelStream().forEach(Team::drop);
+        return new Report(crew.pool(
+                findings(),
+                Findings.class,
+                parts -> new ReportWriter(stage, parts).write(last, endedAt, events.outcomes(), usage),
+                ObjectNode.class));
+    }
+
+    /** Follows the run until it is over, and returns the last status of the whole crew. */
+    private Status watch() throws InterruptedException {
+        Status before = status();
+        int second = (int) Math.floor(-workload.warmup()) + 1;
+        while (true) {
+            boolean isEndgame = second > workload.measure();
+            if (isEndgame) {
+                Thread.sleep(ENDGAME_POLL_MILLIS);
+            } else {
+                stage.clock().sleepUntilSecond(second);
+            }
+            Status own = status();
+            if (stage.clock().seconds() >= second) {
+                observer.onSecond(describe(second++, before, own));
+                before = own;
+            }
+            Status all = crew.pool(own, Status.class, this::judge, Status.class);
+            if (all.failed() || (all.settled() && hasEveryTeamEverything(all))) {
+                return all;
+            }
+        }
+    }
+
+    private Status judge(List<Status> parts) {
+        Status all = Status.sum(parts);
+        boolean isDone = all.settled() && hasEveryTeamEverything(all);
+        if (!isDone && stage.clock().seconds() > workload.measure() + Workload.GRACE_SECONDS) {
+            stage.violations()
+                    .add("The run was not over %.0f s after the last write was due%s."
+                            .formatted(Workload.GRACE_SECONDS, writers.isDone() ? "" : ": writes are unacknowledged"));
+            return new Status(all.settled(), true, all.saved(), all.covered());
+        }
+        return all;
+    }
+
+    private boolean hasEveryTeamEverything(Status all) {
+        return IntStream.range(0, setOfTeam.size())
+                .allMatch(team -> all.covered()[team]
+                        >= all.savedOf(setOfTeam.get(team).feed().tables()));
+    }
+
+    private Status status() {
+        stage.target().processes().flatMap(Processes::findCrash).ifPresent(stage.violations()::add);
+        boolean settled =
+                writers.isDone() && events.isDone() && scripts.stream().allMatch(CompletableFuture::isDone);
+        long[] saved = new long[workload.tables().size()];
+        Arrays.setAll(saved, writers.ledger::saved);
+        long[] covered = new long[setOfTeam.size()];
+        teams.forEach(team -> covered[team.number] = team.flush() + (team.expiry() == null ? 0 : Status.STOPPED));
+        return new Status(settled, !stage.violations().isEmpty(), saved, covered);
+    }
+
+    private Observer.Second describe(int second, Status before, Status now) {
+        Histogram waits = (waitsBySet.isEmpty() ? new Timeline() : waitsBySet.get(0)).between(second - 2, second - 1);
+        long deliveries = IntStream.range(0, setOfTeam.size())
+                .mapToLong(team -> Math.max(0, now.covered()[team] - before.covered()[team]) % Status.STOPPED)
+                .sum();
+        return new Observer.Second(
+                second,
+                Arrays.stream(now.saved()).sum() - Arrays.stream(before.saved()).sum(),
+                deliveries,
+                writers.takeTouched(),
+                stage.target().logs().count(),
+                waits.getValueAtPercentile(50) / 1e3,
+                waits.getValueAtPercentile(99) / 1e3,
+                waits.getMaxValue() / 1e3);
+    }
+
+    private Findings findings() {
+        int ranges = crew.share().count() > 1 ? RANGES_BETWEEN_GENERATORS : Integer.MAX_VALUE;
+        List<Findings.OfSet> sets = new ArrayList<>();
+        for (TeamSet set : workload.teams()) {
+            BitSet feed = logsOf(set);
+            sets.add(new Findings.OfSet(
+                    writers.ledger.tally(feed, ranges),
+                    teams.stream()
+                            .filter(team -> team.set.equals(set))
+                            .map(team -> findings(team, feed, ranges))
+                            .toList(),
+                    waitsBySet.get(sets.size())));
+        }
+        writers.flush();
+        return new Findings(
+                stage.violations().list(),
+                sets,
+                writers.lateness,
+                writers.acknowledgements,
+                writers.sample.toArray(),
+                crew.clockErrorMicros(),
+                usage.ofGenerator());
+    }
+
+    private Findings.OfTeam findings(Team team, BitSet feed, int ranges) {
+        team.flush();
+        Team.Expiry expiry = team.expiry();
+        if (expiry != null) {
+            checkExpiry(team, expiry, feed, ranges);
+        }
+        return new Findings.OfTeam(
+                team.number,
+                team.name,
+                team.check.tally(ranges),
+                team.check.repeats(),
+                team.cursorBytesMax(),
+                team.catchUps.list(),
+                expiry == null ? List.of() : List.of(expiry.at() / 1e6));
+    }
+
+    /** A stopped team must have been right to stop, and right in all that it got until then. */
+    private void checkExpiry(Team team, Team.Expiry expiry, BitSet feed, int ranges) {
+        History history = writers.history;
+        long oldEnough = expiry.at() - Schedule.micros(workload.retention());
+        if (history == null || !history.hasNextSentBy(team.check, feed, expiry.logs(), oldEnough)) {
+            stage.violations()
+                    .add("Team %s had a cursor refused as expired at %.1f s, but its next change was within retention."
+                            .formatted(team.name, expiry.at() / 1e6));
+            return;
+        }
+        team.check
+                .tally(ranges)
+                .differenceFrom(
+                        history.tallyUpTo(team.check, feed, ranges),
+                        stage.target().logs())
+                .ifPresent(difference -> stage.violations().add("Team " + team.name + " " + difference + "."));
+    }
+
+    private BitSet logsOf(TeamSet set) {
+        Logs logs = stage.target().logs();
+        BitSet feed = new BitSet();
+        for (int table : set.feed().tables()) {
+            for (int partition = 0; partition < workload.tables().get(table).partitions(); partition++) {
+                feed.set(logs.of(table, partition));
+            }
+        }
+        return feed;
+    }
+}

@@ -1,0 +1,168 @@
+package braid.bench.run;
+
+import braid.bench.measure.ProcessCounters;
+import braid.bench.measure.Totals;
+import braid.bench.target.Counter;
+import braid.bench.target.Processes;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
+
+/** Watches what the servers and this generator use. Servers are sampled all along, since one may die at any time. */
+final class Usage {
+    static final String GC_MILLIS = "gc_millis";
+    private static final int BUSIEST_SECONDS = 5;
+    private static final int ASK_SERVERS_SECONDS = 2;
+    private static final int ASK_DISTANT_SERVERS_SECONDS = 10;
+
+    /**
+     * One source's counters.
+     *
+     * @param measured the rise over the measured span
+     * @param whole the rise over the whole run
+     * @param last the sums at the end
+     * @param maxima the highest value of any one process
+     */
+    record Figures(
+            Map<String, Long> measured, Map<String, Long> whole, Map<String, Long> last, Map<String, Long> maxima) {}
+
+    private final Stage stage;
+    private final Meter generator = new Meter(this::sampleGenerator);
+    private final Meter processes = new Meter(this::sampleProcesses);
+    private final Meter servers;
+    /** For each of the last few samples, oldest first: the CPU time of each running process, by its id. */
+    private final Deque<Map<Long, Long>> recentCpu = new ArrayDeque<>();
+
+    Usage(Stage stage) {
+        this.stage = stage;
+        servers = new Meter(() -> stage.target().counters());
+    }
+
+    /** Starts sampling; the result completes after the measured span. */
+    CompletableFuture<Void> start(boolean watchesServers) {
+        CompletableFuture<Void> own = generator.start(Integer.MAX_VALUE);
+        if (!watchesServers) {
+            return own;
+        }
+        boolean isLocal = stage.target().processes().isPresent();
+        return CompletableFuture.allOf(
+                own, processes.start(1), servers.start(isLocal ? ASK_SERVERS_SECONDS : ASK_DISTANT_SERVERS_SECONDS));
+    }
+
+    /** Takes the last reading of a process that is about to be killed. */
+    void onKilling(int node, long pid) {
+        synchronized (processes) { // A reading must not overtake an older one, which would look like a restart.
+            processes.totals.update(Integer.toString(node), ProcessCounters.of(pid));
+        }
+    }
+
+    /** Returns the node, among those that are running and eligible, that has used the most CPU of late. */
+    synchronized int busiest(Processes nodes, IntPredicate eligible) {
+        Map<Long, Long> before = recentCpu.isEmpty() ? Map.of() : recentCpu.getFirst();
+        int busiest = -1;
+        long most = -1;
+        for (int node = 0; node < nodes.count(); node++) {
+            long pid = nodes.pid(node).orElse(-1);
+            if (pid >= 0 && eligible.test(node)) {
+                long used = ProcessCounters.of(pid).getOrDefault(Counter.CPU_MICROS, 0L) - before.getOrDefault(pid, 0L);
+                busiest = used > most ? node : busiest;
+                most = Math.max(most, used);
+            }
+        }
+        if (busiest < 0) {
+            throw new IllegalStateException("No node is running, so none is the busiest.");
+        }
+        return busiest;
+    }
+
+    Figures ofGenerator() {
+        return generator.finish();
+    }
+
+    /** Returns what the operating system saw of local servers. */
+    Figures ofProcesses() {
+        return processes.finish();
+    }
+
+    /** Returns what the servers say of themselves. */
+    Figures ofServers() {
+        return servers.finish();
+    }
+
+    private Map<String, Map<String, Long>> sampleGenerator() {
+        Map<String, Long> counters = ProcessCounters.of(ProcessHandle.current().pid());
+        counters.put(
+                GC_MILLIS,
+                ManagementFactory.getGarbageCollectorMXBeans().stream()
+                        .filter(collector -> !collector.getName().endsWith("Cycles")) // Those are not pauses.
+                        .mapToLong(GarbageCollectorMXBean::getCollectionTime)
+                        .sum());
+        return Map.of("generator", counters);
+    }
+
+    private synchronized Map<String, Map<String, Long>> sampleProcesses() {
+        Map<String, Map<String, Long>> sample = new TreeMap<>();
+        Map<Long, Long> cpu = new TreeMap<>();
+        stage.target().processes().ifPresent(nodes -> {
+            for (int node = 0; node < nodes.count(); node++) {
+                String name = Integer.toString(node);
+                nodes.pid(node).ifPresent(pid -> {
+                    Map<String, Long> counters = ProcessCounters.of(pid);
+                    sample.put(name, counters);
+                    cpu.put(pid, counters.getOrDefault(Counter.CPU_MICROS, 0L));
+                });
+            }
+            ProcessCounters.loopbackBytes().ifPresent(bytes -> sample.put("lo", Map.of(Counter.NETWORK_BYTES, bytes)));
+        });
+        recentCpu.addLast(cpu);
+        if (recentCpu.size() > BUSIEST_SECONDS + 1) {
+            recentCpu.removeFirst();
+        }
+        return sample;
+    }
+
+    private final class Meter {
+        private final Supplier<Map<String, Map<String, Long>>> source;
+        private final Totals totals = new Totals();
+        private volatile Map<String, Long> atStart = Map.of();
+        private volatile Map<String, Long> measured = Map.of();
+
+        Meter(Supplier<Map<String, Map<String, Long>>> source) {
+            this.source = source;
+        }
+
+        CompletableFuture<Void> start(int everySeconds) {
+            return stage.spawn("The meter", () -> {
+                atStart = sample();
+                Map<String, Long> atZero = sampleUntil(0, everySeconds);
+                measured = Totals.rise(atZero, sampleUntil(stage.workload().measure(), everySeconds));
+            });
+        }
+
+        Figures finish() {
+            SortedMap<String, Long> last = sample();
+            return new Figures(measured, Totals.rise(atStart, last), last, totals.maxima());
+        }
+
+        private SortedMap<String, Long> sampleUntil(double end, int everySeconds) throws InterruptedException {
+            while (stage.clock().seconds() + 1.5 * everySeconds < end) {
+                stage.clock().sleepUntilSecond(stage.clock().seconds() + everySeconds);
+                sample();
+            }
+            stage.clock().sleepUntilSecond(end);
+            return sample();
+        }
+
+        private synchronized SortedMap<String, Long> sample() {
+            source.get().forEach(totals::update);
+            return totals.sums();
+        }
+    }
+}

@@ -1,0 +1,206 @@
+package braid.bench.run;
+
+import braid.bench.check.Fingerprints;
+import braid.bench.check.History;
+import braid.bench.check.Ledger;
+import braid.bench.check.OrderSample;
+import braid.bench.load.Schedule;
+import braid.bench.measure.Timeline;
+import braid.bench.target.Logs;
+import braid.bench.target.Sender;
+import braid.bench.target.Write;
+import braid.bench.workload.Workload;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** This generator's writers: hands each its writes as they fall due, and books the acknowledgements. */
+final class Writers {
+    /** Under load a thread sends all that is due once a tick, since waking for each write would cost more than it. */
+    private static final long TICK_MICROS = 500;
+    /** A writer that is behind sends this many before the others have their turn. */
+    private static final int BURST = 256;
+
+    final Ledger ledger;
+    final @Nullable History history;
+    final OrderSample sample;
+    final Timeline lateness = new Timeline();
+    final Timeline acknowledgements = new Timeline();
+
+    private final Stage stage;
+    private final Logs logs;
+    private final boolean samplesOrder;
+    private final List<Shift> shifts = new ArrayList<>();
+    private final List<CompletableFuture<Void>> running = new ArrayList<>();
+    private final LongAdder unacknowledged = new LongAdder();
+    private final AtomicIntegerArray touchedInRound;
+    private final AtomicInteger touched = new AtomicInteger();
+    private final AtomicInteger round = new AtomicInteger(1);
+
+    /** A writer client and what it has yet to send. */
+    static final class Writer {
+        private final Sender sender;
+        private final Schedule.Writes writes;
+        private @Nullable Write refused;
+
+        Writer(Sender sender, Schedule.Writes writes) {
+            this.sender = sender;
+            this.writes = writes;
+        }
+
+        private long due() {
+            return refused != null ? refused.due() : writes.due();
+        }
+    }
+
+    Writers(Stage stage, List<Writer> writers, int threads) {
+        Workload workload = stage.workload();
+        this.stage = stage;
+        logs = stage.target().logs();
+        ledger = new Ledger(logs, workload.tables().size(), stage.violations());
+        history = workload.outlastsRetention() ? new History(logs.count()) : null;
+        sample = new OrderSample(workload.loads().stream()
+                .mapToDouble(load -> load.rate() * (load.to() - load.from()))
+                .sum());
+        samplesOrder = stage.clock().crew().share().count() > 1;
+        touchedInRound = new AtomicIntegerArray(logs.count());
+        for (int thread = 0; thread < Math.min(threads, writers.size()); thread++) {
+            shifts.add(new Shift(IntStream.iterate(thread, i -> i < writers.size(), i -> i + threads)
+                    .mapToObj(writers::get)
+                    .toList()));
+        }
+    }
+
+    void start() {
+        shifts.forEach(shift -> running.add(stage.spawn("The generator", shift::run)));
+    }
+
+    /** Returns whether every write has been sent and acknowledged. */
+    boolean isDone() {
+        return running.stream().allMatch(CompletableFuture::isDone) && unacknowledged.sum() == 0;
+    }
+
+    /** Returns how many logs have had a write acknowledged since the last call. */
+    int takeTouched() {
+        round.incrementAndGet();
+        return touched.getAndSet(0);
+    }
+
+    void flush() {
+        shifts.forEach(Shift::flush);
+    }
+
+    /** The writers of one thread. */
+    private final class Shift {
+        private final List<Writer> writers;
+        private final Fingerprints fingerprints = new Fingerprints();
+        private final Timeline.Recorder late = lateness.recorder();
+        private final Timeline.Recorder saved = acknowledgements.recorder();
+
+        Shift(List<Writer> writers) {
+            this.writers = writers;
+        }
+
+        void run() throws InterruptedException {
+            long wake = 0;
+            while (wake != Schedule.NEVER) {
+                long now = stage.clock().now();
+                wake = Schedule.NEVER;
+                for (Writer writer : writers) {
+                    wake = Math.min(wake, serve(writer, now));
+                }
+                stage.clock().sleepUntil(wake == Schedule.NEVER ? now : wake);
+            }
+        }
+
+        /** Sends what is due, and returns when to come back. */
+        private long serve(Writer writer, long now) {
+            for (int sent = 0; writer.due() <= now; sent++) {
+                if (sent == BURST) {
+                    return now;
+                }
+                Write write = writer.refused != null ? writer.refused : writer.writes.next();
+                writer.refused = send(writer.sender, write) ? null : write;
+                if (writer.refused != null) {
+                    break;
+                }
+            }
+            return Math.max(writer.due(), now + TICK_MICROS);
+        }
+
+        private boolean send(Sender sender, Write write) {
+            int log = logs.of(write.table(), write.partition());
+            long now = stage.clock().now();
+            unacknowledged.increment();
+            if (!sender.send(write, new Sent(write, log, fingerprints.content(write), now))) {
+                unacknowledged.decrement();
+                return false;
+            }
+            synchronized (late) {
+                late.record(write.due(), now);
+            }
+            return true;
+        }
+
+        void flush() {
+            synchronized (late) {
+                late.flush();
+            }
+            synchronized (saved) {
+                saved.flush();
+            }
+        }
+
+        /** All that is kept of a write while it is on its way. */
+        private final class Sent implements Sender.Receipt {
+            private final int table;
+            private final int log;
+            private final long due;
+            private final long content;
+            private final long floor;
+            private final long sentAt;
+
+            Sent(Write write, int log, long content, long sentAt) {
+                this.table = write.table();
+                this.log = log;
+                this.due = write.due();
+                this.content = content;
+                this.floor = ledger.floor(log);
+                this.sentAt = sentAt;
+            }
+
+            @Override
+            public void onSaved(int savedLog, long sequence) {
+                if (savedLog != log) {
+                    stage.violations().add("A key of " + logs.name(log) + " was saved in " + logs.name(savedLog) + ".");
+                }
+                long now = stage.clock().now();
+                ledger.onSaved(table, log, sequence, floor, content);
+                if (history != null) {
+                    history.onSaved(log, sequence, sentAt, content);
+                }
+                if (samplesOrder) {
+                    sample.onSaved(log, sequence, sentAt, now);
+                }
+                int current = round.get();
+                if (touchedInRound.get(log) != current && touchedInRound.getAndSet(log, current) != current) {
+                    touched.incrementAndGet();
+                }
+                synchronized (saved) {
+                    saved.record(due, now);
+                }
+                unacknowledged.decrement();
+            }
+
+            @Override
+            public void onFailed(Throwable cause) {
+                stage.fail("A write to " + logs.name(log), cause);
+            }
+        }
+    }
+}

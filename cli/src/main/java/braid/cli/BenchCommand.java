@@ -1,0 +1,130 @@
+package braid.cli;
+
+import braid.bench.cluster.BraidTarget;
+import braid.bench.cluster.LocalNodes;
+import braid.bench.crew.Crew;
+import braid.bench.crew.Share;
+import braid.bench.run.Report;
+import braid.bench.run.Run;
+import braid.bench.run.RunOptions;
+import braid.bench.workload.Workload;
+import braid.host.real.Address;
+import braid.local.ClusterPlan;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "bench",
+        description = {
+            "Run a workload file, check every delivery, and report waits and costs.",
+            "It starts a new local cluster unless --server names one. The exit code is 0 only if every check held."
+        },
+        footer = {
+            "  braid bench workloads/small.json --report out.json",
+            "  braid bench workloads/tidewell.json --set nodes=6 --rate-scale 0.1 --time-scale 0.2",
+            "  braid bench w.json --server db0:7400 --generators 8 --generator 3 --meet-at load0:7300"
+        })
+final class BenchCommand extends BraidCommand {
+    @Mixin
+    RunOptions run = new RunOptions();
+
+    @Option(names = "--dir", description = "Folder for the local cluster. Default: a temporary one.")
+    @Nullable
+    Path dir;
+
+    @Option(names = "--port", description = "First port of the local cluster. Default: any free ones.")
+    int port = ClusterPlan.ANY_PORT;
+
+    @Option(names = "--keep", description = "Keep the local cluster's files. A failed run always keeps the logs.")
+    boolean keep;
+
+    @Option(names = "--node-set", paramLabel = "NAME=VALUE", description = "A setting for every local node.")
+    Map<String, String> settings = new LinkedHashMap<>();
+
+    @Option(names = "--node-java", paramLabel = "OPTION", description = "An option for every local node's JVM.")
+    List<String> javaOptions = new ArrayList<>();
+
+    @Option(names = "--groups", description = "Read as groups even if no event moves partitions.")
+    boolean groups;
+
+    @Option(names = "--threads", paramLabel = "N", description = "Threads for live teams. Default: by the rate.")
+    int threads;
+
+    @Option(names = "--generators", paramLabel = "N", description = "How many processes share the workload.")
+    int generators = 1;
+
+    @Option(names = "--generator", paramLabel = "I", description = "Which of them this is, from 0.")
+    int generator;
+
+    @Option(names = "--meet-at", paramLabel = "HOST:PORT", description = "Where generator 0 listens for the others.")
+    @Nullable
+    String meetAt;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        Workload workload = run.workload();
+        Share share = share();
+        Run.validate(workload, share, givenServers().isEmpty());
+        Report report = givenServers().isPresent() ? runOnRunningCluster(workload, share) : runLocally(workload);
+        run.save(report);
+        output().print(report.json(), report.summary());
+        return report.isOk() ? 0 : Braid.FAILED;
+    }
+
+    private Share share() {
+        if (generators < 1 || generator < 0 || generator >= generators) {
+            throw invalid("--generator must be from 0 to one less than --generators.");
+        }
+        if (generators > 1 && (meetAt == null || givenServers().isEmpty())) {
+            throw invalid("Several generators need --server, and --meet-at with an address of generator 0.");
+        }
+        if (givenServers().isPresent() && (dir != null || keep || !settings.isEmpty() || !javaOptions.isEmpty())) {
+            throw invalid("--dir, --keep, --node-set and --node-java are for a local cluster, so not for --server.");
+        }
+        return new Share(generator, generators);
+    }
+
+    private Report runLocally(Workload workload) throws IOException, InterruptedException {
+        try (LocalNodes nodes = new LocalNodes(workload, new LocalNodes.Options(dir, port, settings, javaOptions))) {
+            boolean passed = false;
+            try {
+                Report report = conduct(workload, nodes.servers(), "", nodes, Crew.alone());
+                passed = report.isOk();
+                return report;
+            } finally {
+                if (keep || !passed) {
+                    terminal().err().println("The nodes' logs are in " + nodes.keep(keep));
+                    terminal().err().flush();
+                }
+            }
+        }
+    }
+
+    private Report runOnRunningCluster(Workload workload, Share share) throws InterruptedException {
+        try (Crew crew = meetAt == null
+                ? Crew.alone()
+                : Crew.meet(share, Address.parse(meetAt).resolve(), workload)) {
+            String own = "bench-" + UUID.randomUUID().toString().substring(0, 8) + "-";
+            String prefix = crew.pool(own, String.class, proposals -> proposals.get(0), String.class);
+            return conduct(workload, servers(), prefix, null, crew);
+        }
+    }
+
+    private Report conduct(Workload workload, String servers, String prefix, @Nullable LocalNodes nodes, Crew crew)
+            throws InterruptedException {
+        String token = variable("BRAID_TOKEN").orElse("");
+        var access = new BraidTarget.Access(servers, token, prefix, generators, threads, groups);
+        try (BraidTarget target = new BraidTarget(workload, access, nodes)) {
+            return Run.conduct(workload, target, crew, run.observer(terminal().err()));
+        }
+    }
+}

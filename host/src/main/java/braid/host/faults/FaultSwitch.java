@@ -1,0 +1,186 @@
+package braid.host.faults;
+
+import static java.util.Objects.requireNonNull;
+
+import braid.host.Connection;
+import braid.host.Disk;
+import braid.host.Host;
+import braid.host.Loop;
+import braid.host.Network;
+import braid.host.Worker;
+import braid.host.faults.FaultProtocol.Cut;
+import braid.link.LinkProtocol;
+import braid.link.LinkProtocol.Done;
+import braid.link.LinkProtocol.Hello;
+import braid.wire.Envelope;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's network, which can be told to {@link Cut} itself off. Nothing crosses a cut, not even the news that a
+ * connection has closed. A connection that has lost anything stays silent, and is reset when the cut ends.
+ */
+public final class FaultSwitch implements Network {
+    private final Loop loop;
+    private final Network network;
+    private final List<Cut> cuts = new ArrayList<>();
+    private final List<Wire> broken = new ArrayList<>();
+
+    private record Switched(Host host, FaultSwitch network) implements Host {
+        @Override
+        public Loop loop() {
+            return host.loop();
+        }
+
+        @Override
+        public Disk disk() {
+            return host.disk();
+        }
+
+        @Override
+        public Worker worker(String name) {
+            return host.worker(name);
+        }
+    }
+
+    private FaultSwitch(Host host) {
+        this.loop = host.loop();
+        this.network = host.network();
+    }
+
+    /** Returns the same host, with a switch in its network. Anyone who can connect can then work the switch. */
+    public static Host fit(Host host) {
+        return new Switched(host, new FaultSwitch(host));
+    }
+
+    @Override
+    public Connection connect(String address, Connection.Listener listener) {
+        Wire wire = new Wire(address);
+        wire.listener = listener;
+        wire.connection = network.connect(address, wire);
+        return wire;
+    }
+
+    @Override
+    public void listen(String address, Function<Connection, Connection.Listener> acceptor) throws IOException {
+        network.listen(address, connection -> {
+            Wire wire = new Wire(null);
+            wire.connection = connection;
+            wire.listener = acceptor.apply(wire);
+            return wire;
+        });
+    }
+
+    private void begin(Cut cut) {
+        cuts.add(cut);
+        loop.schedule(cut.micros(), () -> {
+            cuts.remove(cut);
+            List<Wire> healed = broken.stream().filter(wire -> !wire.isCut()).toList();
+            broken.removeAll(healed);
+            healed.forEach(Wire::reset);
+        });
+    }
+
+    private final class Wire implements Connection, Connection.Listener {
+        private final @Nullable String dialled;
+        /** What was sent during a cut to a caller who had not yet said who it is. */
+        private final List<Envelope> held = new ArrayList<>();
+
+        private @Nullable Connection connection;
+        private @Nullable Listener listener;
+        private @Nullable Hello caller;
+        private boolean isBroken;
+        private boolean isClosed;
+
+        Wire(@Nullable String dialled) {
+            this.dialled = dialled;
+        }
+
+        @Override
+        public void send(Envelope envelope) {
+            if (dialled == null && caller == null && !(cuts.isEmpty() && held.isEmpty())) {
+                held.add(envelope);
+            } else if (passes()) {
+                requireNonNull(connection).send(envelope);
+            }
+        }
+
+        @Override
+        public boolean isWritable() {
+            return requireNonNull(connection).isWritable();
+        }
+
+        @Override
+        public void close() {
+            isClosed = true;
+            if (passes()) {
+                requireNonNull(connection).close();
+            }
+        }
+
+        @Override
+        public void onMessage(Envelope envelope) {
+            if (caller == null && envelope.message() instanceof Hello hello) {
+                caller = hello;
+                held.forEach(this::send);
+                held.clear();
+            }
+            if (!passes()) {
+                return;
+            }
+            if (envelope.message() instanceof Cut cut) {
+                send(new Envelope(-envelope.call(), new Done()));
+                begin(cut);
+            } else {
+                requireNonNull(listener).onMessage(envelope);
+            }
+        }
+
+        @Override
+        public void onWritable() {
+            if (!isClosed) {
+                requireNonNull(listener).onWritable();
+            }
+        }
+
+        @Override
+        public void onClosed(String reason) {
+            if (passes()) {
+                requireNonNull(listener).onClosed(reason);
+            }
+        }
+
+        /** Returns whether something may cross now. If not, nothing ever will again. */
+        private boolean passes() {
+            if (!isBroken && !cuts.isEmpty() && isCut()) {
+                isBroken = true;
+                broken.add(this);
+            }
+            return !isBroken;
+        }
+
+        private boolean isCut() {
+            return cuts.stream().anyMatch(this::crosses);
+        }
+
+        private boolean crosses(Cut cut) {
+            if (dialled != null) {
+                return !cut.addresses().contains(dialled);
+            }
+            boolean isClient = caller == null || caller.node() == LinkProtocol.CLIENT;
+            return isClient
+                    ? cut.clients()
+                    : !cut.nodes().contains(requireNonNull(caller).node());
+        }
+
+        private void reset() {
+            requireNonNull(connection).close();
+            if (!isClosed) {
+                requireNonNull(listener).onClosed("reset after a cut");
+            }
+        }
+    }
+}
