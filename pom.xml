@@ -21,6 +21,7 @@
         <module>http</module>
         <module>simulation</module>
         <module>bench</module>
+        <module>bench-kafka</module>
         <module>cli</module>
     </modules>
 

@@ -33,7 +33,6 @@ public final class Run {
     private static final long LINGER_MILLIS = 300;
 
     private static final long ENDGAME_POLL_MILLIS = 50;
-    private static final double WRITES_PER_THREAD = 200_000;
     private static final int RANGES_BETWEEN_GENERATORS = 4096;
 
     private final Stage stage;
@@ -56,7 +55,10 @@ public final class Run {
         workload = stage.workload();
         crew = stage.clock().crew();
         Share share = crew.share();
-        writers = new Writers(stage, clients, (int) (workload.peakRate() / share.count() / WRITES_PER_THREAD) + 1);
+        writers = new Writers(
+                stage,
+                clients,
+                (int) (workload.peakRate() / share.count() / stage.target().writesPerThread()) + 1);
         usage = new Usage(stage);
         events = new Events(stage, share.isLeader() ? workload.events() : List.of(), usage, observer::onEvent);
         workload.teams().forEach(this::addTeams);

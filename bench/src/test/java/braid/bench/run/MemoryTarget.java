@@ -16,7 +16,6 @@ import braid.model.ErrorCode;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -38,6 +37,7 @@ final class MemoryTarget implements Target, Logs {
     volatile int resumeSkips;
     int refusalsLeft;
 
+    private boolean moveWasRefused;
     private final List<List<Change>> streams = new ArrayList<>();
     private final ScheduledExecutorService readers = Executors.newSingleThreadScheduledExecutor();
 
@@ -148,26 +148,9 @@ final class MemoryTarget implements Target, Logs {
     }
 
     @Override
-    public void createFeed(Workload.TeamSet set) {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
     public Optional<Processes> processes() {
         return Optional.empty();
     }
-
-    @Override
-    public Map<String, Map<String, Long>> counters() {
-        return Map.of();
-    }
-
-    @Override
-    public void cut(List<Integer> nodes, Event.Cut cut) {
-        throw new UnsupportedOperationException();
-    }
-
-    private boolean moveWasRefused;
 
     @Override
     public synchronized void move(Event.Move move) {
@@ -175,21 +158,6 @@ final class MemoryTarget implements Target, Logs {
             moveWasRefused = true;
             throw new BraidException(ErrorCode.BUSY, "Not yet.");
         }
-    }
-
-    @Override
-    public void setStreams(int count) {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public void addNodes(int count) {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public void removeNodes(List<Integer> nodes) {
-        throw new UnsupportedOperationException();
     }
 
     @Override

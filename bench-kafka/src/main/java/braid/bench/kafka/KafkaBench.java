@@ -1,0 +1,79 @@
+package braid.bench.kafka;
+
+import braid.bench.crew.Crew;
+import braid.bench.run.Report;
+import braid.bench.run.Run;
+import braid.bench.run.RunOptions;
+import braid.bench.workload.Workload;
+import braid.model.BraidException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The command that {@code bench-kafka/run} starts. */
+@Command(
+        name = "bench-kafka/run",
+        description = "Run a workload file against new Kafka brokers on this machine, and check every delivery.",
+        footer = "%nExample: bench-kafka/run workloads/tidewell.json --tuned-for wait --fsync --report out.json",
+        sortOptions = false)
+public final class KafkaBench implements Callable<Integer> {
+    @Mixin
+    RunOptions run = new RunOptions();
+
+    @Option(names = "--tuned-for", paramLabel = "wait|cores|rate", description = "Default: wait.")
+    Tuning.Goal goal = Tuning.Goal.WAIT;
+
+    @Option(names = "--fsync", description = "Sync every append on every replica, as Braid does.")
+    boolean fsync;
+
+    @Option(
+            names = "--kafka",
+            paramLabel = "PART.NAME=VALUE",
+            description = "A setting of broker, topic, producer, consumer or java, such as producer.linger.ms=5.")
+    Map<String, String> overrides = new LinkedHashMap<>();
+
+    @Option(names = "--dir", description = "Where to make the brokers' temporary folder.")
+    Path dir = Path.of(System.getProperty("java.io.tmpdir"));
+
+    @Option(names = "--port", description = "The first of the brokers' ports. Default: ${DEFAULT-VALUE}.")
+    int port = 10_800;
+
+    @Option(names = "--help", usageHelp = true, description = "Show this help.")
+    boolean help;
+
+    public static void main(String[] arguments) {
+        System.exit(new CommandLine(new KafkaBench())
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .execute(arguments));
+    }
+
+    @Override
+    public Integer call() throws Exception {
+        try {
+            Report report = conduct(run.workload());
+            run.save(report);
+            System.out.println(report.summary());
+            return report.isOk() ? 0 : 1;
+        } catch (BraidException refusal) {
+            System.err.println("error " + refusal.code() + ": " + refusal.getMessage());
+            return 1;
+        }
+    }
+
+    private Report conduct(Workload workload) throws Exception {
+        KafkaTarget.validate(workload);
+        Tuning tuning = new Tuning(goal, fsync, workload.nodes(), overrides);
+        try (Brokers brokers = new Brokers(Files.createTempDirectory(dir, "kafka-"), workload.nodes(), port, tuning)) {
+            brokers.start();
+            try (KafkaTarget target = new KafkaTarget(workload, brokers, tuning)) {
+                return Run.conduct(workload, target, Crew.alone(), run.observer(System.err));
+            }
+        }
+    }
+}

@@ -1,0 +1,162 @@
+package braid.bench.kafka;
+
+import braid.bench.target.Assignment;
+import braid.bench.target.Logs;
+import braid.bench.target.Processes;
+import braid.bench.target.Receiver;
+import braid.bench.target.Sender;
+import braid.bench.target.Target;
+import braid.bench.target.Write;
+import braid.bench.workload.Event;
+import braid.bench.workload.Workload;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+
+/** One topic, into which every change is copied. Each of the tables' partitions goes whole to one of the topic's. */
+final class KafkaTarget implements Target, Logs {
+    private static final String TOPIC = "changes";
+    private static final int REPLICAS = 3;
+    private static final long START_NANOS = Duration.ofMinutes(2).toNanos();
+
+    private final Workload workload;
+    private final Brokers brokers;
+    private final Tuning tuning;
+    private final List<KafkaProducer<byte[], byte[]>> producers = new ArrayList<>();
+
+    KafkaTarget(Workload workload, Brokers brokers, Tuning tuning) throws InterruptedException, ExecutionException {
+        this.workload = workload;
+        this.brokers = brokers;
+        this.tuning = tuning;
+        try (Admin admin = Admin.create(settings("admin"))) {
+            awaitBrokers(admin);
+            Map<String, String> settings = new HashMap<>(tuning.of("topic"));
+            settings.put("retention.ms", Long.toString(Math.round(workload.retention() * 1000)));
+            NewTopic topic = new NewTopic(TOPIC, workload.streams(), (short) REPLICAS);
+            admin.createTopics(List.of(topic.configs(settings))).all().get();
+        }
+    }
+
+    /** Refuses what one topic on local brokers cannot do. */
+    static void validate(Workload workload) {
+        require(workload.nodes() >= REPLICAS, "fewer than " + REPLICAS + " nodes");
+        workload.teams().forEach(set -> require(set.feed().isMain(), "a team with a feed of its own"));
+        for (Event event : workload.events()) {
+            require(List.of("kill", "restart").contains(event.name()), "the event " + event.name());
+        }
+    }
+
+    @Override
+    public String description() {
+        return "Kafka " + tuning;
+    }
+
+    @Override
+    public double writesPerThread() {
+        return 40_000; // A producer compresses on the caller's thread, and wakes its own for each new batch.
+    }
+
+    @Override
+    public Logs logs() {
+        return this;
+    }
+
+    @Override
+    public int count() {
+        return workload.streams();
+    }
+
+    @Override
+    public int of(int table, int partition) {
+        return partition % workload.streams();
+    }
+
+    @Override
+    public String name(int log) {
+        return TOPIC + "-" + log;
+    }
+
+    @Override
+    public synchronized Sender sender(int writer) {
+        var producer = new KafkaProducer<>(settings("producer"), new ByteArraySerializer(), new ByteArraySerializer());
+        producers.add(producer);
+        producer.partitionsFor(TOPIC); // Otherwise the first write would wait for this.
+        return (write, receipt) -> {
+            var record = new ProducerRecord<>(
+                    TOPIC, of(write.table(), write.partition()), write.key(), write.isDelete() ? null : write.body());
+            if (write.isDelete()) {
+                record.headers().add(Write.ID_HEADER, write.body());
+            }
+            var unused = producer.send(record, (saved, failure) -> {
+                if (failure == null) {
+                    receipt.onSaved(saved.partition(), saved.offset() + 1);
+                } else {
+                    receipt.onFailed(failure);
+                }
+            });
+            return true;
+        };
+    }
+
+    @Override
+    public Reading read(Assignment assignment, Receiver receiver) {
+        List<TopicPartition> partitions = IntStream.range(0, count())
+                .filter(assignment::includes)
+                .mapToObj(partition -> new TopicPartition(TOPIC, partition))
+                .toList();
+        if (partitions.isEmpty()) {
+            return () -> {};
+        }
+        Map<String, Object> settings = settings("consumer");
+        settings.put("auto.offset.reset", "none");
+        ConsumerThread worker = new ConsumerThread(settings, partitions, assignment, receiver);
+        worker.start();
+        return worker;
+    }
+
+    @Override
+    public Optional<Processes> processes() {
+        return Optional.of(brokers);
+    }
+
+    @Override
+    public synchronized void close() {
+        producers.forEach(producer -> producer.close(Duration.ZERO));
+    }
+
+    private Map<String, Object> settings(String part) {
+        Map<String, Object> settings = new HashMap<>(tuning.of(part));
+        settings.put("bootstrap.servers", brokers.servers());
+        return settings;
+    }
+
+    private void awaitBrokers(Admin admin) throws InterruptedException, ExecutionException {
+        long start = System.nanoTime();
+        while (admin.describeCluster().nodes().get().size() < brokers.count()) {
+            Optional<String> crash = brokers.findCrash();
+            if (crash.isPresent() || System.nanoTime() - start > START_NANOS) {
+                throw new BraidException(ErrorCode.TIMED_OUT, crash.orElse("Not all brokers have started."));
+            }
+            Thread.sleep(200);
+        }
+    }
+
+    private static void require(boolean condition, String what) {
+        if (!condition) {
+            throw new BraidException(ErrorCode.INVALID_ARGUMENT, "A run against Kafka cannot have " + what + ".");
+        }
+    }
+}
