@@ -24,11 +24,18 @@ final class Lanes {
     private static final long IDLE_STAMPS = Stamps.ofMillis(3_600_000);
     private static final int MAX_UNACKNOWLEDGED = 4096;
 
+    /** Keeps a checkpoint small: beyond this many numbers in all receipts, the least recently used lanes lose theirs. */
+    private static final long MAX_NUMBERS = 1 << 20;
+
     record Saved(long forgottenThrough, List<SavedLane> lanes) {}
 
     record SavedLane(long id, List<Receipt> receipts) {}
 
-    record Receipt(long number, long stamp, int checksum, long[] sequences) {}
+    record Receipt(long number, long stamp, int checksum, long[] sequences) {
+        int numbers() {
+            return 4 + sequences.length;
+        }
+    }
 
     /** For each lane, least recently used first, the receipts that its writer may lack, and always the last. */
     private final LinkedHashMap<Long, ArrayDeque<Receipt>> lanes = new LinkedHashMap<>();
@@ -40,7 +47,20 @@ final class Lanes {
         saved.lanes.forEach(lane -> lanes.put(lane.id, new ArrayDeque<>(lane.receipts)));
     }
 
+    /** Returns the state for a checkpoint. Called at the same entries on every replica, as it may drop receipts. */
     Saved save() {
+        long numbers = lanes.values().stream()
+                .flatMap(ArrayDeque::stream)
+                .mapToLong(Receipt::numbers)
+                .sum();
+        for (Iterator<ArrayDeque<Receipt>> oldestFirst = lanes.values().iterator();
+                numbers > MAX_NUMBERS && oldestFirst.hasNext(); ) {
+            ArrayDeque<Receipt> receipts = oldestFirst.next();
+            Receipt last = receipts.getLast();
+            numbers -= receipts.stream().mapToLong(Receipt::numbers).sum();
+            receipts.clear();
+            receipts.add(new Receipt(last.number, last.stamp, last.checksum, new long[0]));
+        }
         List<SavedLane> saved = new ArrayList<>();
         lanes.forEach((id, receipts) -> saved.add(new SavedLane(id, List.copyOf(receipts))));
         return new Saved(forgottenThrough, saved);
@@ -92,12 +112,16 @@ final class Lanes {
 
     private static Ack answerRepeat(Batch batch, ArrayDeque<Receipt> receipts) {
         for (Receipt receipt : receipts) {
-            if (receipt.number == batch.number()) {
+            if (receipt.number == batch.number() && receipt.sequences.length > 0) {
                 return receipt.checksum == batch.changes().checksum()
                         ? new Ack(batch.shard(), batch.lane(), receipt.number, receipt.stamp, receipt.sequences, null)
                         : refusal(
                                 batch, ErrorCode.CONFLICT, "Number " + batch.number() + " was used for other changes.");
             }
+        }
+        if (receipts.getFirst().sequences.length == 0 && batch.number() > batch.acknowledged()) {
+            return refusal(
+                    batch, ErrorCode.WRITER_FORGOTTEN, "The shard no longer has its answer to this writer's batch.");
         }
         // A dense lane's writer has had this answer, and only a delayed copy of the batch can get here.
         return refusal(

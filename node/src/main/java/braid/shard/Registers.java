@@ -1,5 +1,7 @@
 package braid.shard;
 
+import braid.model.BraidException;
+import braid.model.ErrorCode;
 import braid.model.Stamps;
 import braid.wire.Bytes;
 import java.util.ArrayList;
@@ -25,10 +27,14 @@ public final class Registers {
         public static final long KEEP_FIRST = -2;
     }
 
+    /** All registers of a shard together, so that they fit in a checkpoint. */
+    private static final long MAX_BYTES = 6 << 20;
+
     private final NavigableMap<String, Register> byKey = new TreeMap<>();
+    private long bytes;
 
     Registers(List<Register> saved) {
-        saved.forEach(register -> byKey.put(register.key, register));
+        saved.forEach(this::set);
     }
 
     public @Nullable Register get(String key) {
@@ -42,14 +48,22 @@ public final class Registers {
                 .toList();
     }
 
-    /** Returns the key of a register that is not as a put expects, or null if all are. */
+    /** Returns why puts cannot be applied, or null if they can. */
     @Nullable
-    String conflictOf(List<Put> puts) {
+    BraidException refusalOf(List<Put> puts) {
+        long growth = 0;
         for (Put put : puts) {
             Register now = byKey.get(put.key);
             if (put.expected >= Put.ABSENT && put.expected != (now == null ? Put.ABSENT : now.stamp)) {
-                return put.key;
+                return new BraidException(ErrorCode.CONFLICT, "Register " + put.key + " has changed.");
             }
+            growth += sizeOf(put.key, put.value) - (now == null ? 0 : sizeOf(now.key, now.value));
+        }
+        if (growth > 0 && bytes + growth > MAX_BYTES) {
+            return new BraidException(
+                    ErrorCode.TOO_LARGE,
+                    "A shard keeps at most " + (MAX_BYTES >> 20)
+                            + " MiB of records about groups and feeds. Drop some that are not needed.");
         }
         return null;
     }
@@ -62,9 +76,18 @@ public final class Registers {
                 continue;
             }
             Register register = new Register(put.key, stamp, put.value == null ? null : Bytes.of(put.value.copy()));
-            byKey.compute(put.key, (key, old) -> put.value == null ? null : register);
+            set(register);
             changed.add(register);
         }
         return changed;
+    }
+
+    private void set(Register register) {
+        Register old = register.value == null ? byKey.remove(register.key) : byKey.put(register.key, register);
+        bytes += sizeOf(register.key, register.value) - (old == null ? 0 : sizeOf(old.key, old.value));
+    }
+
+    private static int sizeOf(String key, @Nullable Bytes value) {
+        return value == null ? 0 : key.length() + value.length() + 16;
     }
 }

@@ -207,9 +207,9 @@ public final class Shard implements StateMachine {
     }
 
     private @Nullable BraidException applyUpdate(Update update) {
-        String conflict = registers.conflictOf(update.puts());
-        if (conflict != null) {
-            return new BraidException(ErrorCode.CONFLICT, "Register " + conflict + " has changed.");
+        BraidException refusal = registers.refusalOf(update.puts());
+        if (refusal != null) {
+            return refusal;
         }
         List<Registers.Register> changed = registers.apply(closedStamp, update.puts());
         watches.onRegistersChanged();

@@ -59,6 +59,17 @@ class LanesTest {
                 .isEqualTo(ErrorCode.CONFLICT);
     }
 
+    @Test
+    void aCheckpointStaysSmallAndNothingIsSavedTwiceForIt() {
+        for (int lane = 1; lane <= 100; lane++) {
+            lanes.save(batch(lane, 0, 1), lane, new long[100_000]);
+        }
+        assertThat(Records.encode(Lanes.Saved.class, lanes.save()).length()).isLessThan(2 << 20);
+        assertThat(offer(batch(1, 0, 1), 200).failure().code()).isEqualTo(ErrorCode.WRITER_FORGOTTEN);
+        assertThat(offer(batch(1, 0, 2), 201).stamp()).isEqualTo(201);
+        assertThat(offer(batch(100, 0, 1), 202).stamp()).isEqualTo(100);
+    }
+
     private Ack offer(Batch batch, long stamp) {
         Ack answer = lanes.answerWithoutSaving(batch);
         return answer != null ? answer : lanes.save(batch, stamp, new long[] {stamp});
