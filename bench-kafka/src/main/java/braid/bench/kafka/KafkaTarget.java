@@ -70,6 +70,11 @@ final class KafkaTarget implements Target, Logs {
     }
 
     @Override
+    public boolean hasThreadForEachWorker() {
+        return true;
+    }
+
+    @Override
     public Logs logs() {
         return this;
     }

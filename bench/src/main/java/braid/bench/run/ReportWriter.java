@@ -91,8 +91,10 @@ final class ReportWriter {
             Findings.OfTeam first = team.get(0);
             Tally delivered = sum(team.stream().map(Findings.OfTeam::delivered).toList());
             deliveries += Arrays.stream(delivered.counts()).sum();
-            if (!first.expiredAt().isEmpty()) {
-                expired.put(first.name(), round(first.expiredAt().get(0)));
+            List<Double> expiries =
+                    team.stream().flatMap(share -> share.expiredAt().stream()).toList();
+            if (!expiries.isEmpty()) {
+                expired.put(first.name(), round(expiries.get(0)));
             } else if (ranToEnd) {
                 delivered
                         .differenceFrom(acknowledged, stage.target().logs())

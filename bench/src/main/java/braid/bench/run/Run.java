@@ -112,8 +112,12 @@ public final class Run {
                     .filter(worker -> crew.share().hasWorker(workload, number, worker))
                     .boxed()
                     .toList();
-            if (!workers.isEmpty()) {
-                teams.add(new Team(stage, set, number, set.name() + "-" + i, workers, waits));
+            // While nothing moves, workers share no log, and can be followed as if they were in different generators.
+            boolean apart = stage.target().hasThreadForEachWorker() && !workload.reshuffles();
+            for (List<Integer> part : apart ? workers.stream().map(List::of).toList() : List.of(workers)) {
+                if (!part.isEmpty()) {
+                    teams.add(new Team(stage, set, number, set.name() + "-" + i, part, waits));
+                }
             }
         }
     }
@@ -148,6 +152,7 @@ public final class Run {
             }
             Status own = status();
             if (stage.clock().seconds() >= second) {
+                second = (int) Math.floor(stage.clock().seconds());
                 observer.onSecond(describe(second++, before, own));
                 before = own;
             }
@@ -183,7 +188,7 @@ public final class Run {
         long[] saved = new long[workload.tables().size()];
         Arrays.setAll(saved, writers.ledger::saved);
         long[] covered = new long[setOfTeam.size()];
-        teams.forEach(team -> covered[team.number] = team.flush() + (team.expiry() == null ? 0 : Status.STOPPED));
+        teams.forEach(team -> covered[team.number] += team.flush() + (team.expiry() == null ? 0 : Status.STOPPED));
         return new Status(settled, !stage.violations().isEmpty(), saved, covered);
     }
 
