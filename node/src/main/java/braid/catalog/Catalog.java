@@ -1,9 +1,11 @@
 package braid.catalog;
 
+import braid.catalog.Schema.Member;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Table;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -39,6 +41,15 @@ public interface Catalog {
 
     /** Returns every forced recovery, oldest first. */
     List<Recovery> recoveries();
+
+    /** Returns the nodes that have joined and were not removed, by id. */
+    Collection<Member> members();
+
+    /** Decodes the record of a kind that has this name or number. */
+    <T> @Nullable T get(Kind<T> kind, Object name);
+
+    /** Decodes the records of a kind whose names start so, in the order of their names as text. */
+    <T> List<T> all(Kind<T> kind, String namePrefix);
 
     /** Calls back after each change of this copy. */
     void onChange(Runnable listener);

@@ -1,64 +1,273 @@
 package braid.catalog;
 
+import braid.catalog.Schema.Charter;
+import braid.catalog.Schema.Committed;
+import braid.catalog.Schema.Definition;
+import braid.catalog.Schema.Duty;
+import braid.catalog.Schema.Forced;
+import braid.catalog.Schema.Holding;
+import braid.catalog.Schema.Member;
 import braid.config.NodeConfig;
 import braid.host.Host;
 import braid.link.Futures;
 import braid.model.ErrorCode;
 import braid.model.Feed;
+import braid.model.Layout;
+import braid.model.Stamps;
+import braid.wire.Bytes;
+import braid.wire.Records;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The copy of the catalog that a node keeps on its disk. */
+/**
+ * The copy of the catalog that a node keeps on its disk. It is always the whole catalog as of one stamp, its version,
+ * so any copy can bring any older one up to date.
+ */
 public final class CatalogCopy implements Catalog {
-    public CatalogCopy(Host host, NodeConfig config) throws IOException {}
+    /** Stands for the first of the configured founders, so that a node can call them before it knows who they are. */
+    public static final int FIRST_SEED = 1 << 30;
+
+    private final List<String> seeds;
+    private final CopyFile file;
+    private final List<Runnable> listeners = new ArrayList<>();
+    private final NavigableMap<String, Fact> facts = new TreeMap<>();
+
+    // What the data path asks for is kept decoded.
+    private final Map<Integer, Member> members = new TreeMap<>();
+    private final Map<Integer, Holding> holdings = new TreeMap<>();
+    private final Map<Integer, Feed> feedsById = new HashMap<>();
+    private final Map<String, Feed> feedsByName = new TreeMap<>();
+    private List<Recovery> recoveries = List.of();
+    private Charter charter = Charter.NONE;
+
+    /** Addresses that nodes gave in person, for while the catalog cannot record them. */
+    private final Map<Integer, String> heard = new HashMap<>();
+
+    private Supplier<CompletableFuture<Void>> refresher =
+            () -> Futures.refused(ErrorCode.UNAVAILABLE, "The node is starting.");
+    private long version = Stamps.NONE;
+    private long bytes;
+
+    /** Reads the disk, and refuses one that belongs to another node. */
+    public CatalogCopy(Host host, NodeConfig config) throws IOException {
+        seeds = config.founders();
+        file = new CopyFile(host, config.id(), () -> List.copyOf(facts.values()));
+        apply(file.load());
+    }
 
     @Override
     public long cluster() {
-        return 0;
+        return charter.cluster();
     }
 
     @Override
     public int shards() {
-        return 0;
+        return charter.shards();
     }
 
     @Override
     public int nodes() {
-        return 0;
+        return members.size();
     }
 
     @Override
     public List<Integer> replicasOf(int shard) {
-        return List.of();
+        Holding holding = holdings.get(shard);
+        return holding == null ? List.of() : holding.nodes();
     }
 
     @Override
     public @Nullable String addressOf(int node) {
-        return null;
+        if (node >= FIRST_SEED) {
+            return node - FIRST_SEED < seeds.size() ? seeds.get(node - FIRST_SEED) : null;
+        }
+        Member member = members.get(node);
+        return heard.getOrDefault(node, member == null ? null : member.card().address());
     }
 
     @Override
     public @Nullable Feed feed(int id) {
-        return null;
+        return feedsById.get(id);
     }
 
     @Override
     public @Nullable Feed feed(String name) {
-        return null;
+        return feedsByName.get(name);
     }
 
     @Override
     public List<Recovery> recoveries() {
-        return List.of();
+        return recoveries;
     }
 
     @Override
-    public void onChange(Runnable listener) {}
+    public Collection<Member> members() {
+        return Collections.unmodifiableCollection(members.values());
+    }
+
+    @Override
+    public <T> @Nullable T get(Kind<T> kind, Object name) {
+        Fact fact = facts.get(kind.key(name));
+        return fact == null || fact.isRemoved() ? null : Records.decode(kind.type(), fact.value());
+    }
+
+    @Override
+    public <T> List<T> all(Kind<T> kind, String namePrefix) {
+        String prefix = kind.key(namePrefix);
+        return facts.tailMap(prefix).values().stream()
+                .takeWhile(fact -> fact.key().startsWith(prefix))
+                .filter(fact -> !fact.isRemoved())
+                .map(fact -> Records.decode(kind.type(), fact.value()))
+                .toList();
+    }
+
+    @Override
+    public void onChange(Runnable listener) {
+        listeners.add(listener);
+    }
 
     @Override
     public CompletableFuture<Void> refresh() {
-        return Futures.refused(ErrorCode.UNAVAILABLE, "The catalog is not built yet.");
+        return refresher.get();
+    }
+
+    public void refreshBy(Supplier<CompletableFuture<Void>> way) {
+        refresher = way;
+    }
+
+    public Charter charter() {
+        return charter;
+    }
+
+    public @Nullable Member member(int node) {
+        return members.get(node);
+    }
+
+    public @Nullable Holding holding(int shard) {
+        return holdings.get(shard);
+    }
+
+    /** Returns where every shard is, the catalog first. */
+    public Collection<Holding> holdings() {
+        return Collections.unmodifiableCollection(holdings.values());
+    }
+
+    /** Returns every table and feed, by name. */
+    public List<Feed> feeds() {
+        return List.copyOf(feedsByName.values());
+    }
+
+    /** Returns the stamp of the last change in this copy. */
+    public long version() {
+        return version;
+    }
+
+    /** Returns the size of the keys and values. */
+    public long bytes() {
+        return bytes;
+    }
+
+    /** Returns what a copy at an older version lacks. */
+    public List<Fact> factsAfter(long older) {
+        return older >= version
+                ? List.of()
+                : facts.values().stream().filter(fact -> fact.stamp() > older).toList();
+    }
+
+    /** Takes in what another copy of this cluster has after this one's version, or after any earlier one. */
+    public void absorb(List<Fact> delta) {
+        List<Fact> news = delta.stream().filter(fact -> fact.stamp() > version).toList();
+        if (!news.isEmpty()) {
+            apply(news);
+            var unused = file.save();
+            List.copyOf(listeners).forEach(Runnable::run);
+        }
+    }
+
+    /** Completes once a restart can no longer take this copy back to before the call. */
+    public CompletableFuture<Void> save() {
+        return file.save();
+    }
+
+    /** Uses an address for a node until its record changes or {@link #forgetHeard} is called. */
+    public void hear(int node, String address) {
+        heard.put(node, address);
+    }
+
+    public void forgetHeard(int node) {
+        heard.remove(node);
+    }
+
+    private void apply(List<Fact> news) {
+        for (Fact fact : news) {
+            if (fact.key().equals(Schema.CHARTER.key(""))) {
+                adopt(Records.decode(Charter.class, fact.value()));
+            }
+        }
+        for (Fact fact : news) {
+            // A value that came in a message shares the whole message's array.
+            Fact old = facts.put(
+                    fact.key(),
+                    new Fact(fact.key(), fact.stamp(), Bytes.of(fact.value().copy())));
+            bytes += fact.value().length()
+                    + (old == null ? fact.key().length() : -old.value().length());
+            version = Math.max(version, fact.stamp());
+        }
+        news.forEach(this::index);
+    }
+
+    private void adopt(Charter next) {
+        if (next.epoch() != charter.epoch()) { // A new epoch states every fact anew.
+            List.of(facts, members, holdings, feedsById, feedsByName).forEach(Map::clear);
+            recoveries = List.of();
+            bytes = 0;
+        }
+        charter = next;
+    }
+
+    private void index(Fact fact) {
+        String key = fact.key();
+        if (key.startsWith(Schema.MEMBER.prefix())) {
+            Member member = Records.decode(Member.class, fact.value());
+            members.compute(member.node(), (node, old) -> member.duty() == Duty.REMOVED ? null : member);
+            heard.remove(member.node());
+        } else if (key.startsWith(Schema.HOLDING.prefix())) {
+            Holding holding = Records.decode(Holding.class, fact.value());
+            holdings.put(holding.shard(), holding);
+        } else if (key.startsWith(Schema.FEED.prefix())) {
+            indexFeed(Integer.parseInt(key.substring(Schema.FEED.prefix().length())));
+        } else if (key.startsWith(Schema.RECOVERY.prefix())) {
+            recoveries = all(Schema.RECOVERY, "").stream()
+                    .sorted(Comparator.comparingInt(Forced::number))
+                    .map(Forced::recovery)
+                    .toList();
+        }
+    }
+
+    private void indexFeed(int id) {
+        Feed old = feedsById.remove(id);
+        if (old != null) {
+            feedsByName.remove(old.name(), old); // The same delta may already have given the name to a new feed.
+        }
+        Definition definition = get(Schema.FEED, id);
+        if (definition != null) {
+            Feed feed = definition.withLayouts(all(Schema.LAYOUT, Committed.under(id)).stream()
+                    .map(Committed::layout)
+                    .sorted(Comparator.comparingLong(Layout::version))
+                    .toList());
+            feedsById.put(id, feed);
+            feedsByName.put(feed.name(), feed);
+        }
     }
 }

@@ -1,6 +1,77 @@
 package braid.control;
 
+import braid.catalog.Catalog;
+import braid.catalog.Fact;
+import braid.catalog.Schema.Card;
+import braid.link.LinkProtocol.Done;
+import braid.link.Request;
+import braid.peer.ToShard;
+import braid.replication.ReplicaStatus;
+import braid.wire.Message;
+import braid.wire.Tag;
 import braid.wire.Vocabulary;
+import java.util.List;
 
 /** What nodes say to each other about the catalog. Tags 160 to 179. */
-public final class ControlProtocol implements Vocabulary.Protocol {}
+public final class ControlProtocol implements Vocabulary.Protocol {
+    /** A request for the catalog's leader. */
+    interface ToCatalog<R extends Message> extends ToShard<R> {
+        @Override
+        default int shard() {
+            return Catalog.SHARD;
+        }
+    }
+
+    /** A node that has not joined yet greets a founder. */
+    @Tag(160)
+    record Introduce(Card card, long version) implements Request<Introduced> {}
+
+    @Tag(161)
+    record Introduced(Card card, Delta delta) implements Message {}
+
+    /** Asks to be recorded as a live node with this card. */
+    @Tag(162)
+    record Join(Card card, long version) implements ToCatalog<Delta> {}
+
+    /**
+     * Asks a parent in the tree for what came after a version.
+     *
+     * @param hold if there is nothing and the parent is current, answer only when there is
+     * @param ofLeader only the catalog's leader counts as current
+     */
+    @Tag(163)
+    record Poll(long version, boolean hold, boolean ofLeader) implements Request<Delta> {}
+
+    /** Asks for all that was committed before the request. */
+    @Tag(164)
+    record Refresh(long version, boolean ofLeader) implements ToCatalog<Delta> {}
+
+    /** What the asker lacked; {@code current} if the sender hears of changes as they happen. */
+    @Tag(165)
+    record Delta(long cluster, List<Fact> facts, boolean current) implements Message {}
+
+    /** Asks a node how it is, and to ask these others. */
+    @Tag(166)
+    record Survey(List<Integer> others) implements Request<Reports> {}
+
+    @Tag(167)
+    record Reports(List<Report> reports) implements Message {}
+
+    record Report(int node, long version, boolean diskFull, List<ReplicaStatus> replicas) {}
+
+    /** A shard's leader says that the shard's voters are now its target. */
+    @Tag(168)
+    record Arrived(int moved, List<Integer> target) implements ToCatalog<Done> {}
+
+    /** A node says that one with which it shares a shard has been dead for too long. */
+    @Tag(169)
+    record Missing(int node) implements ToCatalog<Done> {}
+
+    /** The sender is about to stop, so it must not be handed leadership. */
+    @Tag(170)
+    record Leaving() implements Message {}
+
+    /** Tells the survivor of a forced recovery to carry it out. */
+    @Tag(171)
+    record Force(int shard, long lastStamp, List<Integer> voters) implements Request<Done> {}
+}

@@ -1,0 +1,137 @@
+package braid.catalog;
+
+import braid.host.Disk;
+import braid.host.Host;
+import braid.link.Futures;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.wire.ByteReader;
+import braid.wire.ByteWriter;
+import braid.wire.Bytes;
+import braid.wire.Records;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The file that holds a node's copy: a mark, a format version, the content and a checksum. It is replaced whole. */
+final class CopyFile {
+    static final String NAME = "catalog";
+
+    private static final Logger LOG = LoggerFactory.getLogger(CopyFile.class);
+    private static final String NEXT_NAME = "catalog.next";
+    private static final int MARK = 0x42_43_41_54; // BCAT
+    private static final int FORMAT = 1;
+    private static final int HEADER_BYTES = 6;
+    private static final int CHECKSUM_BYTES = 4;
+
+    /** Keeps a burst of changes, as when a thousand nodes join, from rewriting the file for each. */
+    private static final long PAUSE_MICROS = 200_000;
+
+    private record Content(int node, List<Fact> facts) {}
+
+    private final Host host;
+    private final int node;
+    private final Supplier<List<Fact>> facts;
+    private @Nullable CompletableFuture<Void> wanted;
+    private boolean busy;
+
+    CopyFile(Host host, int node, Supplier<List<Fact>> facts) {
+        this.host = host;
+        this.node = node;
+        this.facts = facts;
+    }
+
+    /** Returns what was saved, or nothing if that is missing or damaged: any other node can give it again. Blocks. */
+    List<Fact> load() throws IOException {
+        Bytes bytes;
+        try (Disk.File file = host.disk().open(NAME)) {
+            bytes = Bytes.of(new byte[Math.toIntExact(file.size())]);
+            file.read(0, bytes.array(), 0, bytes.length());
+        } catch (NoSuchFileException neverSaved) {
+            return List.of();
+        }
+        int end = bytes.length() - CHECKSUM_BYTES;
+        ByteReader in = bytes.reader();
+        if (end < HEADER_BYTES
+                || in.readFixed(4) != MARK
+                || bytes.slice(0, end).checksum()
+                        != (int) bytes.slice(end, CHECKSUM_BYTES).reader().readFixed(CHECKSUM_BYTES)) {
+            LOG.warn("The copy of the catalog on this disk is damaged, and will be fetched again");
+            return List.of();
+        }
+        long format = in.readFixed(2);
+        if (format != FORMAT) {
+            throw new BraidException(
+                    ErrorCode.UNSUPPORTED_VERSION,
+                    "The catalog on this disk has format %d, and this release reads %d. Run a newer release."
+                            .formatted(format, FORMAT));
+        }
+        Content content = Records.read(in, Content.class);
+        if (content.node != node) {
+            throw new BraidException(
+                    ErrorCode.CONFLICT,
+                    "This data folder belongs to node %d, not to node %d. Correct the id, or give an empty folder."
+                            .formatted(content.node, node));
+        }
+        return content.facts;
+    }
+
+    /** Completes once the facts as they are now, or later ones, are durable. */
+    CompletableFuture<Void> save() {
+        if (wanted == null) {
+            wanted = new CompletableFuture<>();
+        }
+        CompletableFuture<Void> saved = wanted;
+        if (!busy) {
+            saveWanted();
+        }
+        return saved;
+    }
+
+    private void saveWanted() {
+        CompletableFuture<Void> saved = wanted;
+        wanted = null;
+        busy = saved != null;
+        if (saved == null) {
+            return;
+        }
+        Content content = new Content(node, facts.get());
+        Futures.whenDone(
+                host.loop(),
+                host.worker("catalog").submit(() -> write(content)),
+                written -> {
+                    host.loop().schedule(PAUSE_MICROS, this::saveWanted);
+                    if (written) {
+                        saved.complete(null);
+                    } else {
+                        Futures.whenDone(host.loop(), save(), saved::complete, saved::completeExceptionally);
+                    }
+                },
+                host.loop()::fail);
+    }
+
+    /** Returns false if there is no room, which leaves the older copy in place. */
+    private boolean write(Content content) throws IOException {
+        ByteWriter out = new ByteWriter();
+        out.writeFixed(MARK, 4);
+        out.writeFixed(FORMAT, 2);
+        Records.write(out, Content.class, content);
+        out.writeFixed(out.view().checksum(), CHECKSUM_BYTES);
+        Disk disk = host.disk();
+        try (Disk.File file = disk.create(NEXT_NAME)) {
+            file.write(0, out.view());
+            file.truncate(out.size());
+            file.sync();
+        } catch (Disk.FullException full) {
+            return false;
+        }
+        disk.rename(NEXT_NAME, NAME);
+        disk.syncFolder();
+        return true;
+    }
+}

@@ -1,0 +1,132 @@
+package braid.catalog;
+
+import braid.config.NodeConfig;
+import braid.model.Feed;
+import braid.model.Layout;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The records that say what a cluster consists of. */
+public final class Schema {
+    /** There is one, named by the empty string. */
+    public static final Kind<Charter> CHARTER = new Kind<>("cluster/", Charter.class);
+
+    /** By node. */
+    public static final Kind<Member> MEMBER = new Kind<>("node/", Member.class);
+
+    /** By shard. */
+    public static final Kind<Holding> HOLDING = new Kind<>("shard/", Holding.class);
+
+    /** By feed id. */
+    public static final Kind<Definition> FEED = new Kind<>("feed/", Definition.class);
+
+    /** By feed id and version, each on its own, so that a move sends only its own layout. */
+    public static final Kind<Committed> LAYOUT = new Kind<>("layout/", Committed.class);
+
+    /** By number, from 0. */
+    public static final Kind<Forced> RECOVERY = new Kind<>("recovery/", Forced.class);
+
+    private Schema() {}
+
+    /**
+     * The cluster itself.
+     *
+     * @param shards 0 until they are placed
+     * @param formed every shard has had a leader. No table exists before, so until then there is nothing to lose.
+     * @param epoch how often the catalog was forced back to life, which voids every fact from before
+     */
+    public record Charter(long cluster, int shards, boolean formed, int epoch) {
+        public static final Charter NONE = new Charter(0, 0, false, 0);
+    }
+
+    /** How to reach a node, as the node itself says. */
+    public record Card(int node, String address, String zone, String http, String kafka) {
+        public static Card of(NodeConfig config) {
+            return new Card(config.id(), config.advertise(), config.zone(), config.http(), config.kafka());
+        }
+    }
+
+    /** What the operator wants of a node. */
+    public enum Duty {
+        SERVING,
+        DRAINING,
+        /** Kept so that its id is never reused. */
+        REMOVED
+    }
+
+    /** A node; {@code lost} from when it has been dead for too long until it returns. */
+    public record Member(Card card, Duty duty, boolean lost) {
+        public int node() {
+            return card.node();
+        }
+
+        public boolean takesReplicas() {
+            return duty == Duty.SERVING && !lost;
+        }
+    }
+
+    /**
+     * Where a shard is.
+     *
+     * @param replicas the preferred leader first
+     * @param target where it is going, or empty
+     */
+    public record Holding(int shard, List<Integer> replicas, List<Integer> target) {
+        public static Holding at(int shard, List<Integer> replicas) {
+            return new Holding(shard, replicas, List.of());
+        }
+
+        public boolean isMoving() {
+            return !target.isEmpty();
+        }
+
+        /** Returns where it will be once nothing moves. */
+        public List<Integer> wanted() {
+            return isMoving() ? target : replicas;
+        }
+
+        /** Returns every node that may have a replica. */
+        public List<Integer> nodes() {
+            return isMoving()
+                    ? Stream.concat(replicas.stream(), target.stream())
+                            .distinct()
+                            .toList()
+                    : replicas;
+        }
+    }
+
+    /** A table or feed without its layouts, and the ticket of the request that made it. */
+    public record Definition(Feed feed, long ticket) {
+        public static Definition of(Feed feed, long ticket) {
+            return new Definition(with(feed, feed.homes(), List.of(), feed.settled()), ticket);
+        }
+
+        /** Returns this definition as it is once a proposal has been decided. */
+        public Definition settling(long proposal, List<Integer> homes) {
+            return new Definition(with(feed, homes, List.of(), proposal), ticket);
+        }
+
+        Feed withLayouts(List<Layout> layouts) {
+            return with(feed, feed.homes(), layouts, feed.settled());
+        }
+
+        private static Feed with(Feed feed, List<Integer> homes, List<Layout> layouts, long settled) {
+            return new Feed(
+                    feed.id(), feed.identity(), feed.name(), feed.tables(), feed.prefixes(), homes, layouts, settled);
+        }
+    }
+
+    /** A layout, and the ticket of the request that made it. */
+    public record Committed(Layout layout, long ticket) {
+        public static String name(int feed, long version) {
+            return under(feed) + version;
+        }
+
+        public static String under(int feed) {
+            return feed + "/";
+        }
+    }
+
+    /** A forced recovery of a shard from the log of one survivor. */
+    public record Forced(int number, Catalog.Recovery recovery, int survivor, List<Integer> missing, long ticket) {}
+}

@@ -1,0 +1,212 @@
+package braid.control;
+
+import static java.util.stream.Collectors.joining;
+
+import braid.catalog.Catalog;
+import braid.catalog.CatalogCopy;
+import braid.catalog.Schema.Card;
+import braid.catalog.Schema.Duty;
+import braid.catalog.Schema.Holding;
+import braid.catalog.Schema.Member;
+import braid.model.Feed;
+import braid.protocol.AdminProtocol.ClusterStatus;
+import braid.protocol.AdminProtocol.NodeStatus;
+import braid.protocol.AdminProtocol.ShardStatus;
+import braid.protocol.AdminProtocol.Stalled;
+import braid.replication.Replica;
+import braid.replication.ReplicaStatus;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Compares what the nodes report with what the catalog wants, and says what differs. */
+final class Assessment {
+    private static final int NAMED_SHARDS = 8;
+
+    private final CatalogCopy catalog;
+    private final Census census;
+    private final List<String> problems = new ArrayList<>();
+
+    /** Shards that have the same trouble share a sentence. */
+    private final Map<String, List<Integer>> shardsByTrouble = new LinkedHashMap<>();
+
+    private final Map<Integer, List<Integer>> neededBy = new HashMap<>();
+    private final Map<Integer, Integer> held = new HashMap<>();
+    private final Map<Integer, Integer> led = new HashMap<>();
+    private @Nullable Map<Integer, List<Stalled>> streamsByShard;
+
+    private Assessment(CatalogCopy catalog, Census census) {
+        this.catalog = catalog;
+        this.census = census;
+    }
+
+    static ClusterStatus of(CatalogCopy catalog, Census census, int clusterSize) {
+        return new Assessment(catalog, census).assess(clusterSize);
+    }
+
+    /** Returns, by shard, the streams that cannot advance without it. */
+    static Map<Integer, List<Stalled>> streamsByShard(List<Feed> feeds) {
+        Map<Integer, List<Stalled>> byShard = new HashMap<>();
+        for (Feed feed : feeds) {
+            Map<Integer, List<Integer>> streams = new HashMap<>();
+            for (int stream = 0; stream < feed.streams(); stream++) {
+                Set<Integer> shards =
+                        new TreeSet<>(feed.partitionsOf(stream, feed.layout()).keySet());
+                shards.add(feed.homes().get(stream));
+                for (int shard : shards) {
+                    streams.computeIfAbsent(shard, key -> new ArrayList<>()).add(stream);
+                }
+            }
+            streams.forEach((shard, list) ->
+                    byShard.computeIfAbsent(shard, key -> new ArrayList<>()).add(new Stalled(feed.name(), list)));
+        }
+        return byShard;
+    }
+
+    private ClusterStatus assess(int clusterSize) {
+        if (catalog.cluster() == 0) {
+            problems.add(Editor.noLeader(catalog).getMessage());
+        } else if (catalog.shards() == 0) {
+            problems.add("The cluster is waiting for its nodes: %d of %d have joined."
+                    .formatted(catalog.nodes(), clusterSize));
+        } else if (!catalog.charter().formed()) {
+            problems.add("The cluster is electing its first leaders, which takes every node.");
+        }
+        List<ShardStatus> shards = catalog.holdings().stream().map(this::assess).toList();
+        List<NodeStatus> nodes = catalog.members().stream().map(this::assess).toList();
+        shardsByTrouble.forEach((trouble, which) -> problems.add(name(which) + ": " + trouble));
+        boolean available = catalog.charter().formed()
+                && IntStream.range(0, catalog.shards()).allMatch(census::isLed);
+        return new ClusterStatus(catalog.cluster(), available, problems.isEmpty(), nodes, shards, problems);
+    }
+
+    private NodeStatus assess(Member member) {
+        Card card = member.card();
+        int node = card.node();
+        if (!census.isUp(node)) {
+            problems.add(
+                    member.lost()
+                            ? "Node %d is lost. Start it, or retire it with 'braid node remove %d'."
+                                    .formatted(node, node)
+                            : "Node %d at %s is down.".formatted(node, card.address()));
+        } else if (census.isDiskFull(node)) {
+            problems.add("The disk of node %d is full. Free some space, or drain the node.".formatted(node));
+        }
+        return new NodeStatus(
+                node,
+                card.address(),
+                card.http(),
+                card.kafka(),
+                card.zone(),
+                census.isUp(node),
+                member.duty() == Duty.DRAINING,
+                member.lost(),
+                census.isDiskFull(node),
+                held.getOrDefault(node, 0),
+                led.getOrDefault(node, 0),
+                neededBy.getOrDefault(node, List.of()));
+    }
+
+    private ShardStatus assess(Holding holding) {
+        int shard = holding.shard();
+        ReplicaStatus leader = census.leaderOf(shard);
+        List<Integer> waitingFor = leader == null ? blockersOf(holding) : laggardsOf(holding, leader);
+        String trouble = troubleOf(holding, leader, waitingFor);
+        if (trouble != null) {
+            shardsByTrouble.computeIfAbsent(trouble, key -> new ArrayList<>()).add(shard);
+        }
+        for (int node : holding.nodes()) {
+            held.merge(node, shard == Catalog.SHARD ? 0 : 1, Integer::sum);
+            if (census.isUp(node) && (leader == null || !survives(leader, node))) {
+                neededBy.computeIfAbsent(node, key -> new ArrayList<>()).add(shard);
+            }
+        }
+        if (leader == null) {
+            return new ShardStatus(
+                    shard, Replica.NO_LEADER, holding.replicas(), holding.target(), waitingFor, stalledBy(shard));
+        }
+        led.merge(leader.leader(), shard == Catalog.SHARD ? 0 : 1, Integer::sum);
+        return new ShardStatus(shard, leader.leader(), holding.replicas(), holding.target(), waitingFor, List.of());
+    }
+
+    /** A leader may not have noticed yet that a follower is down. */
+    private boolean survives(ReplicaStatus leader, int stopped) {
+        List<Integer> voters = leader.members().voters();
+        return voters.stream()
+                        .filter(node -> node != stopped && isSound(leader, node))
+                        .count()
+                > voters.size() / 2;
+    }
+
+    private boolean isSound(ReplicaStatus leader, int node) {
+        ReplicaStatus own = census.replica(node, leader.shard());
+        return own != null
+                && own.trusted()
+                && (node == leader.leader()
+                        || leader.followers().stream()
+                                .anyMatch(follower ->
+                                        follower.node() == node && follower.trusted() && follower.reachable()));
+    }
+
+    private List<Integer> laggardsOf(Holding holding, ReplicaStatus leader) {
+        return holding.wanted().stream()
+                .filter(node -> !isSound(leader, node))
+                .sorted()
+                .toList();
+    }
+
+    private List<Integer> blockersOf(Holding holding) {
+        Set<Integer> blockers = new TreeSet<>();
+        for (int node : holding.replicas()) {
+            ReplicaStatus replica = census.replica(node, holding.shard());
+            blockers.addAll(replica == null ? List.of(node) : replica.waitingFor());
+        }
+        return List.copyOf(blockers);
+    }
+
+    private static @Nullable String troubleOf(
+            Holding holding, @Nullable ReplicaStatus leader, List<Integer> waitingFor) {
+        if (leader == null) {
+            return waitingFor.isEmpty()
+                    ? "no leader yet."
+                    : "no majority, waiting for " + nodes(waitingFor)
+                            + ". If their data is gone for good, see 'braid cluster recover'.";
+        } else if (holding.isMoving()) {
+            return "being copied to "
+                    + nodes(holding.target().stream()
+                            .filter(node -> !holding.replicas().contains(node))
+                            .toList()) + ".";
+        } else if (!waitingFor.isEmpty()) {
+            return "short of a copy, waiting for " + nodes(waitingFor) + ".";
+        }
+        return leader.leader() == holding.replicas().get(0) ? null : "not led by the preferred node yet.";
+    }
+
+    private List<Stalled> stalledBy(int shard) {
+        if (streamsByShard == null) {
+            streamsByShard = streamsByShard(catalog.feeds());
+        }
+        return streamsByShard.getOrDefault(shard, List.of());
+    }
+
+    private static String nodes(List<Integer> nodes) {
+        return (nodes.size() == 1 ? "node " : "nodes ")
+                + nodes.stream().map(String::valueOf).collect(joining(", "));
+    }
+
+    private static String name(List<Integer> shards) {
+        String named = shards.stream()
+                .limit(NAMED_SHARDS)
+                .map(shard -> shard == Catalog.SHARD ? "catalog" : shard.toString())
+                .collect(joining(", "));
+        return (shards.size() == 1 ? "Shard " : "Shards ")
+                + named
+                + (shards.size() > NAMED_SHARDS ? " and " + (shards.size() - NAMED_SHARDS) + " more" : "");
+    }
+}

@@ -1,0 +1,79 @@
+package braid.control;
+
+import braid.catalog.Schema.Card;
+import braid.catalog.Schema.Holding;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/**
+ * Places a new cluster's shards. Nodes form cells of three from different zones, and the last cell takes the one or two
+ * left over. Each node leads a run of shards, and its cell follows, so most nodes have just two peers.
+ */
+final class Cells {
+    static final int COPIES = 3;
+
+    private Cells() {}
+
+    static List<Holding> place(List<Card> nodes, int shards) {
+        List<Card> order = acrossZones(nodes);
+        int[] followed = new int[order.size()];
+        List<Holding> holdings = new ArrayList<>();
+        for (int leader = 0; leader < order.size(); leader++) {
+            List<Integer> replicas = replicasLedBy(leader, order, followed);
+            int end = (int) ((leader + 1L) * shards / order.size());
+            while (holdings.size() < end) {
+                holdings.add(Holding.at(holdings.size(), replicas));
+            }
+        }
+        return holdings;
+    }
+
+    /** Orders nodes so that each three come from the three zones that have the most left. */
+    private static List<Card> acrossZones(List<Card> nodes) {
+        Map<String, ArrayDeque<Card>> byZone = new TreeMap<>();
+        nodes.forEach(node ->
+                byZone.computeIfAbsent(node.zone(), zone -> new ArrayDeque<>()).add(node));
+        List<Card> order = new ArrayList<>();
+        while (order.size() < nodes.size()) {
+            List<Card> cell = order.subList(order.size() - order.size() % COPIES, order.size());
+            order.add(byZone.values().stream()
+                    .filter(zone -> !zone.isEmpty())
+                    .min(Comparator.<ArrayDeque<Card>>comparingLong(zone -> inZone(cell, zone.element()))
+                            .thenComparingInt(zone -> -zone.size())
+                            .thenComparingInt(zone -> zone.element().node()))
+                    .orElseThrow()
+                    .remove());
+        }
+        return order;
+    }
+
+    /** Takes the next nodes around the leader's cell, and looks beyond it only for a zone that the cell lacks. */
+    private static List<Integer> replicasLedBy(int leader, List<Card> order, int[] followed) {
+        int lastCell = Math.max(0, order.size() / COPIES - 1);
+        int first = Math.min(leader / COPIES, lastCell) * COPIES;
+        int size = first == lastCell * COPIES ? order.size() - first : COPIES;
+        List<Card> chosen = new ArrayList<>(List.of(order.get(leader)));
+        while (chosen.size() < Math.min(COPIES, order.size())) {
+            int next = IntStream.range(0, order.size())
+                    .filter(at -> !chosen.contains(order.get(at)))
+                    .boxed()
+                    .min(Comparator.<Integer>comparingLong(at -> inZone(chosen, order.get(at)))
+                            .thenComparingInt(at -> at >= first && at < first + size
+                                    ? Math.floorMod(at - leader, size)
+                                    : size + followed[at]))
+                    .orElseThrow();
+            followed[next]++;
+            chosen.add(order.get(next));
+        }
+        return chosen.stream().map(Card::node).toList();
+    }
+
+    private static long inZone(List<Card> nodes, Card like) {
+        return nodes.stream().filter(node -> node.zone().equals(like.zone())).count();
+    }
+}

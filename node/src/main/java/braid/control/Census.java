@@ -1,0 +1,62 @@
+package braid.control;
+
+import braid.control.ControlProtocol.Report;
+import braid.raft.Role;
+import braid.replication.ReplicaStatus;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** What the nodes that answered a survey said. The others count as down. */
+final class Census {
+    private final Map<Integer, Report> reports = new TreeMap<>();
+    private final Map<Integer, ReplicaStatus> leaders = new HashMap<>();
+
+    Census(List<Report> answers) {
+        for (Report report : answers) {
+            reports.put(report.node(), report);
+            for (ReplicaStatus replica : report.replicas()) {
+                if (replica.role() == Role.LEADER && replica.inTouch()) {
+                    leaders.merge(replica.shard(), replica, (one, other) -> one.term() > other.term() ? one : other);
+                }
+            }
+        }
+    }
+
+    Collection<Report> reports() {
+        return reports.values();
+    }
+
+    boolean isUp(int node) {
+        return reports.containsKey(node);
+    }
+
+    boolean isDiskFull(int node) {
+        Report report = reports.get(node);
+        return report != null && report.diskFull();
+    }
+
+    boolean isLed(int shard) {
+        return leaders.containsKey(shard);
+    }
+
+    /** Returns the report of a shard's leader, if it has one that hears from a majority. */
+    @Nullable
+    ReplicaStatus leaderOf(int shard) {
+        return leaders.get(shard);
+    }
+
+    @Nullable
+    ReplicaStatus replica(int node, int shard) {
+        Report report = reports.get(node);
+        return report == null
+                ? null
+                : report.replicas().stream()
+                        .filter(replica -> replica.shard() == shard)
+                        .findFirst()
+                        .orElse(null);
+    }
+}

@@ -1,0 +1,220 @@
+package braid.control;
+
+import static braid.control.Arguments.require;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import braid.catalog.CatalogCopy;
+import braid.catalog.Kind;
+import braid.catalog.Schema;
+import braid.catalog.Schema.Committed;
+import braid.catalog.Schema.Definition;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.model.Feed;
+import braid.model.Limits;
+import braid.model.Table;
+import braid.peer.NodeContext;
+import braid.protocol.AdminProtocol.CreateFeed;
+import braid.protocol.AdminProtocol.CreateTable;
+import braid.protocol.AdminProtocol.Created;
+import braid.protocol.AdminProtocol.DropFeed;
+import braid.protocol.AdminProtocol.Feeds;
+import braid.protocol.AdminProtocol.GetTicket;
+import braid.protocol.AdminProtocol.ListFeeds;
+import braid.protocol.AdminProtocol.Ticket;
+import braid.wire.Bytes;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+
+/** Creates, lists and drops tables and feeds. */
+final class Definitions {
+    /** What Kafka allows in a topic's name, less what a command line would take for an option. */
+    private static final Pattern NAME = Pattern.compile("[A-Za-z0-9_][A-Za-z0-9_.-]{0,127}");
+
+    private static final int MAX_DELIMITER_CHARS = 16;
+    private static final int MAX_FEED_TABLES = 1024;
+    private static final int MAX_PREFIXES = 1024;
+
+    /** The whole catalog must fit in a message, with room to spare for the changes that keep it alive. */
+    private static final long MAX_CATALOG_BYTES = Limits.FRAME_BYTES / 2;
+
+    private static final Kind<LastIds> LAST_IDS = new Kind<>("ids/", LastIds.class);
+
+    /** Feeds are numbered after all possible tables, so they do not use up the ids that fit in a partition's. */
+    private record LastIds(int table, int feed) {
+        static final LastIds NONE = new LastIds(0, Limits.TABLES + 1);
+    }
+
+    private final NodeContext context;
+    private final CatalogCopy catalog;
+    private final Editor editor;
+
+    Definitions(NodeContext context, CatalogCopy catalog, Editor editor) {
+        this.context = context;
+        this.catalog = catalog;
+        this.editor = editor;
+    }
+
+    void start() {
+        context.dispatcher()
+                .serve(
+                        GetTicket.class,
+                        (link, get) -> completedFuture(
+                                new Ticket(context.loop().random().nextLong(1, Long.MAX_VALUE))));
+        context.dispatcher()
+                .serve(
+                        ListFeeds.class,
+                        (link, list) -> catalog.refresh().handle((fresh, behind) -> {
+                            if (catalog.cluster() == 0) {
+                                throw Editor.noLeader(catalog);
+                            }
+                            return new Feeds(catalog.feeds()); // While the catalog is down, this node's copy will do.
+                        }));
+        editor.serve(
+                CreateTable.class,
+                request -> create(request.ticket(), request.name(), draft -> newTable(draft, request)));
+        editor.serve(
+                CreateFeed.class,
+                request -> create(request.ticket(), request.name(), draft -> newFeed(draft, request)));
+        editor.serve(DropFeed.class, request -> editor.edit(draft -> drop(draft, request.feed())));
+    }
+
+    private CompletableFuture<Created> create(long ticket, String name, Function<Draft, Feed> maker) {
+        require(
+                NAME.matcher(name).matches(),
+                "A name has 1 to 128 of the letters A to Z, digits, '_', '.' and '-', and starts with neither of the"
+                        + " last two. '%s' does not.",
+                name);
+        return editor.decide(draft -> {
+            Feed existing = catalog.feed(name);
+            if (existing != null
+                    && requireNonNull(catalog.get(Schema.FEED, existing.id())).ticket() == ticket) {
+                return new Created(existing);
+            }
+            if (existing != null) {
+                throw new BraidException(
+                        ErrorCode.ALREADY_EXISTS,
+                        "There is already a %s named '%s'. Tables and feeds share their names; choose another."
+                                .formatted(existing.isTable() ? "table" : "feed", name));
+            }
+            if (!catalog.charter().formed()) {
+                throw new BraidException(
+                        ErrorCode.UNAVAILABLE, "The cluster is still forming. See 'braid cluster status'.", 100);
+            }
+            checkRoom(catalog);
+            Feed feed = maker.apply(draft);
+            draft.put(Schema.FEED, feed.id(), Definition.of(feed, ticket));
+            draft.put(Schema.LAYOUT, Committed.name(feed.id(), 0), new Committed(feed.layout(), 0));
+            return new Created(feed);
+        });
+    }
+
+    private Feed newTable(Draft draft, CreateTable request) {
+        require(
+                request.partitions() >= 1 && request.partitions() <= Limits.PARTITIONS,
+                "A table has 1 to %d partitions, not %d.",
+                Limits.PARTITIONS,
+                request.partitions());
+        require(
+                request.delimiter().length() <= MAX_DELIMITER_CHARS,
+                "The delimiter that ends a key's prefix has at most %d characters.",
+                MAX_DELIMITER_CHARS);
+        LastIds last = lastIds();
+        if (last.table >= Limits.TABLES) {
+            throw new BraidException(ErrorCode.TOO_LARGE, "A cluster can have " + Limits.TABLES + " tables.");
+        }
+        draft.put(LAST_IDS, "", new LastIds(last.table + 1, last.feed));
+        Table table =
+                new Table(last.table + 1, request.name(), request.partitions(), request.delimiter(), catalog.shards());
+        return feedOf(table.id(), table.name(), List.of(table), List.of(), request.streams());
+    }
+
+    private Feed newFeed(Draft draft, CreateFeed request) {
+        List<String> names = request.tables();
+        require(
+                !names.isEmpty() && names.size() <= MAX_FEED_TABLES,
+                "A feed has 1 to %d tables, not %d.",
+                MAX_FEED_TABLES,
+                names.size());
+        require(new HashSet<>(names).size() == names.size(), "A table is named twice in %s.", names);
+        require(request.prefixes().size() <= MAX_PREFIXES, "A feed has at most %d prefixes.", MAX_PREFIXES);
+        List<Table> tables = names.stream().map(this::table).toList();
+        List<String> prefixes = request.prefixes().stream().distinct().toList();
+        tables.forEach(table -> prefixes.forEach(prefix -> checkPrefix(table, prefix)));
+        LastIds last = lastIds();
+        draft.put(LAST_IDS, "", new LastIds(last.table, last.feed + 1));
+        return feedOf(last.feed + 1, request.name(), tables, prefixes, request.streams());
+    }
+
+    private Feed feedOf(int id, String name, List<Table> tables, List<String> prefixes, int wantedStreams) {
+        long partitions = tables.stream()
+                .mapToLong(table -> prefixes.isEmpty() ? table.partitions() : prefixes.size())
+                .sum();
+        int streams = wantedStreams != 0
+                ? wantedStreams
+                : (int) Math.max(1, Math.min(Math.min(catalog.shards() / Cells.COPIES, Limits.STREAMS), partitions));
+        checkStreams(streams);
+        return Feed.create(id, context.loop().random().nextLong(), name, tables, prefixes, streams);
+    }
+
+    private Table table(String name) {
+        Feed feed = catalog.feed(name);
+        if (feed == null) {
+            throw new BraidException(
+                    ErrorCode.NOT_FOUND, "There is no table named '" + name + "'. See 'braid table list'.");
+        }
+        require(feed.isTable(), "'%s' is a feed, and a feed is made of tables. Name its tables instead.", name);
+        return feed.tables().get(0);
+    }
+
+    private static void checkPrefix(Table table, String prefix) {
+        require(
+                !table.delimiter().isEmpty(),
+                "Table '%s' is partitioned by the whole key, so the keys of a prefix are in all its partitions. A"
+                        + " prefix feed needs tables made with --partition-by prefix:DELIMITER.",
+                table.name());
+        require(
+                prefix.contains(table.delimiter()),
+                "Table '%s' is partitioned by a key's start up to '%s', so a prefix must include that, as in '%s%2$s'.",
+                table.name(),
+                table.delimiter(),
+                prefix);
+        require(Bytes.utf8(prefix).length() <= Limits.KEY_BYTES, "A prefix has at most %d bytes.", Limits.KEY_BYTES);
+    }
+
+    /** A feed that is gone already was dropped by an earlier attempt. */
+    private void drop(Draft draft, int id) {
+        Feed feed = catalog.feed(id);
+        if (feed != null) {
+            require(!feed.isTable(), "'%s' is a table. Its own feed lasts as long as it does.", feed.name());
+            draft.remove(Schema.FEED, id);
+            feed.layouts().forEach(layout -> draft.remove(Schema.LAYOUT, Committed.name(id, layout.version())));
+        }
+    }
+
+    private LastIds lastIds() {
+        return Objects.requireNonNullElse(catalog.get(LAST_IDS, ""), LastIds.NONE);
+    }
+
+    static void checkStreams(int streams) {
+        require(
+                streams >= 1 && streams <= Limits.STREAMS,
+                "A feed has 1 to %d streams, not %d.",
+                Limits.STREAMS,
+                streams);
+    }
+
+    static void checkRoom(CatalogCopy catalog) {
+        if (catalog.bytes() > MAX_CATALOG_BYTES) {
+            throw new BraidException(
+                    ErrorCode.TOO_LARGE,
+                    "The catalog holds %d MiB, its limit. Drop feeds that are not needed; their layouts go with them."
+                            .formatted(MAX_CATALOG_BYTES >> 20));
+        }
+    }
+}

@@ -1,0 +1,182 @@
+package braid.control;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import braid.catalog.Catalog;
+import braid.catalog.CatalogCopy;
+import braid.catalog.Fact;
+import braid.link.Futures;
+import braid.link.LinkProtocol;
+import braid.link.LinkProtocol.Done;
+import braid.link.Request;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.model.Stamps;
+import braid.peer.Leaders;
+import braid.peer.NodeContext;
+import braid.shard.Registers;
+import braid.shard.Shard;
+import braid.shard.Shards;
+import braid.wire.Message;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * Changes the catalog, on its leader, one change at a time.
+ *
+ * <p>A change reads this node's copy and is proposed in the same turn of the loop, and the next waits until it has been
+ * applied. A leader has applied all of earlier terms, so a change that commits follows exactly the state that it saw.
+ */
+public final class Editor {
+    private static final int MAX_WAITING = 4096;
+
+    private final NodeContext context;
+    private final Shards shards;
+    private final CatalogCopy catalog;
+    private final ArrayDeque<Runnable> waiting = new ArrayDeque<>();
+    private boolean busy;
+
+    Editor(NodeContext context, Shards shards, CatalogCopy catalog) {
+        this.context = context;
+        this.shards = shards;
+        this.catalog = catalog;
+        shards.observe(new Shards.Observer() {
+            @Override
+            public void onLeadership(Shard shard, boolean leading) {
+                copyFrom(shard);
+            }
+
+            @Override
+            public void onRegisters(Shard shard, List<Registers.Register> changed) {
+                copyFrom(shard);
+            }
+
+            @Override
+            public void onRestored(Shard shard) {
+                copyFrom(shard);
+            }
+        });
+    }
+
+    /** Answers a client's request on the catalog's leader, whichever node it is sent to. It must be safe to repeat. */
+    public <R extends Message, Q extends Request<R>> void serve(
+            Class<Q> type, Function<Q, CompletableFuture<R>> handler) {
+        context.dispatcher().serve(type, (link, request) -> {
+            if (link.node() == LinkProtocol.CLIENT) {
+                return forward(request, catalog.replicasOf(Catalog.SHARD).size());
+            }
+            shards.led(Catalog.SHARD);
+            return handler.apply(request);
+        });
+    }
+
+    /**
+     * Makes a change, which reads the catalog, fills in the draft, and may throw a {@link BraidException}. Completes
+     * with its result once this node's copy has it. After {@code NOT_LEADER} it may or may not have been made.
+     */
+    public <R> CompletableFuture<R> decide(Function<Draft, R> change) {
+        if (waiting.size() >= MAX_WAITING) {
+            return Futures.refused(ErrorCode.OVERLOADED, "The catalog has " + MAX_WAITING + " changes waiting.");
+        }
+        CompletableFuture<R> result = new CompletableFuture<>();
+        waiting.add(() -> Futures.whenDone(
+                context.loop(),
+                completedFuture(change).thenCompose(this::commit),
+                value -> {
+                    context.loop().execute(this::runNext);
+                    result.complete(value);
+                },
+                refusal -> {
+                    context.loop().execute(this::runNext);
+                    result.completeExceptionally(refusal);
+                }));
+        if (!busy) {
+            busy = true;
+            context.loop().execute(this::runNext);
+        }
+        return result;
+    }
+
+    /** Does the same as {@link #decide} for a change with no result. */
+    public CompletableFuture<Done> edit(Consumer<Draft> change) {
+        return decide(draft -> {
+            change.accept(draft);
+            return new Done();
+        });
+    }
+
+    /** Returns whether this node leads the catalog, and hears from a majority of it. */
+    boolean isLeading() {
+        Shard shard = shards.get(Catalog.SHARD);
+        return shard != null && shard.replica().isLeader() && shard.replica().isInTouch();
+    }
+
+    /** Runs a job again and again while this node leads, with a pause after each run. A refusal waits for the next. */
+    void whileLeading(long pauseMicros, Supplier<CompletableFuture<?>> job) {
+        Runnable again = () -> context.loop().schedule(pauseMicros, () -> whileLeading(pauseMicros, job));
+        if (isLeading()) {
+            Futures.whenDone(context.loop(), job.get(), done -> again.run(), refusal -> again.run());
+        } else {
+            again.run();
+        }
+    }
+
+    private void runNext() {
+        Runnable next = waiting.poll();
+        busy = next != null;
+        if (next != null) {
+            next.run();
+        }
+    }
+
+    /** Even an answer that changes nothing waits for an entry, or a deposed leader could give it from old facts. */
+    private <R> CompletableFuture<R> commit(Function<Draft, R> change) {
+        Shard shard = shards.led(Catalog.SHARD);
+        Draft draft = new Draft();
+        try {
+            R result = change.apply(draft);
+            return (draft.puts().isEmpty() ? shard.close(Stamps.NONE) : shard.update(draft.puts()))
+                    .thenApply(stamp -> result);
+        } catch (BraidException refusal) {
+            return shard.close(Stamps.NONE).thenCompose(stamp -> CompletableFuture.failedFuture(refusal));
+        }
+    }
+
+    /** Tries each replica at most once. Waiting for an election is left to the client. */
+    private <R extends Message> CompletableFuture<R> forward(Request<R> request, int tries) {
+        int node = context.leaders().of(Catalog.SHARD);
+        if (node == Leaders.UNKNOWN || tries == 0) {
+            return CompletableFuture.failedFuture(noLeader(catalog));
+        }
+        return context.peers().call(node, request).exceptionallyCompose(error -> {
+            if (Futures.cause(error) instanceof BraidException no && no.code() == ErrorCode.NOT_LEADER) {
+                context.leaders().refusedBy(Catalog.SHARD, node);
+                return forward(request, tries - 1);
+            }
+            return CompletableFuture.failedFuture(error);
+        });
+    }
+
+    static BraidException noLeader(Catalog catalog) {
+        return new BraidException(
+                ErrorCode.UNAVAILABLE,
+                catalog.cluster() == 0
+                        ? "This node has not joined a cluster yet. Are all of its founders running?"
+                        : "The catalog, on nodes %s, has no leader within reach. See 'braid cluster status'."
+                                .formatted(catalog.replicasOf(Catalog.SHARD)));
+    }
+
+    private void copyFrom(Shard shard) {
+        if (shard.id() == Catalog.SHARD) {
+            catalog.absorb(shard.registers().under("").stream()
+                    .filter(register -> register.stamp() > catalog.version())
+                    .map(register -> new Fact(register.key(), register.stamp(), requireNonNull(register.value())))
+                    .toList());
+        }
+    }
+}

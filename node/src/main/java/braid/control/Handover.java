@@ -1,0 +1,105 @@
+package braid.control;
+
+import static java.util.Objects.requireNonNull;
+
+import braid.catalog.Catalog;
+import braid.control.ControlProtocol.Leaving;
+import braid.peer.NodeContext;
+import braid.replication.ReplicaStatus;
+import braid.replication.Replicas;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Passes on the leadership of shards: to the preferred node when it is fit, and to any fit one before this one stops. */
+final class Handover {
+    /** A follower that is this close catches up within the transfer, so writes hardly wait. */
+    private static final long CLOSE_ENTRIES = 16;
+
+    /** A node that has just started gets a moment to warm up before it leads again. */
+    private static final int STEADY_TICKS = 2;
+
+    private static final long LEAVING_MICROS = 10_000_000;
+    private static final long LEAVE_LIMIT_MICROS = 3_000_000;
+    private static final long LEAVE_STEP_MICROS = 20_000;
+
+    private final NodeContext context;
+    private final Replicas replicas;
+    private final Catalog catalog;
+    private final Map<Integer, Integer> ticksFit = new HashMap<>();
+    private final Map<Integer, Long> leavingUntil = new HashMap<>();
+    private boolean leaving;
+
+    Handover(NodeContext context, Replicas replicas) {
+        this.context = context;
+        this.replicas = replicas;
+        this.catalog = context.catalog();
+        context.dispatcher().on(Leaving.class, (link, message) -> {
+            leavingUntil.put(link.node(), context.loop().nowMicros() + LEAVING_MICROS);
+            link.onClosed(reason -> leavingUntil.remove(link.node()));
+        });
+    }
+
+    /** Called every tick for each replica. */
+    void prefer(ReplicaStatus replica) {
+        int shard = replica.shard();
+        List<Integer> nodes = catalog.replicasOf(shard);
+        if (leaving) {
+            passOn(replica);
+        } else if (nodes.isEmpty() || !isFit(replica, nodes.get(0))) {
+            ticksFit.remove(shard);
+        } else if (ticksFit.merge(shard, 1, Integer::sum) >= STEADY_TICKS) {
+            ticksFit.remove(shard);
+            replicas.transferLeadership(shard, nodes.get(0));
+        }
+    }
+
+    /** Completes once this node leads nothing that another could, or after a few seconds. */
+    CompletableFuture<Void> leave() {
+        leaving = true;
+        replicas.shards().stream()
+                .flatMap(shard -> catalog.replicasOf(shard).stream())
+                .distinct()
+                .forEach(peer -> context.peers().send(peer, new Leaving()));
+        CompletableFuture<Void> left = new CompletableFuture<>();
+        passAllOn(context.loop().nowMicros() + LEAVE_LIMIT_MICROS, left);
+        return left;
+    }
+
+    private void passAllOn(long deadline, CompletableFuture<Void> left) {
+        boolean leads = false;
+        for (int shard : replicas.shards()) {
+            ReplicaStatus replica = requireNonNull(replicas.status(shard));
+            leads |= replica.survivesLossOf(context.self());
+            passOn(replica);
+        }
+        if (leads && context.loop().nowMicros() < deadline) {
+            context.loop().schedule(LEAVE_STEP_MICROS, () -> passAllOn(deadline, left));
+        } else {
+            // The last successor may still need this node's vote.
+            context.loop().schedule(LEAVE_STEP_MICROS, () -> left.complete(null));
+        }
+    }
+
+    /** Neighbouring shards go to different successors, so that neither takes the whole load. */
+    private void passOn(ReplicaStatus replica) {
+        List<Integer> fit = replica.members().voters().stream()
+                .filter(node -> isFit(replica, node))
+                .toList();
+        if (!fit.isEmpty()) {
+            replicas.transferLeadership(replica.shard(), fit.get(Math.floorMod(replica.shard(), fit.size())));
+        }
+    }
+
+    private boolean isFit(ReplicaStatus leader, int node) {
+        return leader.members().voters().contains(node)
+                && leavingUntil.getOrDefault(node, Long.MIN_VALUE)
+                        < context.loop().nowMicros()
+                && leader.followers().stream()
+                        .anyMatch(follower -> follower.node() == node
+                                && follower.trusted()
+                                && follower.reachable()
+                                && follower.savedIndex() + CLOSE_ENTRIES >= leader.commitIndex());
+    }
+}

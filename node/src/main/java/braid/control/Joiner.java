@@ -1,0 +1,200 @@
+package braid.control;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import braid.catalog.Catalog;
+import braid.catalog.CatalogCopy;
+import braid.catalog.Schema.Card;
+import braid.catalog.Schema.Member;
+import braid.control.ControlProtocol.Introduce;
+import braid.control.ControlProtocol.Introduced;
+import braid.control.ControlProtocol.Join;
+import braid.link.Futures;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.peer.NodeContext;
+import braid.raft.Members;
+import braid.shard.Shards;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes this node a member of its cluster, and again whenever the catalog says of it what is not so.
+ *
+ * <p>A node with no copy asks the founders for one. The founders start a catalog only when each has heard from all the
+ * others that they have none, so founders with new disks rejoin a living cluster rather than found a second.
+ */
+final class Joiner {
+    private static final Logger LOG = LoggerFactory.getLogger(Joiner.class);
+    private static final long FIRST_PAUSE_MICROS = 20_000;
+    private static final long LAST_PAUSE_MICROS = 500_000;
+
+    private final NodeContext context;
+    private final Shards shards;
+    private final CatalogCopy catalog;
+    private final Spreader spreader;
+    private final Card card;
+    private final int founders;
+    private final Set<Integer> unfounded = new TreeSet<>();
+    private final Set<Integer> foreign = new TreeSet<>();
+    private Runnable onJoined = () -> {};
+    private long pauseMicros = FIRST_PAUSE_MICROS;
+    private int attempts;
+    private boolean trying;
+    private boolean joined;
+
+    Joiner(NodeContext context, Shards shards, CatalogCopy catalog, Spreader spreader) {
+        this.context = context;
+        this.shards = shards;
+        this.catalog = catalog;
+        this.spreader = spreader;
+        this.card = Card.of(context.config());
+        this.founders = context.config().founders().size();
+    }
+
+    void start(Runnable whenJoined) {
+        onJoined = whenJoined;
+        context.dispatcher().serve(Introduce.class, (link, stranger) -> {
+            note(stranger.card());
+            return completedFuture(new Introduced(card, spreader.deltaAfter(stranger.version())));
+        });
+        context.peers().onLost(catalog::forgetHeard);
+        catalog.onChange(() -> {
+            if (!trying && catalog.member(card.node()) != null && !isRecorded()) {
+                begin();
+            }
+        });
+        begin();
+    }
+
+    /** Returns whether this copy has been the present one at some moment since the node started. */
+    boolean hasJoined() {
+        return joined;
+    }
+
+    /** Returns whether the catalog, as far as is known, means this process when it names this node. */
+    boolean isKnownHere() {
+        Member member = catalog.member(card.node());
+        return member != null && member.card().address().equals(card.address());
+    }
+
+    private boolean isRecorded() {
+        Member member = catalog.member(card.node());
+        return member != null && member.card().equals(card) && !member.lost();
+    }
+
+    private void begin() {
+        trying = true;
+        context.loop().execute(this::attempt);
+    }
+
+    private void attempt() {
+        CompletableFuture<?> attempt = catalog.cluster() == 0 || attempts > 0 ? introduce() : completedFuture(null);
+        attempts++;
+        Futures.whenDone(context.loop(), attempt.thenCompose(met -> join()), done -> onRecorded(), refusal -> {
+            if (refusal.code() == ErrorCode.CONFLICT) {
+                context.loop().fail(refusal);
+            } else {
+                context.loop().schedule(pauseMicros, this::attempt);
+                pauseMicros = Math.min(pauseMicros + pauseMicros / 8, LAST_PAUSE_MICROS);
+            }
+        });
+    }
+
+    private void onRecorded() {
+        if (!isRecorded() && catalog.member(card.node()) != null) {
+            context.loop().schedule(pauseMicros, this::attempt);
+            return;
+        }
+        LOG.info("Node {} has joined cluster {}", card.node(), Long.toHexString(catalog.cluster()));
+        trying = false;
+        joined = true;
+        attempts = 0;
+        pauseMicros = FIRST_PAUSE_MICROS;
+        onJoined.run();
+    }
+
+    /** A node that the catalog knows as it is only has to catch up, which spares the leader when all restart. */
+    private CompletableFuture<?> join() {
+        if (catalog.cluster() == 0) {
+            return CompletableFuture.failedFuture(Editor.noLeader(catalog));
+        }
+        Supplier<CompletableFuture<Void>> apply = () ->
+                context.leaders().callOnce(new Join(card, catalog.version())).thenAccept(spreader::absorb);
+        return isRecorded()
+                ? catalog.refresh().thenCompose(fresh -> isRecorded() ? completedFuture(null) : apply.get())
+                : apply.get();
+    }
+
+    /** Greets the next founder. Fails only for good. */
+    private CompletableFuture<?> introduce() {
+        int founder = Math.floorMod(card.node() + attempts + 1, founders);
+        return context.peers()
+                .call(CatalogCopy.FIRST_SEED + founder, new Introduce(card, catalog.version()))
+                .thenAccept(reply -> onIntroduced(founder, reply))
+                .exceptionally(error -> {
+                    if (!(Futures.cause(error) instanceof BraidException refusal)) {
+                        context.loop().fail(error);
+                    } else if (refusal.code() == ErrorCode.WRONG_CLUSTER) {
+                        onForeign(founder);
+                    }
+                    return null;
+                });
+    }
+
+    private void onIntroduced(int founder, Introduced reply) {
+        spreader.absorb(reply.delta());
+        foreign.remove(founder);
+        note(reply.card());
+        if (catalog.cluster() != 0 || card.node() >= founders) {
+            return;
+        }
+        if (reply.card().node() != founder) {
+            context.loop()
+                    .fail(new BraidException(
+                            ErrorCode.INVALID_ARGUMENT,
+                            "The founders must be listed by id from 0, but number %d in the list, %s, is node %d."
+                                    .formatted(
+                                            founder,
+                                            context.config().founders().get(founder),
+                                            reply.card().node())));
+            return;
+        }
+        unfounded.add(founder);
+        if (unfounded.size() == founders) {
+            shards.replicas().ensure(Catalog.SHARD, new Members(List.copyOf(unfounded), List.of()), true);
+        }
+    }
+
+    /** One founder with a foreign disk must not stop the nodes that meet it, so it takes most of them. */
+    private void onForeign(int founder) {
+        foreign.add(founder);
+        if (foreign.size() > founders / 2) {
+            context.loop()
+                    .fail(new BraidException(
+                            ErrorCode.WRONG_CLUSTER,
+                            "This data folder is from cluster %x, and the founders %s are of another. Give an empty folder."
+                                    .formatted(
+                                            catalog.cluster(), context.config().founders())));
+        }
+    }
+
+    /** Lets the catalog's replicas find each other before they have a leader, also at new addresses. */
+    private void note(Card other) {
+        int node = other.node();
+        String known = catalog.addressOf(node);
+        boolean holdsCatalog = catalog.cluster() == 0
+                ? node < founders
+                : catalog.replicasOf(Catalog.SHARD).contains(node);
+        if (holdsCatalog
+                && !other.address().equals(known)
+                && (known == null || !context.peers().isReachable(node))) {
+            catalog.hear(node, other.address());
+        }
+    }
+}

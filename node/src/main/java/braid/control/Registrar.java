@@ -1,0 +1,159 @@
+package braid.control;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import braid.catalog.Catalog;
+import braid.catalog.CatalogCopy;
+import braid.catalog.Schema;
+import braid.catalog.Schema.Card;
+import braid.catalog.Schema.Charter;
+import braid.catalog.Schema.Duty;
+import braid.catalog.Schema.Holding;
+import braid.catalog.Schema.Member;
+import braid.control.ControlProtocol.Join;
+import braid.link.Futures;
+import braid.link.LinkProtocol.Done;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.peer.NodeContext;
+import braid.shard.Shard;
+import braid.shard.Shards;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** On the catalog's leader: founds the cluster, records the nodes that join, and places the shards once all have. */
+final class Registrar {
+    private static final long FORMING_MICROS = 50_000;
+    private static final int MIN_SHARDS = 12;
+
+    private final NodeContext context;
+    private final Shards shards;
+    private final CatalogCopy catalog;
+    private final Editor editor;
+    private final Surveyor surveyor;
+
+    /** Those who join while a change is being committed share the next. */
+    private final Map<Integer, Card> applicants = new TreeMap<>();
+
+    private @Nullable CompletableFuture<Done> admission;
+
+    Registrar(NodeContext context, Shards shards, CatalogCopy catalog, Editor editor, Surveyor surveyor) {
+        this.context = context;
+        this.shards = shards;
+        this.catalog = catalog;
+        this.editor = editor;
+        this.surveyor = surveyor;
+    }
+
+    void start(Spreader spreader) {
+        shards.serve(
+                Join.class,
+                (shard, join) -> checkUnique(join.card())
+                        .thenCompose(unique -> admit(join.card()))
+                        .thenApply(done -> spreader.deltaAfter(join.version())));
+        shards.observe(new Shards.Observer() {
+            @Override
+            public void onLeadership(Shard shard, boolean leading) {
+                if (leading && shard.id() == Catalog.SHARD) {
+                    context.loop().execute(Registrar.this::form);
+                }
+            }
+        });
+    }
+
+    private CompletableFuture<?> checkUnique(Card card) {
+        Member known = catalog.get(Schema.MEMBER, card.node());
+        if (known != null && known.duty() == Duty.REMOVED) {
+            return Futures.refused(
+                    ErrorCode.CONFLICT,
+                    "Node %d was removed, and ids are never reused. Give a new id and an empty data folder."
+                            .formatted(card.node()));
+        }
+        if (known == null
+                || !known.card().address().equals(catalog.addressOf(card.node()))
+                || known.card().address().equals(card.address())) {
+            return completedFuture(null);
+        }
+        return surveyor.survey(List.of(card.node())).thenAccept(census -> {
+            if (census.isUp(card.node()) && known.card().address().equals(catalog.addressOf(card.node()))) {
+                throw new BraidException(
+                        ErrorCode.CONFLICT,
+                        "Node %d is already running at %s. Stop that one first, or give this one another id."
+                                .formatted(card.node(), known.card().address()));
+            }
+        });
+    }
+
+    private CompletableFuture<Done> admit(Card card) {
+        if (!applicants.getOrDefault(card.node(), card).equals(card)) {
+            return Futures.refused(ErrorCode.BUSY, "Another node is joining as node " + card.node() + ".");
+        }
+        if (admission == null || admission.isDone()) {
+            applicants.clear();
+            admission = editor.edit(this::admitAll);
+        }
+        applicants.put(card.node(), card);
+        return admission;
+    }
+
+    private void admitAll(Draft draft) {
+        for (Card card : applicants.values()) {
+            Member known = catalog.get(Schema.MEMBER, card.node());
+            draft.put(new Member(card, known == null ? Duty.SERVING : known.duty(), false));
+        }
+        applicants.clear();
+        admission = null;
+    }
+
+    /** Takes the next step toward a formed cluster, for as long as this node leads. */
+    private void form() {
+        Shard own = shards.get(Catalog.SHARD);
+        if (catalog.charter().formed() || own == null || !own.replica().isLeader()) {
+            return;
+        }
+        Runnable later = () -> context.loop().schedule(FORMING_MICROS, this::form);
+        Futures.whenDone(context.loop(), nextStep(own), done -> later.run(), refusal -> later.run());
+    }
+
+    private CompletableFuture<?> nextStep(Shard own) {
+        if (catalog.cluster() == 0) {
+            return editor.edit(draft -> found(draft, own.replica().members().voters()));
+        }
+        if (catalog.shards() == 0) {
+            return catalog.nodes() >= context.config().clusterSize() ? editor.edit(this::place) : completedFuture(null);
+        }
+        return surveyor.surveyAll()
+                .thenCompose(census -> IntStream.range(0, catalog.shards()).allMatch(census::isLed)
+                        ? editor.edit(this::declareFormed)
+                        : completedFuture(null));
+    }
+
+    private void found(Draft draft, List<Integer> founders) {
+        if (catalog.cluster() == 0) {
+            draft.put(new Charter(context.loop().random().nextLong(1, Long.MAX_VALUE), 0, false, 0));
+            draft.put(Holding.at(Catalog.SHARD, founders));
+            draft.put(new Member(Card.of(context.config()), Duty.SERVING, false));
+        }
+    }
+
+    private void place(Draft draft) {
+        if (catalog.shards() == 0) {
+            int count = context.config().shards() > 0
+                    ? context.config().shards()
+                    : Math.max(MIN_SHARDS, 2 * catalog.nodes());
+            Cells.place(catalog.members().stream().map(Member::card).toList(), count)
+                    .forEach(draft::put);
+            draft.put(new Charter(
+                    catalog.cluster(), count, false, catalog.charter().epoch()));
+        }
+    }
+
+    private void declareFormed(Draft draft) {
+        draft.put(new Charter(
+                catalog.cluster(), catalog.shards(), true, catalog.charter().epoch()));
+    }
+}

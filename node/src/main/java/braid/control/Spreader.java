@@ -1,0 +1,233 @@
+package braid.control;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import braid.catalog.Catalog;
+import braid.catalog.CatalogCopy;
+import braid.control.ControlProtocol.Delta;
+import braid.control.ControlProtocol.Poll;
+import braid.control.ControlProtocol.Refresh;
+import braid.host.Loop;
+import braid.link.Futures;
+import braid.link.Request;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.model.Stamps;
+import braid.peer.NodeContext;
+import braid.shard.Shard;
+import braid.shard.Shards;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps this node's copy current. It holds one poll open at its parent in the {@link Tree}, which answers as soon as it
+ * has news, and does the same for its own children. So a change costs each node one message in and a few out.
+ *
+ * <p>Requests to refresh climb the same tree, and merge at each step.
+ */
+final class Spreader {
+    private static final int NONE = -1;
+    private static final long HOLD_MICROS = 10_000_000;
+    private static final long REFRESH_MICROS = 1_000_000;
+    private static final long FIRST_PAUSE_MICROS = 25_000;
+    private static final long LAST_PAUSE_MICROS = 800_000;
+
+    /** An election is over before the pause grows to this, so the whole tree does not stir for one. */
+    private static final long CUT_OFF_PAUSE_MICROS = 400_000;
+
+    private static final long LEADING_MICROS = 100_000;
+
+    private final NodeContext context;
+    private final Shards shards;
+    private final CatalogCopy catalog;
+    private final Editor editor;
+    private final List<Runnable> heldPolls = new ArrayList<>();
+    private int parent = NONE;
+    private boolean current;
+    private boolean leading;
+    private long pauseMicros = FIRST_PAUSE_MICROS;
+    private boolean refreshing;
+    private @Nullable CompletableFuture<Void> nextRefresh;
+
+    Spreader(NodeContext context, Shards shards, CatalogCopy catalog, Editor editor) {
+        this.context = context;
+        this.shards = shards;
+        this.catalog = catalog;
+        this.editor = editor;
+    }
+
+    void start() {
+        context.dispatcher().serve(Poll.class, (link, poll) -> answer(poll));
+        context.dispatcher().serve(Refresh.class, (link, request) -> {
+            if (request.ofLeader()) {
+                shards.led(Catalog.SHARD);
+            }
+            return refresh().thenApply(fresh -> deltaAfter(request.version()));
+        });
+        catalog.refreshBy(this::refresh);
+        catalog.onChange(this::answerHeldPolls);
+        context.loop().every(HOLD_MICROS, this::answerHeldPolls);
+        context.loop().execute(this::findParent);
+    }
+
+    Delta deltaAfter(long version) {
+        return new Delta(catalog.cluster(), catalog.factsAfter(version), current);
+    }
+
+    /** Takes in a delta. Links that opened before either side knew its cluster have not checked that it is the same. */
+    void absorb(Delta delta) {
+        if (catalog.cluster() != 0 && delta.cluster() != 0 && delta.cluster() != catalog.cluster()) {
+            throw new BraidException(ErrorCode.WRONG_CLUSTER, "The other node belongs to another cluster.");
+        }
+        catalog.absorb(delta.facts());
+    }
+
+    <Q extends Request<Delta>> CompletableFuture<Delta> fetch(int node, Q request) {
+        return context.peers().call(node, request).thenApply(delta -> {
+            absorb(delta);
+            return delta;
+        });
+    }
+
+    private CompletableFuture<Delta> answer(Poll poll) {
+        BooleanSupplier isCurrent = () -> poll.ofLeader() ? editor.isLeading() : current || editor.isLeading();
+        Supplier<Delta> delta =
+                () -> new Delta(catalog.cluster(), catalog.factsAfter(poll.version()), isCurrent.getAsBoolean());
+        if (!poll.hold() || poll.version() < catalog.version() || !isCurrent.getAsBoolean()) {
+            return completedFuture(delta.get());
+        }
+        CompletableFuture<Delta> later = new CompletableFuture<>();
+        heldPolls.add(() -> later.complete(delta.get()));
+        return later;
+    }
+
+    private void answerHeldPolls() {
+        List<Runnable> answers = List.copyOf(heldPolls);
+        heldPolls.clear();
+        answers.forEach(Runnable::run);
+    }
+
+    private void findParent() {
+        parent = NONE;
+        if (leading && !editor.isLeading()) {
+            answerHeldPolls();
+        }
+        leading = editor.isLeading();
+        if (leading || catalog.cluster() == 0) {
+            current = leading;
+            pauseMicros = FIRST_PAUSE_MICROS;
+            context.loop().schedule(leading ? LEADING_MICROS : FIRST_PAUSE_MICROS, this::findParent);
+        } else {
+            tryParents(parents(), true);
+        }
+    }
+
+    /** Goes over their heads only if none of the parents answers, or a catalog that is down would draw every node. */
+    private void tryParents(List<Integer> candidates, boolean mayClimb) {
+        if (candidates.isEmpty() && mayClimb) {
+            List<Integer> top = new ArrayList<>(catalog.replicasOf(Catalog.SHARD));
+            for (int i = 0; i < context.config().founders().size(); i++) {
+                top.add(CatalogCopy.FIRST_SEED + i);
+            }
+            top.removeAll(List.of(context.self(), CatalogCopy.FIRST_SEED + context.self()));
+            tryParents(top, false);
+        } else if (candidates.isEmpty()) {
+            onNoParent();
+        } else {
+            int node = candidates.get(0);
+            List<Integer> rest = candidates.subList(1, candidates.size());
+            poll(node, false, () -> tryParents(rest, false), () -> tryParents(rest, mayClimb));
+        }
+    }
+
+    private void poll(int node, boolean hold, Runnable onBehind, Runnable onFailed) {
+        Futures.whenDone(
+                context.loop(),
+                fetch(node, new Poll(catalog.version(), hold, isRoot())),
+                delta -> {
+                    if (!delta.current() || (hold && !parents().contains(node))) {
+                        onBehind.run();
+                        return;
+                    }
+                    parent = node;
+                    current = true;
+                    pauseMicros = FIRST_PAUSE_MICROS;
+                    poll(node, true, this::findParent, this::findParent);
+                },
+                refusal -> onFailed.run());
+    }
+
+    private void onNoParent() {
+        if (current && pauseMicros >= CUT_OFF_PAUSE_MICROS) {
+            current = false;
+            answerHeldPolls();
+        }
+        context.loop().schedule(pauseMicros, this::findParent);
+        pauseMicros = Math.min(2 * pauseMicros, LAST_PAUSE_MICROS);
+    }
+
+    private List<Integer> parents() {
+        return Tree.parentsOf(context.self(), catalog.replicasOf(Catalog.SHARD), catalog.members());
+    }
+
+    private boolean isRoot() {
+        return catalog.replicasOf(Catalog.SHARD).contains(context.self());
+    }
+
+    /** A request under way may have been answered already, so those who ask meanwhile share the next. */
+    private CompletableFuture<Void> refresh() {
+        if (nextRefresh == null) {
+            CompletableFuture<Void> next = new CompletableFuture<>();
+            Loop.Timer limit =
+                    context.loop().schedule(REFRESH_MICROS, () -> next.completeExceptionally(Editor.noLeader(catalog)));
+            var unused = next.whenComplete((fresh, refusal) -> {
+                limit.cancel();
+                if (nextRefresh == next) {
+                    nextRefresh = null;
+                }
+                context.loop().execute(this::startRefresh);
+            });
+            nextRefresh = next;
+            context.loop().execute(this::startRefresh);
+        }
+        return nextRefresh.copy();
+    }
+
+    private void startRefresh() {
+        CompletableFuture<Void> result = nextRefresh;
+        if (result != null && !refreshing) {
+            nextRefresh = null;
+            refreshing = true;
+            var unused = result.whenComplete((fresh, refusal) -> refreshing = false);
+            attemptRefresh(result);
+        }
+    }
+
+    private void attemptRefresh(CompletableFuture<Void> result) {
+        if (!result.isDone()) {
+            Futures.whenDone(
+                    context.loop(),
+                    askAbove(),
+                    fresh -> result.complete(null),
+                    refusal -> context.loop()
+                            .schedule(
+                                    Math.max(FIRST_PAUSE_MICROS, refusal.retryAfterMillis() * 1000L),
+                                    () -> attemptRefresh(result)));
+        }
+    }
+
+    private CompletableFuture<?> askAbove() {
+        Shard own = shards.get(Catalog.SHARD);
+        if (own != null && own.replica().isLeader()) {
+            return own.close(Stamps.NONE);
+        }
+        if (parent != NONE && !isRoot()) {
+            return fetch(parent, new Refresh(catalog.version(), false));
+        }
+        return context.leaders().callOnce(new Refresh(catalog.version(), true)).thenAccept(this::absorb);
+    }
+}

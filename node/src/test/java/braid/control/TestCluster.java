@@ -1,0 +1,199 @@
+package braid.control;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.catalog.CatalogCopy;
+import braid.client.Admin;
+import braid.client.Batch;
+import braid.client.BraidClient;
+import braid.client.ReadOptions;
+import braid.client.Reader;
+import braid.client.Start;
+import braid.config.NodeConfig;
+import braid.link.Futures;
+import braid.model.BraidException;
+import braid.node.Node;
+import braid.protocol.AdminProtocol.ClusterStatus;
+import braid.testing.SimHost;
+import braid.testing.World;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/** Real nodes and a real client in a simulated world. Node {@code n} is in zone {@code n % 3}. */
+final class TestCluster {
+    static final Duration REPLACE_AFTER = Duration.ofSeconds(20);
+
+    final World world;
+    final BraidClient client;
+    final Admin admin;
+
+    /** Why a node stopped by itself, if it was with a refusal. */
+    final Map<String, BraidException> refusals = new TreeMap<>();
+
+    private final int size;
+    private final Map<Integer, Node> nodes = new TreeMap<>();
+
+    private TestCluster(long seed, int size) {
+        this.world = new World(seed);
+        this.size = size;
+        this.client = connect(IntStream.range(0, size).toArray());
+        this.admin = client.admin();
+    }
+
+    static TestCluster unstarted(int size) {
+        return new TestCluster(size, size);
+    }
+
+    static TestCluster of(int size) {
+        return of(size, size);
+    }
+
+    static TestCluster of(int size, long seed) {
+        TestCluster cluster = new TestCluster(seed, size);
+        IntStream.range(0, size).forEach(cluster::start);
+        cluster.awaitReady();
+        return cluster;
+    }
+
+    static String address(int node) {
+        return "node" + node + ":7400";
+    }
+
+    BraidClient connect(int... through) {
+        SimHost host = world.host("client");
+        return BraidClient.builder()
+                .servers(Arrays.stream(through).mapToObj(TestCluster::address).toList())
+                .timeout(Duration.ofSeconds(40))
+                .loop(host.loop(), host.network())
+                .build();
+    }
+
+    SimHost host(int node) {
+        return world.host("node" + node);
+    }
+
+    Node node(int node) {
+        return requireNonNull(nodes.get(node));
+    }
+
+    CatalogCopy copy(int node) {
+        return (CatalogCopy) node(node).context().catalog();
+    }
+
+    void start(int node) {
+        nodes.put(node, start(host(node), config(node, address(node), founders())));
+    }
+
+    Node start(SimHost host, NodeConfig config) {
+        if (!host.isUp()) {
+            host.restart();
+        }
+        host.onFailure(cause -> {
+            if (cause instanceof BraidException refusal) {
+                refusals.put(host.name(), refusal);
+            } else {
+                world.fail(host.name(), cause);
+            }
+        });
+        try {
+            return Node.start(host, config);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    NodeConfig config(int node, String address, List<String> founders) {
+        NodeConfig.Policy policy = new NodeConfig.Policy(Duration.ofHours(24), 0, REPLACE_AFTER);
+        return new NodeConfig(
+                node, address, address, "z" + node % 3, founders, size, 0, "", "", policy, NodeConfig.Tuning.DEFAULT);
+    }
+
+    List<String> founders() {
+        return IntStream.range(0, Math.min(3, size))
+                .mapToObj(TestCluster::address)
+                .toList();
+    }
+
+    void kill(int... which) {
+        Arrays.stream(which).forEach(node -> host(node).kill());
+    }
+
+    void wipe(int node) {
+        kill(node);
+        host(node).disk().wipe();
+    }
+
+    <T> T await(CompletableFuture<T> future) {
+        return world.await(future);
+    }
+
+    /** Runs until a call is refused, and returns the refusal. */
+    BraidException refusal(CompletableFuture<?> future) {
+        world.runUntil(future::isDone);
+        assertThat(future).isCompletedExceptionally();
+        return (BraidException)
+                future.handle((value, error) -> Futures.cause(error)).join();
+    }
+
+    ClusterStatus awaitReady() {
+        return await(admin.awaitReady());
+    }
+
+    ClusterStatus status() {
+        return await(admin.status());
+    }
+
+    /** Looks at the status a few times a second, for up to two minutes. */
+    ClusterStatus awaitStatus(Predicate<ClusterStatus> wanted) {
+        ClusterStatus status = status();
+        for (int i = 0; i < 480 && !wanted.test(status); i++) {
+            world.runFor(Duration.ofMillis(250));
+            status = status();
+        }
+        assertThat(status).matches(wanted);
+        return status;
+    }
+
+    void runFor(int millis) {
+        world.runFor(Duration.ofMillis(millis));
+    }
+
+    /** Saves the keys {@code prefix + 0} and so on. */
+    List<String> write(String table, String prefix, int count) {
+        List<String> keys = IntStream.range(0, count).mapToObj(i -> prefix + i).toList();
+        await(Futures.all(
+                keys.stream().map(key -> client.writer().put(table, key, "v")).toList()));
+        return keys;
+    }
+
+    /** Returns the keys of the changes that a reader gets until now. */
+    List<String> read(ReadOptions options) {
+        Reader reader = await(client.openReader(options.untilNow()));
+        List<String> keys = new ArrayList<>();
+        world.runUntil(() -> {
+            for (Batch batch = reader.poll(); batch != null; batch = reader.poll()) {
+                batch.forEach(change -> keys.add(change.keyText()));
+                if (batch.handOff() != null) {
+                    reader.pass(batch.stream());
+                }
+            }
+            return reader.isFinished();
+        });
+        reader.close();
+        return keys;
+    }
+
+    List<String> readAll(String feed) {
+        return read(ReadOptions.feed(feed).from(Start.earliest()));
+    }
+}
