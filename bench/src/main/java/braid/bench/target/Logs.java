@@ -1,0 +1,14 @@
+package braid.bench.system;
+
+/**
+ * The ordered logs in which the system keeps changes, numbered from 0: Braid's partitions, or a topic's. Each log gives
+ * its changes dense sequence numbers from 1.
+ */
+public interface Logs {
+    int count();
+
+    /** Returns the log of a partition of one of the workload's tables. */
+    int of(int table, int partition);
+
+    String name(int log);
+}

@@ -1,0 +1,82 @@
+package braid.bench.system;
+
+import braid.bench.workload.Event;
+import braid.bench.workload.Workload.TeamSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** A running system that has a workload's tables and main feed. Any thread may call it, and calls may block. */
+public interface Target extends AutoCloseable {
+    /** Names the system and its settings, for the report. */
+    String description();
+
+    Logs logs();
+
+    /** Tells a listener of a failure that belongs to no one client, such as that of a thread which many share. */
+    default void onFailure(Consumer<Throwable> listener) {}
+
+    /** Returns how many writes a second one thread can hand to this system's clients with time to spare. */
+    default double writesPerThread() {
+        return 200_000;
+    }
+
+    /** Returns whether a team's workers run on different threads, so that a lock between them would add to waits. */
+    default boolean hasThreadForEachWorker() {
+        return false;
+    }
+
+    /** Starts a writer client with connections of its own. It lasts until {@link #close()}. */
+    Sender sender(int writer);
+
+    /** Makes a set's own feed, unless it exists. */
+    default void createFeed(TeamSet set) {
+        throw new UnsupportedOperationException("feed");
+    }
+
+    /** Starts a worker's client, with connections of its own, which hands all that it reads to the receiver. */
+    Reading read(Assignment assignment, Receiver receiver);
+
+    /** Returns the servers' processes, if they run on this machine for this run. */
+    Optional<Processes> processes();
+
+    /**
+     * Returns the counters of each server that answers, under the server's name. The report has every counter; {@link
+     * Counter} lists those that it understands.
+     */
+    default Map<String, Map<String, Long>> counters() {
+        return Map.of();
+    }
+
+    /** Silently parts these nodes from the others, and perhaps from the clients. Returns when that has begun. */
+    default void cut(List<Integer> nodes, Event.Cut cut) {
+        throw new UnsupportedOperationException("cut");
+    }
+
+    /** Moves partitions between streams. This and the calls below return when done, and throw if refused. */
+    default void move(Event.Move move) {
+        throw new UnsupportedOperationException("move");
+    }
+
+    default void setStreams(int streams) {
+        throw new UnsupportedOperationException("set_streams");
+    }
+
+    default void addNodes(int count) throws InterruptedException {
+        throw new UnsupportedOperationException("add_nodes");
+    }
+
+    default void removeNodes(List<Integer> nodes) {
+        throw new UnsupportedOperationException("remove_nodes");
+    }
+
+    @Override
+    void close();
+
+    /** A worker's client. */
+    interface Reading {
+        /** Drops the client with no farewell that the system does not demand. */
+        void close();
+    }
+}

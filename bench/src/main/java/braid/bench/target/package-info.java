@@ -1,0 +1,8 @@
+/**
+ * What the benchmark needs of a system under test, so that one generator and one checker can drive any. Depends on
+ * {@code braid.bench.workload}.
+ */
+@NullMarked
+package braid.bench.system;
+
+import org.jspecify.annotations.NullMarked;
