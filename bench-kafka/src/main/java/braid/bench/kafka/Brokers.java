@@ -1,6 +1,6 @@
 package braid.bench.kafka;
 
-import braid.bench.target.Processes;
+import braid.bench.system.Processes;
 import braid.bench.workload.Event;
 import braid.local.Folders;
 import java.io.IOException;

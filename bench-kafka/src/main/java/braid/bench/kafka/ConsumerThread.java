@@ -1,11 +1,11 @@
 package braid.bench.kafka;
 
-import braid.bench.target.Assignment;
-import braid.bench.target.Batch;
-import braid.bench.target.Delivery;
-import braid.bench.target.Receiver;
-import braid.bench.target.Target;
-import braid.bench.target.Write;
+import braid.bench.system.Assignment;
+import braid.bench.system.Batch;
+import braid.bench.system.Delivery;
+import braid.bench.system.Receiver;
+import braid.bench.system.Target;
+import braid.bench.system.Write;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;

@@ -1,8 +1,8 @@
 package braid.bench.check;
 
 import braid.bench.load.Mix;
-import braid.bench.target.Delivery;
-import braid.bench.target.Write;
+import braid.bench.system.Delivery;
+import braid.bench.system.Write;
 import java.util.zip.CRC32C;
 
 /** Boils a change down to 64 bits, the same at the writer and at the worker. One thread at a time uses an instance. */

@@ -1,6 +1,6 @@
 package braid.bench.check;
 
-import braid.bench.target.Logs;
+import braid.bench.system.Logs;
 import java.util.BitSet;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;

@@ -1,7 +1,7 @@
 package braid.bench.check;
 
 import braid.bench.load.Mix;
-import braid.bench.target.Logs;
+import braid.bench.system.Logs;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;

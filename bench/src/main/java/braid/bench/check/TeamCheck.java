@@ -1,7 +1,7 @@
 package braid.bench.check;
 
-import braid.bench.target.Delivery;
-import braid.bench.target.Logs;
+import braid.bench.system.Delivery;
+import braid.bench.system.Logs;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;

@@ -1,6 +1,6 @@
 package braid.bench.cluster;
 
-import braid.bench.target.Assignment;
+import braid.bench.system.Assignment;
 import braid.bench.workload.Workload;
 import braid.bench.workload.Workload.TeamSet;
 import braid.host.real.NettyLoop;

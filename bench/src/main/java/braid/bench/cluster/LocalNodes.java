@@ -1,6 +1,6 @@
 package braid.bench.cluster;
 
-import braid.bench.target.Processes;
+import braid.bench.system.Processes;
 import braid.bench.workload.Event;
 import braid.bench.workload.Workload;
 import braid.local.ClusterPlan;

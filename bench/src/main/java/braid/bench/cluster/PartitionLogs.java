@@ -1,6 +1,6 @@
 package braid.bench.cluster;
 
-import braid.bench.target.Logs;
+import braid.bench.system.Logs;
 import braid.model.Feed;
 import braid.model.PartitionIds;
 import braid.model.Table;

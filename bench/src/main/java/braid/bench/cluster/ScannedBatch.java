@@ -1,8 +1,8 @@
 package braid.bench.cluster;
 
 import braid.bench.load.Values;
-import braid.bench.target.Batch;
-import braid.bench.target.Delivery;
+import braid.bench.system.Batch;
+import braid.bench.system.Delivery;
 import braid.client.Scan;
 import braid.model.ChangeFormat;
 import braid.model.Cursor;

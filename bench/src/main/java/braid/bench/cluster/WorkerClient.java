@@ -1,8 +1,8 @@
 package braid.bench.cluster;
 
-import braid.bench.target.Assignment;
-import braid.bench.target.Receiver;
-import braid.bench.target.Target;
+import braid.bench.system.Assignment;
+import braid.bench.system.Receiver;
+import braid.bench.system.Target;
 import braid.client.Batch;
 import braid.client.BraidClient;
 import braid.client.ReadOptions;

@@ -1,6 +1,6 @@
 package braid.bench.load;
 
-import braid.bench.target.Write;
+import braid.bench.system.Write;
 import braid.bench.workload.Workload;
 import braid.bench.workload.Workload.Load;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package braid.bench.measure;
 
-import braid.bench.target.Counter;
+import braid.bench.system.Counter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

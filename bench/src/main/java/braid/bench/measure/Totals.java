@@ -1,6 +1,6 @@
 package braid.bench.measure;
 
-import braid.bench.target.Counter;
+import braid.bench.system.Counter;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;

@@ -1,6 +1,6 @@
 /**
  * Measures waits and the use of processors, memory and disks, in forms that can be added up across processes. Depends
- * on {@code braid.bench.target}.
+ * on {@code braid.bench.system}.
  */
 @NullMarked
 package braid.bench.measure;

@@ -1,6 +1,6 @@
 package braid.bench.run;
 
-import braid.bench.target.Processes;
+import braid.bench.system.Processes;
 import braid.bench.workload.Event;
 import braid.model.BraidException;
 import java.util.ArrayList;

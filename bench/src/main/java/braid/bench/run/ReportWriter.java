@@ -4,7 +4,7 @@ import braid.bench.check.OrderSample;
 import braid.bench.check.Tally;
 import braid.bench.measure.CatchUps.CatchUp;
 import braid.bench.measure.Timeline;
-import braid.bench.target.Counter;
+import braid.bench.system.Counter;
 import braid.bench.workload.Workload;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;

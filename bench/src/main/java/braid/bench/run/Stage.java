@@ -1,7 +1,7 @@
 package braid.bench.run;
 
 import braid.bench.check.Violations;
-import braid.bench.target.Target;
+import braid.bench.system.Target;
 import braid.bench.workload.Workload;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;

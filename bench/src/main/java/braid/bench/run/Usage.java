@@ -2,8 +2,8 @@ package braid.bench.run;
 
 import braid.bench.measure.ProcessCounters;
 import braid.bench.measure.Totals;
-import braid.bench.target.Counter;
-import braid.bench.target.Processes;
+import braid.bench.system.Counter;
+import braid.bench.system.Processes;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayDeque;

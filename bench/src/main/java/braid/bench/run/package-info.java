@@ -1,5 +1,5 @@
 /**
- * Conducts a run against any {@link braid.bench.target.Target}: writers, teams and events by the clock, then the
+ * Conducts a run against any {@link braid.bench.system.Target}: writers, teams and events by the clock, then the
  * verdict and the report. This is a tool that measures real time, so it uses threads and the system clock.
  */
 @NullMarked

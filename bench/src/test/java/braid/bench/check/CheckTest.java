@@ -3,8 +3,8 @@ package braid.bench.check;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import braid.bench.target.Delivery;
-import braid.bench.target.Logs;
+import braid.bench.system.Delivery;
+import braid.bench.system.Logs;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import org.junit.jupiter.api.Test;

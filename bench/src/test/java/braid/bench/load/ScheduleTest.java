@@ -6,7 +6,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import braid.bench.target.Write;
+import braid.bench.system.Write;
 import braid.bench.workload.Overrides;
 import braid.bench.workload.Workload;
 import braid.bench.workload.WorkloadFile;

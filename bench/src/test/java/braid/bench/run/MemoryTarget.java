@@ -1,14 +1,14 @@
 package braid.bench.run;
 
-import braid.bench.target.Assignment;
-import braid.bench.target.Batch;
-import braid.bench.target.Delivery;
-import braid.bench.target.Logs;
-import braid.bench.target.Processes;
-import braid.bench.target.Receiver;
-import braid.bench.target.Sender;
-import braid.bench.target.Target;
-import braid.bench.target.Write;
+import braid.bench.system.Assignment;
+import braid.bench.system.Batch;
+import braid.bench.system.Delivery;
+import braid.bench.system.Logs;
+import braid.bench.system.Processes;
+import braid.bench.system.Receiver;
+import braid.bench.system.Sender;
+import braid.bench.system.Target;
+import braid.bench.system.Write;
 import braid.bench.workload.Event;
 import braid.bench.workload.Workload;
 import braid.model.BraidException;
