@@ -60,6 +60,15 @@ public final class WriteProtocol implements Vocabulary.Protocol {
         public Batch(int shard, long lane, long since, long number, long acknowledged, Bytes changes) {
             this(shard, lane, since, number, acknowledged, changes, false);
         }
+
+        /** Returns one of the few lanes that belong to nodes, which shards never forget. */
+        public static long permanentLane(int number) {
+            return Long.MIN_VALUE + number;
+        }
+
+        public static boolean isPermanent(long lane) {
+            return lane < permanentLane(1 << 16);
+        }
     }
 
     @Tag(15)

@@ -31,6 +31,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /** The first stop of every write. Any node can be one; {@link Districts} says which few are best. */
@@ -50,6 +51,7 @@ public final class Gateway {
 
     private Long2ObjectHashMap<Link> lanes = new Long2ObjectHashMap<>();
     private Long2ObjectHashMap<Link> olderLanes = new Long2ObjectHashMap<>();
+    private Consumer<Ack> ownAnswers = ack -> {};
     private long batchesForwarded;
 
     public Gateway(NodeContext context, Shards shards) {
@@ -96,9 +98,22 @@ public final class Gateway {
             if (batch.shard() < 0 || batch.changes().length() > Limits.BATCH_BYTES) {
                 throw new BraidException(ErrorCode.INVALID_ARGUMENT, "A batch has no shard, or is over the limit.");
             }
+            if (Batch.isPermanent(batch.lane())) {
+                throw new BraidException(ErrorCode.INVALID_ARGUMENT, "Lane " + batch.lane() + " belongs to the nodes.");
+            }
             lanes.put(key(batch.lane(), batch.shard()), writer);
-            waiting.add(batch);
+            submit(batch);
         }
+    }
+
+    /** Says who hears the answers on {@linkplain Batch#isPermanent permanent} lanes. */
+    public void onOwnAnswer(Consumer<Ack> listener) {
+        ownAnswers = listener;
+    }
+
+    /** Passes a batch on with the next tick. A part of this node calls it for a permanent lane. */
+    public void submit(Batch batch) {
+        waiting.add(batch);
         long tick = context.tickMicros();
         forwarding.setTick(tick, Math.min(tick / 3, 3_000)); // Writers send at phase 0.
         answering.setTick(tick, tick * 9 / 10);
@@ -158,6 +173,10 @@ public final class Gateway {
     }
 
     private void answer(Ack ack) {
+        if (Batch.isPermanent(ack.lane())) {
+            ownAnswers.accept(ack);
+            return;
+        }
         long key = key(ack.lane(), ack.shard());
         Link writer = lanes.get(key);
         writer = writer != null ? writer : olderLanes.get(key);

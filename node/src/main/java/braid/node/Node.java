@@ -30,6 +30,7 @@ import braid.protocol.StatsProtocol.GetStats;
 import braid.protocol.StatsProtocol.Stats;
 import braid.protocol.WriteProtocol.Written;
 import braid.shard.Shards;
+import braid.topic.Topics;
 import braid.upkeep.Upkeep;
 import braid.wire.Message;
 import java.io.IOException;
@@ -60,7 +61,9 @@ public final class Node {
         Inlets inlets = new Inlets(context);
         Locator locator = new Locator(context);
         shards = new Shards(context, storage, upkeep, outlets);
-        new Gateway(context, shards).start();
+        Gateway gateway = new Gateway(context, shards);
+        gateway.start();
+        Topics.start(context, shards, gateway);
         new Subscriptions(context, outlets, inlets, new Mergers(context, inlets)).start();
         upkeep.start(shards);
         Groups.start(context, shards, locator);

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -131,9 +132,14 @@ final class Lanes {
     }
 
     private void forgetIdle(long now) {
-        Iterator<ArrayDeque<Receipt>> oldestFirst = lanes.values().iterator();
-        while (lanes.size() >= FEW_LANES) {
-            long lastUsed = oldestFirst.next().getLast().stamp;
+        Iterator<Map.Entry<Long, ArrayDeque<Receipt>>> oldestFirst =
+                lanes.entrySet().iterator();
+        while (lanes.size() >= FEW_LANES && oldestFirst.hasNext()) {
+            Map.Entry<Long, ArrayDeque<Receipt>> lane = oldestFirst.next();
+            if (Batch.isPermanent(lane.getKey())) {
+                continue;
+            }
+            long lastUsed = lane.getValue().getLast().stamp;
             if (lanes.size() < MAX_LANES && now - lastUsed < IDLE_STAMPS) {
                 return;
             }

@@ -1,0 +1,101 @@
+package braid.protocol;
+
+import braid.link.LinkProtocol.Failure;
+import braid.link.Request;
+import braid.wire.Bytes;
+import braid.wire.Message;
+import braid.wire.Tag;
+import braid.wire.Vocabulary;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the Kafka door needs beyond the client library. Tags 210 to 224.
+ *
+ * <p>The shards are divided into a few <em>sections</em>. One node is the broker of each, and Kafka clients are sent to
+ * it for all the streams that have their home there. A client with neighbouring streams then needs one connection and
+ * one request a tick. Only the division is fixed: any node gives the same answers.
+ */
+public final class KafkaProtocol implements Vocabulary.Protocol {
+    private static final int SECTIONS = 4;
+    private static final int MAX_SECTION_SHARDS = 24;
+
+    /** The most that the batches of one {@link Produce} may weigh. A shard's registers must hold twice this. */
+    public static final int PRODUCE_BYTES = 1536 << 10;
+
+    /** Returns the shards in each section but the last. Intakes are stored by it, so it must never change. */
+    public static int sectionSize(int shards) {
+        return Math.min(MAX_SECTION_SHARDS, (shards + SECTIONS - 1) / SECTIONS);
+    }
+
+    /** Asks who serves Kafka clients now. Refused by a node that reaches no other. */
+    @Tag(210)
+    public record FindBrokers() implements Request<Brokers> {}
+
+    /** The broker of each section, and the tick of the write path. */
+    @Tag(211)
+    public record Brokers(long cluster, List<Broker> bySection, long tickMicros) implements Message {}
+
+    /** A node, and the address of its Kafka door, or empty if it has none. */
+    @Tag(212)
+    public record Broker(int node, String address) implements Message {}
+
+    public enum Goal {
+        /** The first change from which nothing has been trimmed. */
+        EARLIEST,
+        /** After every write acknowledged before the request, and before every write sent after the reply. */
+        LATEST,
+        /** Near the latest and never beyond it. Costs no log entry, and names no stamp. */
+        RECENT,
+        /** The first change that is kept from the given millisecond on, or {@link Offset#NONE}. */
+        TIME,
+        /** The given offset or one shortly before it; {@code CURSOR_EXPIRED} if it was trimmed. */
+        OFFSET
+    }
+
+    /** Looks for a point in a stream of a feed's first layout. */
+    @Tag(213)
+    public record FindOffset(int feed, int stream, Goal goal, long given) implements Request<Offset> {}
+
+    /** The stream has had {@code offset} changes up to the end of {@code stamp}. */
+    @Tag(214)
+    public record Offset(long offset, long stamp) implements Message {
+        public static final long NONE = -1;
+    }
+
+    @Tag(215)
+    public record NewProducer() implements Request<Producer> {}
+
+    /** An id above all that were given out before. */
+    @Tag(216)
+    public record Producer(long id) implements Message {}
+
+    /** Saves batches through the intake of a section. Safe to repeat. */
+    @Tag(217)
+    public record Produce(int section, List<ProducerBatch> batches) implements Request<Produced> {}
+
+    /**
+     * What an idempotent producer sent for one partition of a table's topic. Its keys may belong to any shard.
+     *
+     * @param sequence the producer's number for the first change
+     * @param changes {@code count} changes in {@link braid.model.ChangeFormat}
+     */
+    public record ProducerBatch(
+            int table, int stream, long producer, int epoch, int sequence, int count, Bytes changes) {
+        /** Returns the room that such a batch takes in an intake, which adds partition ids and a producer's mark. */
+        public static long weightOf(int count, int bytes) {
+            return bytes + 6L * count + 128;
+        }
+
+        public long weight() {
+            return weightOf(count, changes.length());
+        }
+    }
+
+    /** The outcome of each batch, in order. */
+    @Tag(218)
+    public record Produced(List<Outcome> outcomes) implements Message {}
+
+    /** With no refusal, every change of the batch is saved. */
+    public record Outcome(@Nullable Failure refusal) {}
+}

@@ -1,0 +1,84 @@
+package braid.topic;
+
+import braid.host.Loop;
+import braid.model.ErrorCode;
+import braid.protocol.WriteProtocol.Ack;
+import braid.protocol.WriteProtocol.Batch;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** Sends batches until they are saved. To each shard it sends one at a time, as a sparse lane demands. */
+final class Forwarder {
+    private static final long STALL_MICROS = 800_000;
+    private static final long MIN_PAUSE_MICROS = 10_000;
+
+    private static final class Queue {
+        final ArrayDeque<Batch> batches = new ArrayDeque<>();
+        Loop.Timer retry = () -> {};
+    }
+
+    private final Loop loop;
+    private final Consumer<Batch> gateway;
+    private final Map<Integer, Queue> byShard = new TreeMap<>();
+
+    Forwarder(Loop loop, Consumer<Batch> gateway) {
+        this.loop = loop;
+        this.gateway = gateway;
+    }
+
+    void add(List<Batch> batches) {
+        for (Batch batch : batches) {
+            Queue queue = byShard.computeIfAbsent(batch.shard(), shard -> new Queue());
+            queue.batches.add(batch);
+            if (queue.batches.size() == 1) {
+                send(queue);
+            }
+        }
+    }
+
+    /** Returns whether the answer says that a waiting batch is saved. */
+    boolean onAnswer(Ack ack) {
+        Queue queue = byShard.get(ack.shard());
+        if (queue == null || queue.batches.element().number() != ack.number()) {
+            return false;
+        }
+        // A shard forgets a permanent lane's answers but not its last number, so that refusal is of a repeat.
+        if (ack.failure() != null && ack.failure().code() != ErrorCode.WRITER_FORGOTTEN) {
+            sendAfter(
+                    queue,
+                    Math.max(MIN_PAUSE_MICROS, ack.failure().toException().retryAfterMillis() * 1000L));
+            return false;
+        }
+        queue.batches.remove();
+        if (queue.batches.isEmpty()) {
+            queue.retry.cancel();
+            byShard.remove(ack.shard());
+        } else {
+            send(queue);
+        }
+        return true;
+    }
+
+    /** Sends again whatever is under way, since it may have gone to a node that was lost. */
+    void resend() {
+        byShard.values().forEach(queue -> sendAfter(queue, MIN_PAUSE_MICROS));
+    }
+
+    void close() {
+        byShard.values().forEach(queue -> queue.retry.cancel());
+        byShard.clear();
+    }
+
+    private void send(Queue queue) {
+        sendAfter(queue, STALL_MICROS);
+        gateway.accept(queue.batches.element());
+    }
+
+    private void sendAfter(Queue queue, long micros) {
+        queue.retry.cancel();
+        queue.retry = loop.schedule(micros, () -> send(queue));
+    }
+}

@@ -1,0 +1,257 @@
+package braid.topic;
+
+import static java.util.Objects.requireNonNull;
+
+import braid.host.Loop;
+import braid.link.Futures;
+import braid.link.LinkProtocol.Failure;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.peer.NodeContext;
+import braid.protocol.KafkaProtocol;
+import braid.protocol.KafkaProtocol.Outcome;
+import braid.protocol.KafkaProtocol.Produced;
+import braid.protocol.KafkaProtocol.ProducerBatch;
+import braid.protocol.WriteProtocol.Ack;
+import braid.protocol.WriteProtocol.Batch;
+import braid.shard.Registers.Put;
+import braid.shard.Registers.Register;
+import braid.shard.Shard;
+import braid.wire.Bytes;
+import braid.wire.Records;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * Saves the batches of idempotent Kafka producers once and in order, though each spans many shards.
+ *
+ * <p>A shard that is sent only its own keys sees gaps in a producer's numbers, and cannot tell a batch that has
+ * overtaken another from the next one. So batches are first put in order here, in <em>rounds</em>. One log entry holds
+ * a round's changes, already divided by shard, and the producers' new marks. The leader then forwards the parts on the
+ * lane that has this shard's number, and answers once they are all saved. A new leader forwards whatever rounds it
+ * finds, and the shards drop the repeats. A batch is therefore saved whole or not at all, even if its producer dies.
+ */
+final class Intake {
+    private static final String ROUNDS = "intake/round/";
+    private static final String HEAD = "intake/head";
+
+    /** One round is forwarded while the next is committed. Beyond that, rounds grow instead. */
+    private static final int OPEN_ROUNDS = 2;
+
+    private static final int ROUND_BYTES = KafkaProtocol.PRODUCE_BYTES;
+    private static final long WAITING_BYTES = 16 << 20;
+
+    private static final long TIDY_MICROS = 1_000_000;
+    private static final Outcome SAVED = new Outcome(null);
+
+    /** The highest number that a round or a batch has had. */
+    private record Head(long number) {}
+
+    /** Its number is below those of its batches, and above those of earlier rounds. */
+    private record Round(long number, List<Batch> batches) {
+        String key() {
+            return ROUNDS + "%019d".formatted(number);
+        }
+    }
+
+    private record Submission(
+            List<ProducerBatch> batches, long bytes, List<Outcome> outcomes, CompletableFuture<Produced> answer) {}
+
+    private static final class OpenRound {
+        final Round round;
+        final List<Submission> submissions;
+        int unsaved;
+
+        OpenRound(Round round, List<Submission> submissions) {
+            this.round = round;
+            this.submissions = submissions;
+            this.unsaved = round.batches.size();
+        }
+    }
+
+    private final NodeContext context;
+    private final Shard shard;
+    private final Forwarder forwarder;
+    private final ArrayDeque<Submission> waiting = new ArrayDeque<>();
+    private final ArrayDeque<OpenRound> open = new ArrayDeque<>();
+    private final List<Round> finished = new ArrayList<>();
+    private final Loop.Timer tidier;
+    private Producers producers;
+    private long waitingBytes;
+
+    /** The stamp of the head as this leader knows it. A round that it has missed then makes the next one fail. */
+    private long headStamp;
+
+    private boolean committing;
+    private boolean closed;
+
+    Intake(NodeContext context, Shard shard, Consumer<Batch> gateway) {
+        this.context = context;
+        this.shard = shard;
+        this.forwarder = new Forwarder(context.loop(), gateway);
+        this.producers = new Producers(shard);
+        this.tidier = context.loop().every(TIDY_MICROS, this::tidy);
+        load();
+    }
+
+    static boolean hasUnfinishedRounds(Shard shard) {
+        return !shard.registers().under(ROUNDS).isEmpty();
+    }
+
+    CompletableFuture<Produced> submit(List<ProducerBatch> batches) {
+        long bytes = batches.stream().mapToLong(ProducerBatch::weight).sum();
+        if (bytes > ROUND_BYTES) {
+            throw new BraidException(ErrorCode.TOO_LARGE, "One request may produce " + ROUND_BYTES + " bytes.");
+        }
+        if (waitingBytes + bytes > WAITING_BYTES) {
+            throw new BraidException(ErrorCode.OVERLOADED, "The intake of shard " + shard.id() + " is behind.");
+        }
+        Submission submission = new Submission(batches, bytes, new ArrayList<>(), new CompletableFuture<>());
+        waiting.add(submission);
+        waitingBytes += bytes;
+        advance();
+        return submission.answer;
+    }
+
+    void onAnswer(Ack ack) {
+        if (forwarder.onAnswer(ack)) {
+            open.stream()
+                    .filter(each -> each.round.number < ack.number())
+                    .reduce((earlier, later) -> later)
+                    .orElseThrow()
+                    .unsaved--;
+            advance();
+        }
+    }
+
+    void resend() {
+        forwarder.resend();
+    }
+
+    void close() {
+        closed = true;
+        tidier.cancel();
+        refuseAll(new BraidException(ErrorCode.NOT_LEADER, "The intake of shard " + shard.id() + " has moved.", 10));
+    }
+
+    private void load() {
+        Register head = shard.registers().get(HEAD);
+        headStamp = head == null ? Put.ABSENT : head.stamp();
+        for (Register register : shard.registers().under(ROUNDS)) {
+            forward(Records.decode(Round.class, requireNonNull(register.value())), List.of());
+        }
+    }
+
+    /** Rounds finish in order, so a repeat is answered only after the round that holds its first copy. */
+    private void advance() {
+        while (!open.isEmpty() && open.peek().unsaved == 0) {
+            OpenRound done = open.remove();
+            finished.add(done.round);
+            done.submissions.forEach(each -> each.answer.complete(new Produced(each.outcomes)));
+        }
+        if (!committing && !waiting.isEmpty() && open.size() < OPEN_ROUNDS) {
+            commitRound();
+        }
+    }
+
+    private void commitRound() {
+        // Stamps keep the numbers rising even after a forced recovery has taken the head back.
+        long number = Math.max(lastNumber() + 1, shard.closedStamp());
+        long oldest = open.isEmpty() ? number : open.peek().round.number;
+        Splitter splitter = new Splitter(context.catalog(), Batch.permanentLane(shard.id()), number, oldest);
+        List<Submission> submissions = new ArrayList<>();
+        long bytes = 0;
+        while (!waiting.isEmpty() && (submissions.isEmpty() || bytes + waiting.peek().bytes <= ROUND_BYTES)) {
+            Submission submission = waiting.remove();
+            submission.batches.forEach(batch -> submission.outcomes.add(admit(batch, splitter)));
+            submissions.add(submission);
+            bytes += submission.bytes;
+        }
+        waitingBytes -= bytes;
+
+        Round round = new Round(number, splitter.finish());
+        List<Put> puts = new ArrayList<>();
+        puts.add(new Put(round.key(), Put.ANY, Records.encode(Round.class, round)));
+        producers.takeChanges(puts);
+        commit(puts, number + round.batches.size(), submissions, () -> forward(round, submissions));
+    }
+
+    private Outcome admit(ProducerBatch batch, Splitter splitter) {
+        try {
+            splitter.validate(batch);
+            if (producers.accept(batch)) {
+                splitter.add(batch);
+            }
+            return SAVED;
+        } catch (BraidException refusal) {
+            return new Outcome(Failure.of(refusal));
+        }
+    }
+
+    /** Removes the last rounds of a burst, which no next round has removed. */
+    private void tidy() {
+        advance();
+        if (!committing && open.isEmpty() && !finished.isEmpty()) {
+            commit(new ArrayList<>(), lastNumber(), List.of(), () -> {});
+        }
+    }
+
+    private void commit(List<Put> puts, long lastNumber, List<Submission> submissions, Runnable onCommitted) {
+        Bytes head = Records.encode(Head.class, new Head(lastNumber));
+        puts.add(new Put(HEAD, headStamp, head));
+        finished.forEach(round -> puts.add(new Put(round.key(), Put.ANY, null)));
+        finished.clear();
+        committing = true;
+        Futures.whenDone(
+                context.loop(),
+                shard.update(puts),
+                stamp -> {
+                    committing = false;
+                    headStamp = stamp;
+                    onCommitted.run();
+                    advance();
+                },
+                refusal -> startOver(submissions, refusal));
+    }
+
+    private void forward(Round round, List<Submission> submissions) {
+        open.add(new OpenRound(round, submissions));
+        if (closed) {
+            close();
+        } else {
+            forwarder.add(round.batches);
+        }
+    }
+
+    /** The entry may have been committed or not, so only the registers are to be believed. */
+    private void startOver(List<Submission> inDoubt, BraidException why) {
+        BraidException retry = new BraidException(ErrorCode.NOT_LEADER, why.getMessage(), 10);
+        inDoubt.forEach(each -> each.answer.completeExceptionally(retry));
+        refuseAll(retry);
+        committing = false;
+        if (!closed) {
+            producers = new Producers(shard);
+            load();
+        }
+    }
+
+    private void refuseAll(BraidException why) {
+        List<Submission> refused = new ArrayList<>();
+        open.forEach(round -> refused.addAll(round.submissions));
+        refused.addAll(waiting);
+        forwarder.close();
+        open.clear();
+        finished.clear();
+        waiting.clear();
+        waitingBytes = 0;
+        refused.forEach(each -> each.answer.completeExceptionally(why));
+    }
+
+    private long lastNumber() {
+        Register head = shard.registers().get(HEAD);
+        return head == null ? 0 : Records.decode(Head.class, requireNonNull(head.value())).number;
+    }
+}

@@ -1,0 +1,101 @@
+package braid.topic;
+
+import braid.catalog.Catalog;
+import braid.model.BraidException;
+import braid.model.ChangeFormat;
+import braid.model.ErrorCode;
+import braid.model.Limits;
+import braid.model.PartitionIds;
+import braid.model.Table;
+import braid.protocol.KafkaProtocol.ProducerBatch;
+import braid.protocol.WriteProtocol.Batch;
+import braid.wire.ByteReader;
+import braid.wire.ByteWriter;
+import braid.wire.MalformedException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Sorts the changes of one round by shard. A key's own hash places it, whichever partition its producer chose. */
+final class Splitter {
+    private static final int PARTITION_ID_BYTES = 6;
+
+    private final Catalog catalog;
+    private final long lane;
+    private final long acknowledged;
+    private final ChangeFormat change = new ChangeFormat();
+    private final Map<Integer, ByteWriter> open = new TreeMap<>();
+    private final List<Batch> batches = new ArrayList<>();
+    private long lastNumber;
+
+    /** Makes batches for a lane, numbered above {@code lastNumber}. */
+    Splitter(Catalog catalog, long lane, long lastNumber, long acknowledged) {
+        this.catalog = catalog;
+        this.lane = lane;
+        this.lastNumber = lastNumber;
+        this.acknowledged = acknowledged;
+    }
+
+    /** Throws unless every shard will take its part, for a committed round can only be finished. */
+    void validate(ProducerBatch batch) {
+        tableOf(batch);
+        int count = 0;
+        try {
+            for (ByteReader in = batch.changes().reader(); in.hasRemaining(); count++) {
+                int start = in.position();
+                change.read(in);
+                change.validate();
+                if (in.position() - start + PARTITION_ID_BYTES > Limits.BATCH_BYTES) {
+                    throw new BraidException(ErrorCode.TOO_LARGE, "A change is too large for any shard.");
+                }
+            }
+        } catch (MalformedException e) {
+            throw new BraidException(ErrorCode.INVALID_ARGUMENT, "A batch is malformed: " + e.getMessage() + ".");
+        }
+        if (count == 0 || count != batch.count() || batch.sequence() < 0 || batch.producer() < 0) {
+            throw new BraidException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "A batch needs a producer, a sequence number and its count of changes.");
+        }
+    }
+
+    void add(ProducerBatch batch) {
+        Table table = tableOf(batch);
+        for (ByteReader in = batch.changes().reader(); in.hasRemaining(); ) {
+            int start = in.position();
+            change.read(in);
+            int length = in.position() - start;
+            int partition = table.partitionOf(change.key());
+            int shard = table.shardOf(partition);
+            ByteWriter out = open.computeIfAbsent(shard, unused -> new ByteWriter(4096));
+            if (out.size() + PARTITION_ID_BYTES + length > Limits.BATCH_BYTES) {
+                end(shard, out);
+                out = new ByteWriter();
+                open.put(shard, out);
+            }
+            out.writeVarint(PartitionIds.of(table.id(), partition));
+            out.writeRaw(in.array(), start, length);
+        }
+    }
+
+    /** Returns the batches, with rising numbers. */
+    List<Batch> finish() {
+        open.forEach(this::end);
+        return batches;
+    }
+
+    private void end(int shard, ByteWriter changes) {
+        // The lane is permanent, so no shard can have forgotten it since any stamp.
+        batches.add(new Batch(shard, lane, Long.MAX_VALUE, ++lastNumber, acknowledged, changes.view(), true));
+    }
+
+    private Table tableOf(ProducerBatch batch) {
+        Table table = catalog.table(batch.table());
+        if (table == null) {
+            throw new BraidException(
+                    ErrorCode.UNAVAILABLE, "This node has not heard of table " + batch.table() + " yet.");
+        }
+        return table;
+    }
+}

@@ -1,0 +1,21 @@
+package braid.topic;
+
+import braid.link.Request;
+import braid.peer.ToShard;
+import braid.protocol.KafkaProtocol.Broker;
+import braid.protocol.KafkaProtocol.Produced;
+import braid.protocol.KafkaProtocol.ProducerBatch;
+import braid.wire.Tag;
+import braid.wire.Vocabulary;
+import java.util.List;
+
+/** What nodes ask of each other for their Kafka doors. Tags 225 to 229. */
+public final class TopicProtocol implements Vocabulary.Protocol {
+    /** Asks a node for its own door. */
+    @Tag(225)
+    public record GetBroker() implements Request<Broker> {}
+
+    /** Hands batches to the intake in a shard. */
+    @Tag(226)
+    public record Submit(int shard, List<ProducerBatch> batches) implements ToShard<Produced> {}
+}

@@ -1,0 +1,95 @@
+package braid.topic;
+
+import braid.gateway.Gateway;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.peer.NodeContext;
+import braid.protocol.KafkaProtocol;
+import braid.protocol.KafkaProtocol.Broker;
+import braid.protocol.KafkaProtocol.FindBrokers;
+import braid.protocol.KafkaProtocol.FindOffset;
+import braid.protocol.KafkaProtocol.NewProducer;
+import braid.protocol.KafkaProtocol.Produce;
+import braid.protocol.KafkaProtocol.Produced;
+import braid.protocol.KafkaProtocol.Producer;
+import braid.protocol.WriteProtocol.Ack;
+import braid.protocol.WriteProtocol.Batch;
+import braid.shard.Shard;
+import braid.shard.ShardProtocol.UpdateRegisters;
+import braid.shard.Shards;
+import braid.topic.TopicProtocol.GetBroker;
+import braid.topic.TopicProtocol.Submit;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/** Answers {@link KafkaProtocol}, and runs the {@link Intake} of each shard that this node leads and that has one. */
+public final class Topics implements Shards.Observer {
+    /** Each entry of this shard has a stamp of its own, which makes a producer's id. */
+    private static final int ID_SHARD = 0;
+
+    private final NodeContext context;
+    private final Gateway gateway;
+    private final Map<Integer, Intake> intakes = new TreeMap<>();
+
+    private Topics(NodeContext context, Gateway gateway) {
+        this.context = context;
+        this.gateway = gateway;
+    }
+
+    public static void start(NodeContext context, Shards shards, Gateway gateway) {
+        Topics topics = new Topics(context, gateway);
+        shards.observe(topics);
+        shards.serve(Submit.class, (shard, submit) -> topics.intakeOf(shard).submit(submit.batches()));
+        gateway.onOwnAnswer(topics::onAnswer);
+        context.peers().onLost(node -> topics.intakes.values().forEach(Intake::resend));
+
+        Broker self = new Broker(context.self(), context.config().kafka());
+        context.dispatcher().serve(GetBroker.class, (link, get) -> CompletableFuture.completedFuture(self));
+        context.dispatcher().serve(FindBrokers.class, (link, find) -> new BrokerSearch(context, self).run());
+        context.dispatcher().serve(FindOffset.class, (link, find) -> Offsets.find(context, find));
+        context.dispatcher().serve(NewProducer.class, (link, request) -> topics.newProducer());
+        context.dispatcher().serve(Produce.class, (link, produce) -> topics.produce(produce));
+    }
+
+    @Override
+    public void onLeadership(Shard shard, boolean leading) {
+        Intake earlier = intakes.remove(shard.id());
+        if (earlier != null) {
+            earlier.close();
+        }
+        if (leading && Intake.hasUnfinishedRounds(shard)) {
+            intakeOf(shard);
+        }
+    }
+
+    private Intake intakeOf(Shard shard) {
+        return intakes.computeIfAbsent(shard.id(), id -> new Intake(context, shard, gateway::submit));
+    }
+
+    private void onAnswer(Ack ack) {
+        Intake intake = intakes.get((int) (ack.lane() - Batch.permanentLane(0)));
+        if (intake != null) {
+            intake.onAnswer(ack);
+        }
+    }
+
+    private CompletableFuture<Producer> newProducer() {
+        return context.leaders()
+                .call(new UpdateRegisters(ID_SHARD, List.of()))
+                .thenApply(entry -> new Producer(entry.stamp()));
+    }
+
+    private CompletableFuture<Produced> produce(Produce request) {
+        int shards = context.catalog().shards();
+        if (shards == 0) {
+            throw BrokerSearch.notFormed();
+        }
+        long shard = (long) request.section() * KafkaProtocol.sectionSize(shards);
+        if (shard < 0 || shard >= shards) {
+            throw new BraidException(ErrorCode.INVALID_ARGUMENT, "There is no section " + request.section() + ".");
+        }
+        return context.leaders().call(new Submit((int) shard, request.batches()));
+    }
+}
