@@ -3,6 +3,7 @@ package braid.raft;
 import braid.raft.Parcel.Canvass;
 import braid.raft.Parcel.Vote;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Standing and voting. A trial round comes first, so that a replica that cannot win raises no term. */
@@ -13,7 +14,7 @@ final class Election {
     private static final int COURTESY_TICKS = 2;
 
     private final Self self;
-    private final long leastIndex;
+    private final Predicate<LogPosition> leastLog;
     private final Runnable enterNextTerm;
     private long votedTerm;
     private @Nullable Ballot trial;
@@ -21,10 +22,10 @@ final class Election {
     private int ticksLeft;
     private int attempts;
 
-    /** Starts after the inquiry, which found the present term and an index known to be committed. */
-    Election(Self self, long leastIndex, Runnable enterNextTerm) {
+    /** Starts after the inquiry, which found the present term and a test for leaders' logs. */
+    Election(Self self, Predicate<LogPosition> leastLog, Runnable enterNextTerm) {
         this.self = self;
-        this.leastIndex = leastIndex;
+        this.leastLog = leastLog;
         this.enterNextTerm = enterNextTerm;
         this.votedTerm = self.term(); // An earlier incarnation may have.
     }
@@ -70,7 +71,7 @@ final class Election {
         if (canvass.binding() ? votedTerm == self.term() : loyal) {
             return;
         }
-        if (self.log.last().isAfter(canvass.last()) || canvass.last().index() < leastIndex) {
+        if (self.log.last().isAfter(canvass.last()) || !couldLead(canvass.last())) {
             if (!loyal && role() == Role.FOLLOWER) {
                 startTrial(); // The asker has lost the leader too, and this log is the better one.
             }
@@ -120,11 +121,15 @@ final class Election {
         }
     }
 
+    private boolean couldLead(LogPosition last) {
+        return self.isTrusted() || leastLog.test(last);
+    }
+
     private boolean couldWin() {
         Members members = self.members();
         return members.isVoter(self.node)
                 && !self.fetching
-                && self.log.lastIndex() >= leastIndex
+                && couldLead(self.log.last())
                 && (self.isTrusted()
                         ? members.hasMajority(self::reaches)
                         : members.voters().stream().allMatch(self::reaches));

@@ -18,6 +18,7 @@ import braid.wire.Bytes;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -237,7 +238,7 @@ public final class Raft {
     /** Leads alone in a new era with the log as it is, and then grows to these voters. */
     public void forceRecover(List<Integer> voters) {
         check(!self.fetching, "A recovery was forced during a fetch", self.shard);
-        openElections(0);
+        openElections(anyLog -> true);
         enterTerm(Eras.firstTermAfter(term(), self.node));
         self.becomeTrusted();
         leadership = new Leadership(self, Map.of(), Members.of(List.of(self.node)), List.copyOf(voters));
@@ -385,7 +386,7 @@ public final class Raft {
         if (term > term()) {
             self.enterTerm(term);
         }
-        openElections(asking.highestCommit());
+        openElections(asking.leastLog());
         for (int node : asking.asked()) {
             if (self.reaches(node)) {
                 following.poll(node);
@@ -394,9 +395,9 @@ public final class Raft {
         election().hurry();
     }
 
-    private void openElections(long leastIndex) {
+    private void openElections(Predicate<LogPosition> leastLog) {
         inquiry = null;
-        election = new Election(self, leastIndex, () -> enterTerm(term() + 1));
+        election = new Election(self, leastLog, () -> enterTerm(term() + 1));
     }
 
     private void leadIfElected() {

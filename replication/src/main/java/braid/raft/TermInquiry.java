@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /**
  * The first thing a replica does. An earlier incarnation may have voted in terms that this disk has forgotten, so it
@@ -81,9 +82,19 @@ final class TermInquiry {
         return enough && ticks >= PATIENCE_TICKS ? OptionalLong.of(highestTerm + 1) : OptionalLong.empty();
     }
 
-    /** Returns an index that every rightful leader's log reaches. */
-    long highestCommit() {
-        return highestCommit;
+    /**
+     * Returns a test that every rightful leader's log passes, for this replica to use until its own log can be trusted.
+     * The log reaches all that anyone has seen committed. And it is not older than that of a voter who says that this
+     * replica is none: a candidate that still takes it for one would be living in the past.
+     */
+    Predicate<LogPosition> leastLog() {
+        long commit = highestCommit;
+        List<LogPosition> withoutSelf = answers.entrySet().stream()
+                .filter(each -> each.getValue().members().isVoter(each.getKey()))
+                .filter(each -> !each.getValue().members().isVoter(self.node))
+                .map(each -> each.getValue().last())
+                .toList();
+        return last -> last.index() >= commit && withoutSelf.stream().noneMatch(other -> other.isAfter(last));
     }
 
     Iterable<Integer> asked() {

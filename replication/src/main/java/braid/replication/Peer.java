@@ -39,6 +39,7 @@ final class Peer {
     private long token;
     private boolean wanted;
     private boolean heartbeatDue;
+    private long greetingsLeft;
     private int ticksSinceSent = HEARTBEAT_TICKS;
 
     private long incarnation;
@@ -68,6 +69,8 @@ final class Peer {
 
     void tick() {
         ticksSinceSent = Math.min(ticksSinceSent + 1, HEARTBEAT_TICKS);
+        // The answer to a greeting may have gone out before the connection back was up.
+        heartbeatDue |= echo != 0 && !reachable && greetingsLeft-- > 0;
         if (echo != 0 && ++ticksSinceHeard >= SILENT_TICKS) {
             lose();
         }
@@ -92,7 +95,10 @@ final class Peer {
         }
         boolean gap = restarted || message.sequence() != received + 1 || message.token() != echo;
         boolean wasReachable = reachable;
-        heartbeatDue |= message.token() != echo;
+        if (message.token() != echo) {
+            heartbeatDue = true;
+            greetingsLeft = HEARTBEAT_TICKS;
+        }
         incarnation = message.incarnation();
         received = message.sequence();
         echo = message.token();

@@ -1,5 +1,6 @@
 package braid.replication;
 
+import braid.host.Loop;
 import braid.raft.Budgets;
 import braid.raft.Members;
 import braid.replication.ReplicationProtocol.PeerMessage;
@@ -25,6 +26,8 @@ final class Cluster {
     static final int C = 2;
     static final int D = 3;
     static final int E = 4;
+
+    private static final boolean TRACE = Boolean.getBoolean("fuzz.trace");
 
     final World world;
     final Wires wires;
@@ -67,6 +70,7 @@ final class Cluster {
     }
 
     void start(int node) {
+        trace(node, "starts");
         SimHost host = host(node);
         if (nodes.containsKey(node)) {
             host.restart();
@@ -90,6 +94,7 @@ final class Cluster {
 
     /** Cuts the power, which the others can tell only from the silence. */
     void crash(int node) {
+        trace(node, "crashes");
         host(node).crash();
     }
 
@@ -145,6 +150,32 @@ final class Cluster {
 
     void writeMany(int count) {
         IntStream.range(0, count).forEach(i -> write("x".repeat(100) + i));
+    }
+
+    /** Changes the voters, and waits until the change is committed. */
+    void moveTo(Integer... voters) {
+        Members wanted = Members.of(List.of(voters));
+        for (int attempt = 0; attempt < 50 && !history(0).members().equals(wanted); attempt++) {
+            nodesUp().forEach(node -> replicas(node).changeMembers(0, wanted.voters()));
+            run(100);
+        }
+        await(() -> history(0).members().equals(wanted));
+    }
+
+    /** Proposes an entry every few milliseconds through whoever leads, until the timer is cancelled. */
+    Loop.Timer keepWriting(int bytes, long everyMicros) {
+        boolean[] on = {true};
+        world.schedule(0, new Runnable() {
+            @Override
+            public void run() {
+                Ledger leader = leader(0);
+                if (on[0] && leader != null && leader.replica.unappliedBytes() < 20L * bytes) {
+                    leader.propose(Bytes.of(new byte[bytes]));
+                }
+                world.schedule(everyMicros, this);
+            }
+        });
+        return () -> on[0] = false;
     }
 
     /** Waits until all members are trusted and have applied everything. */
@@ -229,6 +260,13 @@ final class Cluster {
         Node node = nodes.get(sent.to());
         if (node != null && node.host.isUp()) {
             node.host.loop().execute(() -> node.replicas.onMessage(sent.from(), sent.message()));
+        }
+    }
+
+    /** Prints an event if {@code -Dfuzz.trace} is set. */
+    void trace(int node, Object event) {
+        if (TRACE) {
+            System.out.println(world.nowMicros() / 1000 + " ms, node " + node + ": " + event);
         }
     }
 

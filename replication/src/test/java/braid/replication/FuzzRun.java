@@ -117,6 +117,7 @@ final class FuzzRun {
             return;
         }
         damaged = node;
+        cluster.trace(node, "loses data");
         stopForAWhile(node, cluster::crash);
         SimDisk disk = cluster.host(node).disk();
         switch (random.nextInt(4)) {

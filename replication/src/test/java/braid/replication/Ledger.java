@@ -72,6 +72,7 @@ final class Ledger implements StateMachine {
     public void onStatusChanged() {
         toldIsLeader = replica.isLeader();
         toldInTouch = replica.isInTouch();
+        cluster.trace(node, cluster.replicas(node).status(replica.shard()));
         if (toldIsLeader) {
             history.onLeading(node, replica.term());
         }

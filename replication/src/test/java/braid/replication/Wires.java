@@ -34,11 +34,16 @@ final class Wires {
     /** The chance of each of loss, repetition and long delay. */
     double mishapChance;
 
+    /** Sees every message as it is sent. */
+    Consumer<Sent> tap = sent -> {};
+
     long messages;
     long parcels;
     private final World world;
     private final Consumer<Sent> receiver;
     private final Set<Direction> cuts = new HashSet<>();
+    private final Map<Direction, Predicate<Parcel.Body>> sieves = new HashMap<>();
+    private final Map<Direction, PeerMessage> lastSent = new HashMap<>();
     private final Map<Direction, Long> lastArrival = new HashMap<>();
     private final Map<Predicate<Sent>, List<Sent>> traps = new LinkedHashMap<>();
 
@@ -64,6 +69,7 @@ final class Wires {
     void heal() {
         cuts.clear();
         traps.clear();
+        sieves.clear();
     }
 
     /** Until {@link #heal}, puts the matching messages in the returned list and does not deliver them. */
@@ -71,11 +77,35 @@ final class Wires {
         return traps.computeIfAbsent(which, unused -> new ArrayList<>());
     }
 
-    void send(int from, int to, PeerMessage message) {
+    /** Until {@link #heal}, takes the matching parcels out of all that one node sends to another. */
+    void sift(int from, int to, Predicate<Parcel.Body> unwanted) {
+        sieves.put(new Direction(from, to), unwanted);
+    }
+
+    /** Sends a parcel that a node did not make, as part of its conversation with another. */
+    void slipIn(int from, int to, Parcel parcel) {
+        PeerMessage last = lastSent.get(new Direction(from, to));
+        long sequence = last.sequence() + 1;
+        send(from, to, new PeerMessage(last.incarnation(), sequence, last.token(), last.echo(), true, List.of(parcel)));
+    }
+
+    long incarnation(int from, int to) {
+        return lastSent.get(new Direction(from, to)).incarnation();
+    }
+
+    void send(int from, int to, PeerMessage whole) {
+        lastSent.put(new Direction(from, to), whole);
+        Predicate<Parcel.Body> unwanted = sieves.getOrDefault(new Direction(from, to), body -> false);
+        List<Parcel> kept = whole.parcels().stream()
+                .filter(parcel -> !unwanted.test(parcel.body()))
+                .toList();
+        PeerMessage message = new PeerMessage(
+                whole.incarnation(), whole.sequence(), whole.token(), whole.echo(), whole.wanted(), kept);
         messages++;
         parcels += message.parcels().size();
         Bytes encoded = Records.encode(PeerMessage.class, message);
         Sent sent = new Sent(from, to, Records.decode(PeerMessage.class, encoded));
+        tap.accept(sent);
         for (var trap : traps.entrySet()) {
             if (trap.getKey().test(sent)) {
                 trap.getValue().add(sent);

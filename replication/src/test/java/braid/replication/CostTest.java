@@ -1,0 +1,108 @@
+package braid.replication;
+
+import static braid.replication.Cluster.A;
+import static braid.replication.Cluster.B;
+import static braid.replication.Cluster.C;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.wire.Bytes;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What replication costs in messages, syncs and disk. All times are simulated. */
+class CostTest {
+    private static final List<Integer> NODES = List.of(A, B, C);
+
+    @Test
+    void idleShardsAreSilentAndNodesBeatFiveTimesASecond() {
+        Cluster cluster = withShards(30);
+        long messages = cluster.wires.messages;
+        long parcels = cluster.wires.parcels;
+        long syncs = syncs(cluster);
+        cluster.run(10_000);
+
+        assertThat(cluster.wires.parcels).isEqualTo(parcels);
+        assertThat(cluster.wires.messages - messages).isEqualTo(6 * 5 * 10);
+        assertThat(syncs(cluster)).isEqualTo(syncs);
+    }
+
+    @Test
+    void aTickCostsANodeOneSyncAndTwoMessagesForEachPeer() {
+        Cluster cluster = withShards(6);
+        long messages = cluster.wires.messages;
+        long syncs = syncs(cluster);
+        int ticks = 200;
+        for (int tick = 0; tick < ticks; tick++) {
+            for (int node : NODES) {
+                cluster.world.schedule(cluster.world.random().nextLong(400), () -> {
+                    cluster.ledger(node, node).propose(Bytes.utf8("order"));
+                    cluster.ledger(node, node + 3).propose(Bytes.utf8("order"));
+                });
+            }
+            cluster.run(10);
+        }
+
+        assertThat(syncs(cluster) - syncs).isBetween(3L * ticks, 3L * ticks + 10);
+        assertThat(cluster.wires.messages - messages).isBetween(12L * ticks, 12L * ticks + 20);
+    }
+
+    @Test
+    void aLoneWriteIsSyncedAtOnce() {
+        Cluster cluster = withShards(6);
+        cluster.host(A).disk().setSyncTime(Duration.ofNanos(100_000));
+        long syncs = cluster.host(A).disk().syncs();
+        cluster.ledger(A).propose(Bytes.utf8("order"));
+        cluster.world.runFor(500);
+
+        assertThat(cluster.host(A).disk().syncs()).isEqualTo(syncs + 1);
+    }
+
+    @Test
+    void aFollowerHearsOfACommitAtOnceOnlyIfItAsks() {
+        Cluster cluster = Cluster.of(3, 3);
+        cluster.ledger(B).replica.wantPromptCommits(true);
+        cluster.run(100);
+        cluster.write("order");
+        long index = cluster.ledger(A).applied;
+
+        assertThat(cluster.millisUntil(() -> cluster.ledger(B).applied == index))
+                .isZero();
+        assertThat(cluster.millisUntil(() -> cluster.ledger(C).applied == index))
+                .isBetween(20L, 50L);
+    }
+
+    @Test
+    void theJournalStaysShortBesideAnIdleShardAndKeepsIt() {
+        Cluster cluster = Cluster.of(3, 3);
+        cluster.createShard(1, NODES);
+        cluster.await(() -> cluster.hasAgreed(1));
+        cluster.leader(1).propose(Bytes.utf8("long ago"));
+        cluster.writeMany(5_000);
+
+        assertThat(cluster.host(A).disk().usedBytes()).isLessThan(12L * cluster.segmentBytes);
+        NODES.forEach(cluster::crash);
+        NODES.forEach(cluster::start);
+        cluster.await(() -> cluster.hasAgreed(0) && cluster.hasAgreed(1));
+        assertThat(cluster.history(1).contains("long ago")).isTrue();
+    }
+
+    /** Returns three nodes that take turns to lead the shards. */
+    private static Cluster withShards(int count) {
+        Cluster cluster = new Cluster(1, 3);
+        cluster.segmentBytes = 1 << 20;
+        cluster.checkpointEvery = Integer.MAX_VALUE;
+        cluster.found(3);
+        for (int shard = 1; shard < count; shard++) {
+            cluster.createShard(shard, List.of(shard % 3, (shard + 1) % 3, (shard + 2) % 3));
+        }
+        cluster.run(1_000);
+        return cluster;
+    }
+
+    private static long syncs(Cluster cluster) {
+        return NODES.stream()
+                .mapToLong(node -> cluster.host(node).disk().syncs())
+                .sum();
+    }
+}
