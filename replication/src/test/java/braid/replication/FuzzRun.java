@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
 final class FuzzRun {
     private static final int NODES = 6;
     private static final int SHARDS = 3;
-    private static final int FAULTS = 60;
+    private static final int FAULTS = 50;
     private static final int NOBODY = -1;
 
     private final Cluster cluster;
@@ -70,7 +70,7 @@ final class FuzzRun {
         int other = random.nextInt(NODES);
         int shard = random.nextInt(SHARDS);
         SimHost host = cluster.host(node);
-        switch (random.nextInt(22)) {
+        switch (random.nextInt(26)) {
             case 0 -> stopForAWhile(node, cluster::crash);
             case 1 -> stopForAWhile(node, cluster::kill);
             case 2 -> stopForAWhile(node, each -> host.crashAfterDiskOperations(random.nextInt(4)));
@@ -86,12 +86,41 @@ final class FuzzRun {
             case 12 -> forAWhile(() -> host.disk().fill(0), host.disk()::makeRoom);
             case 13 -> host.disk().setSyncTime(Duration.ofMillis(1L << random.nextInt(8)));
             case 14 -> backups.put(node, host.disk().copy());
-            case 15, 16 -> loseData(damaged == NOBODY ? node : damaged);
+            case 15, 16 -> loseData(damaged == NOBODY ? node : damaged, someMicros());
             case 17 -> cluster.reportLost(node, other);
             case 18 -> forEachRunning(each -> cluster.replicas(each).transferLeadership(shard, other));
             case 19, 20 -> wanted.set(shard, hasWantedMembers(shard) ? someVoters() : wanted.get(shard));
+            case 21, 22, 23, 24 -> ambush(shard);
             default -> varyDetails(node, shard);
         }
+    }
+
+    /**
+     * Aims at the case that chance seldom finds: one voter is left out while the others go on, one of those loses its
+     * data, and then the sides change, so that the two that know least are together.
+     */
+    private void ambush(int shard) {
+        List<Integer> voters = cluster.history(shard).members().voters();
+        int leftOut = voters.get(random.nextInt(voters.size()));
+        int victim = voters.contains(damaged) ? damaged : voters.get(random.nextInt(voters.size()));
+        if (victim == leftOut || (damaged != NOBODY && damaged != victim)) {
+            return;
+        }
+        cluster.wires.heal();
+        cluster.run(random.nextInt(500));
+        backups.put(victim, cluster.host(victim).disk().copy());
+        cluster.isolate(leftOut);
+        if (random.nextBoolean()) {
+            cluster.host(leftOut).pause();
+        }
+        cluster.run(random.nextInt(1_200));
+        loseData(victim, random.nextLong(20_000));
+        cluster.wires.join(leftOut, victim);
+        cluster.run(random.nextInt(300));
+        cluster.host(leftOut).resume();
+        cluster.run(random.nextInt(300));
+        voters.stream().filter(node -> node != victim && node != leftOut).forEach(cluster::isolate);
+        cluster.run(random.nextInt(1_500));
     }
 
     private void varyDetails(int node, int shard) {
@@ -109,7 +138,7 @@ final class FuzzRun {
         }
     }
 
-    private void loseData(int node) {
+    private void loseData(int node, long downMicros) {
         // Until a shard has been led, a blank disk cannot be told from a founder's.
         if (!losesDisks
                 || !IntStream.range(0, SHARDS)
@@ -118,7 +147,10 @@ final class FuzzRun {
         }
         damaged = node;
         cluster.trace(node, "loses data");
-        stopForAWhile(node, cluster::crash);
+        if (cluster.host(node).isUp()) {
+            cluster.crash(node);
+            cluster.world.schedule(downMicros, () -> restart(node));
+        }
         SimDisk disk = cluster.host(node).disk();
         switch (random.nextInt(4)) {
             case 0 -> disk.wipe();
@@ -143,7 +175,11 @@ final class FuzzRun {
 
     private void forAWhile(Runnable begin, Runnable end) {
         begin.run();
-        cluster.world.schedule(random.nextLong(1L << random.nextInt(10, 22)), end);
+        cluster.world.schedule(someMicros(), end);
+    }
+
+    private long someMicros() {
+        return random.nextLong(1L << random.nextInt(10, 22));
     }
 
     private void write() {
