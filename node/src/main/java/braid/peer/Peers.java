@@ -3,6 +3,7 @@ package braid.peer;
 import static java.util.Objects.requireNonNull;
 
 import braid.catalog.Catalog;
+import braid.catalog.CatalogCopy;
 import braid.host.Loop;
 import braid.link.Futures;
 import braid.link.Link;
@@ -51,6 +52,9 @@ public final class Peers {
     public @Nullable Link to(int node) {
         Peer peer = peers.computeIfAbsent(node, key -> new Peer());
         peer.usedAt = loop.nowMicros();
+        if (peer.link != null && isSomeoneElse(node, peer.link)) {
+            peer.link.close();
+        }
         if (peer.link == null && peer.usedAt >= peer.redialAt) {
             dial(node, peer);
         }
@@ -81,6 +85,11 @@ public final class Peers {
     /** Calls back each time a link to a node breaks or falls silent. */
     public void onLost(IntConsumer listener) {
         lostListeners.add(listener);
+    }
+
+    /** An address can pass from one node to another. A founder's address is dialled before its node is known. */
+    private static boolean isSomeoneElse(int node, Link link) {
+        return link.remote() != null && link.node() != node && node < CatalogCopy.FIRST_SEED;
     }
 
     private void dial(int node, Peer peer) {
