@@ -35,11 +35,14 @@ final class Cache<K, V> {
         bytes += valueBytes;
         for (Iterator<Slot<V>> oldestFirst = slots.values().iterator(); oldestFirst.hasNext(); ) {
             Slot<V> oldest = oldestFirst.next();
-            if (bytes <= capacityBytes && lookUps - oldest.lastLookUp < PATIENCE) {
+            if (lookUps - oldest.lastLookUp >= PATIENCE) {
+                oldestFirst.remove();
+            } else if (bytes <= capacityBytes) {
                 break;
             }
             bytes -= oldest.bytes;
-            oldestFirst.remove();
+            oldest.bytes = 0;
+            oldest.value = null; // The key stays for a while, so that its reader still counts for a share.
         }
     }
 
@@ -50,14 +53,16 @@ final class Cache<K, V> {
         }
     }
 
-    /** Returns the size that each value could have if there were one more. */
+    /** Returns the size at which the values of all the keys in use, and of one more, would fit. */
     long fairShareBytes() {
         return capacityBytes / (slots.size() + 1);
     }
 
     private static final class Slot<V> {
-        final V value;
-        final long bytes;
+        @Nullable
+        V value;
+
+        long bytes;
         long lastLookUp;
 
         Slot(V value, long bytes, long lastLookUp) {

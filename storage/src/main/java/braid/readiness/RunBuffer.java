@@ -26,13 +26,16 @@ final class RunBuffer {
     private final Arena arena = new Arena();
     private long[] rows = new long[0];
     private byte[][] arrays = new byte[0][];
+    /** The number of the run in row 0, of the first that is kept, and of the next to come. */
+    private long base;
+
     private long first;
     private long end;
 
     /** Copies a run in, and returns its number. */
     long add(long stamp, long partition, long firstSequence, int count, Bytes changes, long previous) {
         if (index(end) == arrays.length) {
-            dropBefore(first);
+            reallocate();
         }
         Bytes copy = arena.copy(changes);
         arrays[index(end)] = copy.array();
@@ -82,13 +85,21 @@ final class RunBuffer {
         return low;
     }
 
-    /** Keeps the runs from this one on, with room for as many again. */
     void dropBefore(long run) {
-        int from = index(run);
-        int to = from + 2 * (int) (end - run) + 8;
+        Arrays.fill(arrays, index(first), index(run), null);
+        first = run;
+        if (first - base >= end - first) {
+            reallocate();
+        }
+    }
+
+    /** Moves the kept runs to the front of new arrays, with room for as many again. */
+    private void reallocate() {
+        int from = index(first);
+        int to = from + 2 * (int) (end - first) + 8;
         rows = Arrays.copyOfRange(rows, from * ROW, to * ROW);
         arrays = Arrays.copyOfRange(arrays, from, to);
-        first = run;
+        base = first;
     }
 
     private long field(long run, int field) {
@@ -96,6 +107,6 @@ final class RunBuffer {
     }
 
     private int index(long run) {
-        return (int) (run - first);
+        return (int) (run - base);
     }
 }
