@@ -31,23 +31,25 @@ public final class LiveLogs {
         this.visits = visits;
         this.readiness = readiness;
         for (Position tip : tips) {
-            advance(tip.stamp(), tip.partition()).lastSequence = tip.sequence();
+            moveTip(logOf(tip.partition()), tip.stamp(), tip.sequence());
         }
         forgottenThrough = lastStamp;
     }
 
     /** Adds the shard's next run in stream order, and returns its first sequence number. */
     public long append(long stamp, long partition, int count, Bytes changes) {
-        PartitionLog log = advance(stamp, partition);
+        PartitionLog log = logOf(partition);
         long firstSequence = log.lastSequence + 1;
-        log.lastSequence += count;
-        log.newestRun = runs.add(stamp, partition, firstSequence, count, changes, log.newestRun);
+        log.newestRun = runs.add(log, stamp, count, changes);
+        moveTip(log, stamp, log.lastSequence + count);
         return firstSequence;
     }
 
     /** Returns whether memory has all of these partitions' changes after a position, as it does if there are none. */
     public boolean covers(PartitionSet partitions, Position after) {
-        return after.completeStamp() >= forgottenThrough || !readiness.isAnyReadyAfter(after, partitions);
+        long stamp = after.completeStamp();
+        return stamp >= forgottenThrough
+                || !readiness.anyReadyAfter(after, partitions, log -> runs.lastDroppedStamp(log) > stamp);
     }
 
     /** Offers the runs after a position that memory {@link #covers}, visiting only the partitions that have some. */
@@ -111,19 +113,19 @@ public final class LiveLogs {
         }
     }
 
-    private PartitionLog advance(long stamp, long partition) {
-        if (stamp < lastStamp || (stamp == lastStamp && partition < lastPartition)) {
-            check(false, "a run is out of stream order", stamp, partition, lastStamp, lastPartition);
+    private PartitionLog logOf(long partition) {
+        return logs.computeIfAbsent(partition, (long id) -> new PartitionLog(id));
+    }
+
+    private void moveTip(PartitionLog log, long stamp, long sequence) {
+        if (stamp < lastStamp || (stamp == lastStamp && log.partition < lastPartition)) {
+            throw new IllegalStateException("A run is out of stream order: stamp %d, partition %d follows %d, %d"
+                    .formatted(stamp, log.partition, lastStamp, lastPartition));
         }
         lastStamp = stamp;
-        lastPartition = partition;
-        PartitionLog log = logs.get(partition);
-        if (log == null) {
-            log = new PartitionLog(partition);
-            logs.put(partition, log);
-        }
+        lastPartition = log.partition;
         log.lastStamp = stamp;
+        log.lastSequence = sequence;
         readiness.onChanged(log);
-        return log;
     }
 }

@@ -5,6 +5,7 @@ import braid.model.Position;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,11 +35,23 @@ final class ReadinessSet {
 
     /** Returns exactly those of the wanted partitions that have a change after a position. */
     List<PartitionLog> readyAfter(Position position, PartitionSet wanted) {
-        return readyAfter(position, wanted, Integer.MAX_VALUE);
+        List<PartitionLog> ready = new ArrayList<>();
+        for (PartitionLog log = newest; log != null && log.changedAfter(position); log = log.older) {
+            if (wanted.contains(log.partition)) {
+                ready.add(log);
+            }
+        }
+        return ready;
     }
 
-    boolean isAnyReadyAfter(Position position, PartitionSet wanted) {
-        return !readyAfter(position, wanted, 1).isEmpty();
+    /** Returns whether any of those passes a test, without walking further than it must. */
+    boolean anyReadyAfter(Position position, PartitionSet wanted, Predicate<PartitionLog> test) {
+        for (PartitionLog log = newest; log != null && log.changedAfter(position); log = log.older) {
+            if (wanted.contains(log.partition) && test.test(log)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Returns the position of each partition's last change, in stream order. */
@@ -64,18 +77,5 @@ final class ReadinessSet {
         }
         log.newer = null;
         log.older = null;
-    }
-
-    private List<PartitionLog> readyAfter(Position position, PartitionSet wanted, int atMost) {
-        List<PartitionLog> ready = new ArrayList<>();
-        for (PartitionLog log = newest; log != null && log.changedAfter(position); log = log.older) {
-            if (wanted.contains(log.partition)) {
-                ready.add(log);
-                if (ready.size() == atMost) {
-                    break;
-                }
-            }
-        }
-        return ready;
     }
 }

@@ -21,7 +21,8 @@ final class RunBuffer {
     private static final int COUNT = 3;
     private static final int OFFSET_AND_LENGTH = 4;
     private static final int PREVIOUS = 5;
-    private static final int ROW = 6;
+    private static final int PREVIOUS_STAMP = 6;
+    private static final int ROW = 7;
 
     private final Arena arena = new Arena();
     private long[] rows = new long[0];
@@ -32,8 +33,8 @@ final class RunBuffer {
     private long first;
     private long end;
 
-    /** Copies a run in, and returns its number. */
-    long add(long stamp, long partition, long firstSequence, int count, Bytes changes, long previous) {
+    /** Copies in the run that comes next in a partition's log, and returns its number. */
+    long add(PartitionLog log, long stamp, int count, Bytes changes) {
         if (index(end) == arrays.length) {
             reallocate();
         }
@@ -41,11 +42,12 @@ final class RunBuffer {
         arrays[index(end)] = copy.array();
         int row = index(end) * ROW;
         rows[row + STAMP] = stamp;
-        rows[row + PARTITION] = partition;
-        rows[row + FIRST_SEQUENCE] = firstSequence;
+        rows[row + PARTITION] = log.partition;
+        rows[row + FIRST_SEQUENCE] = log.lastSequence + 1;
         rows[row + COUNT] = count;
         rows[row + OFFSET_AND_LENGTH] = (long) copy.offset() << 32 | copy.length();
-        rows[row + PREVIOUS] = previous;
+        rows[row + PREVIOUS] = log.newestRun;
+        rows[row + PREVIOUS_STAMP] = log.lastStamp;
         return end++;
     }
 
@@ -62,6 +64,15 @@ final class RunBuffer {
     /** Returns the number of the same partition's run before this one, which may have been dropped. */
     long previous(long run) {
         return field(run, PREVIOUS);
+    }
+
+    /** Returns the stamp of a partition's last run that is not in the buffer, or 0. */
+    long lastDroppedStamp(PartitionLog log) {
+        long stamp = log.lastStamp;
+        for (long run = log.newestRun; run >= first; run = previous(run)) {
+            stamp = field(run, PREVIOUS_STAMP);
+        }
+        return stamp;
     }
 
     /** Returns the number that the next run will get. */

@@ -36,6 +36,16 @@ class HistoryTest {
     }
 
     @Test
+    void norDoesALiveReaderWhosePartitionWasQuietForManyWindows() {
+        Position after = Position.endOf(shard.write(QUIET));
+        shard.writeWindows(10, BUSY);
+        shard.write(QUIET);
+
+        assertThat(shard.logs.read(PartitionSet.of(QUIET), after, shard.stamp, 1000))
+                .isCompletedWithValueMatching(slice -> slice.runs().size() == 1);
+    }
+
+    @Test
     void aQuietTablesReaderDoesNotPayForItsBusyNeighbours() {
         TestingShard shard = new TestingShard(1, 64);
         for (int window = 0; window < 130; window++) {
