@@ -6,10 +6,15 @@ import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Limits;
 import braid.wire.ByteWriter;
+import braid.wire.Bytes;
+import com.fasterxml.jackson.core.JsonParser;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Reads changes, one a line. Lines are cut before they are decoded, so that their length has a bound in bytes. */
@@ -30,11 +35,27 @@ public final class ChangeLines {
         this.in = in;
     }
 
+    /** Reads a text that is in memory. It may also be one change that is spread over several lines. */
+    public static List<ChangeInput> readAll(Bytes text, int most) throws IOException {
+        if (isOneDocument(text)) {
+            return List.of(ChangeParser.parse(decode(text)));
+        }
+        ChangeLines lines = new ChangeLines(new ByteArrayInputStream(text.array(), text.offset(), text.length()));
+        List<ChangeInput> changes = new ArrayList<>();
+        for (ChangeInput change = lines.next(); change != null; change = lines.next()) {
+            if (changes.size() == most) {
+                throw new BraidException(ErrorCode.TOO_LARGE, "Send at most " + most + " changes at once.");
+            }
+            changes.add(change);
+        }
+        return changes;
+    }
+
     /** Returns the next change, or null at the end. A bad line throws a {@link BraidException} with its number. */
     public @Nullable ChangeInput next() throws IOException {
         try {
             while (readLine()) {
-                String text = decodeLine();
+                String text = decode(line.view());
                 if (!text.isBlank()) {
                     return ChangeParser.parse(text);
                 }
@@ -74,10 +95,18 @@ public final class ChangeLines {
         return limit > 0;
     }
 
-    private String decodeLine() {
+    private static boolean isOneDocument(Bytes text) {
+        try (JsonParser parser = Json.FACTORY.createParser(text.array(), text.offset(), text.length())) {
+            return parser.nextToken() != null && parser.skipChildren().nextToken() == null;
+        } catch (IOException notEvenThat) {
+            return false;
+        }
+    }
+
+    private static String decode(Bytes bytes) {
         try {
             String text = UTF_8.newDecoder()
-                    .decode(ByteBuffer.wrap(line.view().array(), 0, line.size()))
+                    .decode(ByteBuffer.wrap(bytes.array(), bytes.offset(), bytes.length()))
                     .toString();
             return text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text;
         } catch (CharacterCodingException e) {

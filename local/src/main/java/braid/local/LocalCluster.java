@@ -1,5 +1,6 @@
 package braid.local;
 
+import braid.client.BraidClient;
 import braid.host.real.Address;
 import braid.host.real.FolderLock;
 import braid.model.BraidException;
@@ -29,6 +30,7 @@ public final class LocalCluster implements AutoCloseable {
     public static final int MAX_NODES = 1000;
 
     private static final Duration PATIENCE = Duration.ofMinutes(2);
+    private static final Duration READY_ATTEMPT = Duration.ofSeconds(1);
     private static final long POLL_NANOS = 10_000_000;
 
     private final Path folder;
@@ -186,13 +188,22 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
-    /** Waits until every shard takes writes, as after the start of nodes that were all down. */
+    /** Waits until every node is up and trusted, and every shard has its preferred leader. */
     public void awaitReady() {
-        try (Probe probe = new Probe(servers())) {
-            await("the cluster to take writes", () -> {
-                nodes.forEach(LocalNode::requireNoCrash);
-                return probe.isReady();
-            });
+        try (BraidClient client =
+                BraidClient.builder().servers(servers()).timeout(READY_ATTEMPT).build()) {
+            long deadline = System.nanoTime() + PATIENCE.toNanos();
+            while (true) {
+                try {
+                    client.await(client.admin().awaitReady());
+                    return;
+                } catch (BraidException notReady) {
+                    nodes.forEach(LocalNode::requireNoCrash);
+                    if (!notReady.isRetryable() || System.nanoTime() - deadline > 0) {
+                        throw notReady;
+                    }
+                }
+            }
         }
     }
 

@@ -40,8 +40,7 @@ public final class Server implements AutoCloseable {
     private Server(Configuration file) {
         this.file = file;
         this.config = Settings.nodeConfig(file);
-        NetworkOptions network = NetworkOptions.DEFAULT.withMaxConnections(
-                file.get(Settings.MAX_CONNECTIONS).orElse(NetworkOptions.DEFAULT.maxConnections()));
+        NetworkOptions network = NetworkOptions.DEFAULT.withMaxConnections(Settings.maxConnectionsIn(file));
         Path data = file.resolve(file.require(Settings.DATA));
         this.host = RealHost.start("node", data, network, failure::completeExceptionally);
     }

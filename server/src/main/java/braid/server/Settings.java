@@ -4,6 +4,7 @@ import braid.config.NodeConfig;
 import braid.config.NodeConfig.Policy;
 import braid.config.NodeConfig.Tuning;
 import braid.host.real.Address;
+import braid.host.real.NetworkOptions;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -33,6 +34,8 @@ public final class Settings {
     public static final Setting<Long> RETENTION_SIZE = define("retention.size", Values::bytes);
     public static final Setting<Duration> REPLACE_AFTER = define("replace.after", Values::positiveDuration);
     public static final DoorSettings HTTP = defineDoor("http", 1);
+    public static final Setting<List<String>> HTTP_HOSTS = define("http.hosts", Values::list);
+    public static final Setting<List<String>> HTTP_ORIGINS = define("http.origins", Values::origins);
     public static final DoorSettings KAFKA = defineDoor("kafka", 2);
     public static final Setting<Integer> MAX_CONNECTIONS = define("max.connections", Values.between(16, 1_000_000));
     public static final Setting<Duration> TICK = define("tuning.tick", Values::positiveDuration);
@@ -66,6 +69,11 @@ public final class Settings {
     }
 
     private Settings() {}
+
+    /** Returns how many connections each of the node's ports takes. */
+    public static int maxConnectionsIn(Configuration file) {
+        return file.get(MAX_CONNECTIONS).orElse(NetworkOptions.DEFAULT.maxConnections());
+    }
 
     static Address listenIn(Configuration file) {
         return file.get(LISTEN).orElse(DEFAULT_LISTEN);

@@ -75,10 +75,21 @@ public final class Values {
         }
     }
 
+    public static List<String> list(String text) {
+        return Arrays.stream(text.split(",", -1)).map(String::strip).toList();
+    }
+
     public static List<Address> addresses(String text) {
-        return Arrays.stream(text.split(",", -1))
-                .map(part -> Address.parse(part.strip()))
-                .toList();
+        return list(text).stream().map(Address::parse).toList();
+    }
+
+    static List<String> origins(String text) {
+        for (String origin : list(text)) {
+            if (!origin.matches("https?://[^/\\s*A-Z]+")) {
+                throw not(origin, "an origin, such as https://app.example:8443, in lower case and with no path");
+            }
+        }
+        return list(text);
     }
 
     static Optional<Address> addressOrOff(String text) {

@@ -1,0 +1,209 @@
+package braid.http;
+
+import braid.client.Scan;
+import braid.json.ChangeWriter;
+import braid.model.BraidException;
+import braid.model.Cursor;
+import braid.model.HandOff;
+import braid.model.Position;
+import braid.wire.Bytes;
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/** The three forms in which changes are sent. Each wraps the same JSON of a change. */
+abstract sealed class Answer {
+    final Exchange exchange;
+    final Buffer buffer = new Buffer();
+    final ChangeWriter writer = new ChangeWriter(buffer);
+    final JsonGenerator json = writer.generator();
+
+    private Answer(Exchange exchange) throws IOException {
+        this.exchange = exchange;
+    }
+
+    static Answer in(Query query, Exchange exchange) throws IOException {
+        return switch (query.format()) {
+            case PAGE -> new Page(exchange);
+            case LINES -> new Lines(exchange, query.progress());
+            case EVENTS -> new Events(exchange);
+        };
+    }
+
+    abstract void change(Scan change, int stream, Cursor cursor) throws IOException;
+
+    /** Says that all up to a cursor has been given, and sends what a stream has gathered. */
+    abstract void progress(Cursor cursor) throws IOException;
+
+    abstract void end(Cursor cursor, boolean finished, @Nullable HandOff handOff) throws IOException;
+
+    abstract void fail(BraidException refusal) throws IOException;
+
+    final int bytes() {
+        return buffer.size() + json.getOutputBuffered();
+    }
+
+    final void send(Query.Format format) throws IOException {
+        json.flush();
+        exchange.send(format.type, buffer.view());
+        buffer.reset();
+    }
+
+    /** Writes the fields that say where the reader is. Only {@code resume} leads past a hand-off. */
+    final void writePlace(Cursor cursor, boolean finished, @Nullable HandOff handOff) throws IOException {
+        json.writeStringField("cursor", cursor.toString());
+        json.writeStringField(
+                "complete_through", ChangeWriter.time(cursor.position().completeStamp()));
+        json.writeBooleanField("finished", finished);
+        if (handOff != null) {
+            Position passed = Position.passed(handOff.stamp());
+            json.writeObjectFieldStart("hand_off");
+            json.writeNumberField("layout", handOff.layout());
+            json.writeFieldName("givers");
+            json.writeArray(
+                    handOff.givers().stream().mapToInt(Integer::intValue).toArray(),
+                    0,
+                    handOff.givers().size());
+            json.writeNumberField("streams", handOff.streams());
+            json.writeBooleanField("retired", handOff.retired());
+            json.writeStringField(
+                    "resume",
+                    new Cursor(cursor.feedIdentity(), cursor.stream(), passed, cursor.recoveries()).toString());
+            json.writeEndObject();
+        }
+    }
+
+    final void writePlaceObject(Cursor cursor, boolean finished, @Nullable HandOff handOff) throws IOException {
+        json.writeStartObject();
+        writePlace(cursor, finished, handOff);
+        json.writeEndObject();
+    }
+
+    /** One JSON document, for a long poll. */
+    private static final class Page extends Answer {
+        Page(Exchange exchange) throws IOException {
+            super(exchange);
+            json.writeStartObject();
+            json.writeArrayFieldStart("changes");
+        }
+
+        @Override
+        void change(Scan change, int stream, Cursor cursor) throws IOException {
+            writer.write(change, stream, cursor.toString());
+        }
+
+        @Override
+        void progress(Cursor cursor) {}
+
+        @Override
+        void end(Cursor cursor, boolean finished, @Nullable HandOff handOff) throws IOException {
+            json.writeEndArray();
+            writePlace(cursor, finished, handOff);
+            json.writeEndObject();
+            json.writeRaw('\n');
+            json.flush();
+            exchange.reply(HttpResponseStatus.OK, Exchange.JSON, buffer.toByteArray());
+        }
+
+        @Override
+        void fail(BraidException refusal) {
+            exchange.fail(refusal);
+        }
+    }
+
+    /** A line for each change, as {@code tail --json} prints. */
+    private static final class Lines extends Answer {
+        private final boolean showsProgress;
+
+        Lines(Exchange exchange, boolean showsProgress) throws IOException {
+            super(exchange);
+            this.showsProgress = showsProgress;
+        }
+
+        @Override
+        void change(Scan change, int stream, Cursor cursor) throws IOException {
+            writer.write(change, stream, cursor.toString());
+            json.writeRaw('\n');
+        }
+
+        @Override
+        void progress(Cursor cursor) throws IOException {
+            sendWithPlace(cursor, false, null);
+        }
+
+        @Override
+        void end(Cursor cursor, boolean finished, @Nullable HandOff handOff) throws IOException {
+            sendWithPlace(cursor, finished, handOff);
+            exchange.finish();
+        }
+
+        @Override
+        void fail(BraidException refusal) throws IOException {
+            if (exchange.isStreaming()) {
+                json.writeRaw(Refusals.json(refusal) + "\n");
+                send(Query.Format.LINES);
+            }
+            exchange.fail(refusal);
+        }
+
+        private void sendWithPlace(Cursor cursor, boolean finished, @Nullable HandOff handOff) throws IOException {
+            if (showsProgress || handOff != null) {
+                writePlaceObject(cursor, finished, handOff);
+                json.writeRaw('\n');
+            }
+            send(Query.Format.LINES);
+        }
+    }
+
+    /** Server-sent events whose ids are cursors, so that a browser resumes by itself. */
+    private static final class Events extends Answer {
+        Events(Exchange exchange) throws IOException {
+            super(exchange);
+            json.writeRaw("retry: 1000\n\n");
+        }
+
+        @Override
+        void change(Scan change, int stream, Cursor cursor) throws IOException {
+            String id = cursor.toString();
+            json.writeRaw("id: " + id + "\ndata: ");
+            writer.write(change, stream, id);
+            json.writeRaw("\n\n");
+        }
+
+        /** An id with no data raises no event, but moves the place at which the browser would resume. */
+        @Override
+        void progress(Cursor cursor) throws IOException {
+            json.writeRaw("id: " + cursor + "\n\n");
+            send(Query.Format.EVENTS);
+        }
+
+        @Override
+        void end(Cursor cursor, boolean finished, @Nullable HandOff handOff) throws IOException {
+            json.writeRaw("id: " + cursor + "\nevent: " + (handOff == null ? "end" : "hand_off") + "\ndata: ");
+            writePlaceObject(cursor, finished, handOff);
+            json.writeRaw("\n\n");
+            send(Query.Format.EVENTS);
+            exchange.finish();
+        }
+
+        /** A browser gives up for good on any status but 200, so that is what passing trouble gets. */
+        @Override
+        void fail(BraidException refusal) throws IOException {
+            if (exchange.isStreaming() || refusal.isRetryable()) {
+                json.writeRaw("event: failure\ndata: " + Refusals.json(refusal) + "\n\n");
+                send(Query.Format.EVENTS);
+                exchange.finish();
+            } else {
+                exchange.fail(refusal);
+            }
+        }
+    }
+
+    private static final class Buffer extends ByteArrayOutputStream {
+        Bytes view() {
+            return new Bytes(buf, 0, count);
+        }
+    }
+}

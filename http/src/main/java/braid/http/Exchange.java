@@ -1,0 +1,276 @@
+package braid.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import braid.client.BraidClient;
+import braid.json.Json;
+import braid.link.Futures;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.wire.Bytes;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One request and its answer. Used only on the door's loop. Once it has ended, whatever is sent is dropped. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel, which is heard of.
+final class Exchange {
+    static final String JSON = "application/json";
+
+    private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
+
+    /** A step towards the answer. */
+    interface Step {
+        void run() throws IOException;
+    }
+
+    private final Site site;
+    private final Channel channel;
+    private final HttpRequest request;
+    private final Bytes body;
+    private final Runnable onAnswered;
+    private final HttpHeaders headers = new DefaultHttpHeaders();
+    private final List<Runnable> endListeners = new ArrayList<>();
+    private Map<String, List<String>> query = Map.of();
+    private String path = "";
+    private String name = "";
+    private Step onWritable = () -> {};
+    private boolean keepAlive;
+    private boolean streaming;
+    private boolean ended;
+
+    Exchange(Site site, Channel channel, HttpRequest request, Bytes body, Runnable onAnswered) {
+        this.site = site;
+        this.channel = channel;
+        this.request = request;
+        this.body = body;
+        this.onAnswered = onAnswered;
+        this.keepAlive =
+                HttpUtil.isKeepAlive(request) && request.protocolVersion().equals(HttpVersion.HTTP_1_1);
+        headers.set(HttpHeaderNames.CACHE_CONTROL, "no-store").set("X-Content-Type-Options", "nosniff");
+    }
+
+    static BraidException invalid(String message) {
+        return new BraidException(ErrorCode.INVALID_ARGUMENT, message);
+    }
+
+    BraidClient client() {
+        return site.client;
+    }
+
+    HttpMethod method() {
+        return request.method();
+    }
+
+    String path() {
+        return path;
+    }
+
+    /** Returns the part of the path that names a table, a feed or a group. */
+    String name() {
+        return name;
+    }
+
+    Bytes body() {
+        return body;
+    }
+
+    Optional<String> header(CharSequence header) {
+        return Optional.ofNullable(request.headers().get(header)).filter(value -> !value.isEmpty());
+    }
+
+    <T> Optional<T> parameter(String parameter, Function<String, T> parser) {
+        try {
+            return query.getOrDefault(parameter, List.of()).stream().findAny().map(parser);
+        } catch (BraidException bad) {
+            throw new BraidException(bad.code(), "Parameter " + parameter + ": " + bad.getMessage());
+        }
+    }
+
+    /** Returns the headers that the answer will have. */
+    HttpHeaders headers() {
+        return headers;
+    }
+
+    /** Runs a step. A refusal becomes the answer, and so does a bug, since it concerns only this request. */
+    void attempt(Step step) {
+        try {
+            step.run();
+        } catch (IOException | RuntimeException e) {
+            fail(e);
+        }
+    }
+
+    /** Answers with a result as JSON, when it comes. */
+    void reply(HttpResponseStatus status, CompletableFuture<?> result) {
+        result.whenComplete((value, failure) -> site.loop.execute(() -> {
+            if (failure == null) {
+                attempt(() -> reply(status, JSON, (Json.write(value) + "\n").getBytes(UTF_8)));
+            } else {
+                fail(failure);
+            }
+        }));
+    }
+
+    void reply(HttpResponseStatus status, String type, byte[] content) {
+        if (!ended) {
+            var response = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(content));
+            HttpUtil.setContentLength(response, content.length);
+            finishWith(withHeaders(response, type));
+        }
+    }
+
+    void refuse(HttpResponseStatus status, BraidException refusal) {
+        if (streaming) {
+            breakOff();
+        } else {
+            Refusals.addRetryHint(headers, refusal);
+            reply(status, JSON, (Refusals.json(refusal) + "\n").getBytes(UTF_8));
+        }
+    }
+
+    void fail(Throwable failure) {
+        if (Futures.cause(failure) instanceof BraidException refusal) {
+            refuse(Refusals.statusOf(refusal.code()), refusal);
+        } else {
+            LOG.error("Cannot answer {} {}", request.method(), path, failure);
+            fail(new BraidException(ErrorCode.INTERNAL, "This is a bug in Braid. The node's log has more."));
+        }
+    }
+
+    /** Sends a part of an answer whose length is not known. The first part fixes the type. */
+    void send(String type, Bytes part) {
+        if (ended) {
+            return;
+        }
+        if (!streaming) {
+            streaming = true;
+            HttpResponse response = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
+            HttpUtil.setTransferEncodingChunked(
+                    response, request.protocolVersion().equals(HttpVersion.HTTP_1_1));
+            channel.write(withHeaders(response, type));
+        }
+        ByteBuf copy =
+                channel.alloc().directBuffer(part.length()).writeBytes(part.array(), part.offset(), part.length());
+        channel.writeAndFlush(new DefaultHttpContent(copy));
+    }
+
+    boolean isStreaming() {
+        return streaming;
+    }
+
+    boolean isWritable() {
+        return !ended && channel.isWritable();
+    }
+
+    void onWritable(Step step) {
+        onWritable = step;
+    }
+
+    /** Ends the parts. */
+    void finish() {
+        if (!ended) {
+            finishWith(LastHttpContent.EMPTY_LAST_CONTENT);
+        }
+    }
+
+    /** Calls back once the answer has ended or the connection is lost; at once, if that has happened. */
+    void onEnd(Runnable listener) {
+        if (ended) {
+            listener.run();
+        } else {
+            endListeners.add(listener);
+        }
+    }
+
+    void start() {
+        attempt(() -> {
+            String origin = site.origins.admit(request);
+            if (origin != null) {
+                headers.set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, origin);
+                headers.set(HttpHeaderNames.ACCESS_CONTROL_EXPOSE_HEADERS, "Retry-After, Braid-Cursor");
+            }
+            try {
+                // A + is a time's zone far more often than a space.
+                QueryStringDecoder uri = new QueryStringDecoder(request.uri().replace("+", "%2B"));
+                path = uri.path();
+                query = uri.parameters();
+            } catch (IllegalArgumentException e) {
+                throw invalid("The address has a % that two hexadecimal digits do not follow.");
+            }
+            site.routes.dispatch(this);
+        });
+    }
+
+    void bind(String named, List<String> allowed) {
+        name = named;
+        query.forEach((parameter, values) -> {
+            if (!allowed.contains(parameter)) {
+                throw invalid("There is no parameter '" + parameter + "'. This path takes "
+                        + (allowed.isEmpty() ? "none" : String.join(", ", allowed)) + ".");
+            }
+            if (values.size() > 1) {
+                throw invalid("The parameter '" + parameter + "' is given twice.");
+            }
+        });
+    }
+
+    void resume() {
+        site.loop.execute(() -> attempt(onWritable));
+    }
+
+    void abandon() {
+        if (!ended) {
+            ended = true;
+            endListeners.forEach(Runnable::run);
+        }
+    }
+
+    /** Closes without the last chunk, so that the reader's HTTP library does not take the answer for complete. */
+    private void breakOff() {
+        if (!ended) {
+            keepAlive = false;
+            finishWith(Unpooled.EMPTY_BUFFER);
+        }
+    }
+
+    private HttpResponse withHeaders(HttpResponse response, String type) {
+        response.headers().add(headers).set(HttpHeaderNames.CONTENT_TYPE, type);
+        HttpUtil.setKeepAlive(response, keepAlive);
+        return response;
+    }
+
+    private void finishWith(Object last) {
+        abandon();
+        channel.writeAndFlush(last).addListener(written -> {
+            if (keepAlive && written.isSuccess()) {
+                site.loop.execute(onAnswered);
+            } else {
+                channel.close();
+            }
+        });
+    }
+}

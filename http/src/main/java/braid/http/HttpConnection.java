@@ -1,0 +1,179 @@
+package braid.http;
+
+import braid.host.Loop;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.wire.ByteWriter;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/** One connection: gathers each request within the door's limits, and has them answered one at a time. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel, which is heard of.
+final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
+    static final int BODY_BYTES = 16 << 20;
+
+    private static final int PIPELINED = 16;
+    /** How long a connection may go without a whole request. */
+    private static final long IDLE_MICROS = 120_000_000;
+    /** How long a refused upload may go on, so that its sender comes to read the refusal rather than a reset. */
+    private static final long LINGER_MICROS = 5_000_000;
+
+    private final SocketChannel channel;
+    private final Site site;
+    private final Queue<Exchange> exchanges = new ArrayDeque<>();
+    private @Nullable HttpRequest head;
+    private ByteWriter body = new ByteWriter();
+    private boolean counted;
+    private boolean refused;
+    private Loop.Timer deadline = () -> {};
+
+    private HttpConnection(SocketChannel channel, Site site) {
+        this.channel = channel;
+        this.site = site;
+    }
+
+    static void serve(SocketChannel channel, Site site) {
+        channel.pipeline().addLast(new HttpServerCodec(), new HttpConnection(channel, site));
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+        closeAfter(IDLE_MICROS);
+        try {
+            site.connections.take(1);
+            counted = true;
+        } catch (BraidException full) {
+            refuseAndClose(full);
+        }
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
+        if (refused) {
+            return;
+        }
+        try {
+            if (part.decoderResult().isFailure()) {
+                throw Exchange.invalid("Not a valid HTTP request. This is Braid's HTTP port.");
+            }
+            if (part instanceof HttpRequest request) {
+                onHead(request);
+            }
+            if (part instanceof HttpContent content) {
+                onContent(content.content());
+            }
+            if (part instanceof LastHttpContent && head != null) {
+                onComplete(head);
+            }
+        } catch (BraidException refusal) {
+            refuseAndClose(refusal);
+        }
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        if (channel.isWritable() && !exchanges.isEmpty()) {
+            exchanges.peek().resume();
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        deadline.cancel();
+        dropBody();
+        site.connections.giveBack(counted ? 1 : 0);
+        for (Exchange exchange = exchanges.poll(); exchange != null; exchange = exchanges.poll()) {
+            site.bodyBytes.giveBack(exchange.body().length());
+            exchange.abandon();
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        channel.close();
+    }
+
+    private void onHead(HttpRequest request) {
+        head = request;
+        checkSize(HttpUtil.getContentLength(request, 0L));
+        if (exchanges.size() >= PIPELINED) {
+            throw new BraidException(ErrorCode.OVERLOADED, "A connection may have " + PIPELINED + " requests waiting.");
+        }
+        if (HttpUtil.is100ContinueExpected(request) && exchanges.isEmpty()) {
+            channel.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+        }
+    }
+
+    private void onContent(ByteBuf content) {
+        checkSize((long) body.size() + content.readableBytes());
+        site.bodyBytes.take(content.readableBytes());
+        body.writeRaw(ByteBufUtil.getBytes(content), 0, content.readableBytes());
+    }
+
+    private void onComplete(HttpRequest request) {
+        deadline.cancel();
+        exchanges.add(new Exchange(site, channel, request, body.view(), this::onAnswered));
+        head = null;
+        body = new ByteWriter();
+        if (exchanges.size() == 1) {
+            exchanges.element().start();
+        }
+    }
+
+    private void onAnswered() {
+        Exchange done = exchanges.poll();
+        if (done == null) {
+            return;
+        }
+        site.bodyBytes.giveBack(done.body().length());
+        if (!exchanges.isEmpty()) {
+            exchanges.element().start();
+        } else if (refused) {
+            channel.close();
+        } else {
+            closeAfter(IDLE_MICROS);
+        }
+    }
+
+    /** Refuses before a request is whole. If earlier ones are waiting, their answers are the last instead. */
+    private void refuseAndClose(BraidException refusal) {
+        refused = true;
+        dropBody();
+        if (exchanges.isEmpty()) {
+            channel.writeAndFlush(Refusals.closing(refusal)).addListener(written -> channel.shutdownOutput());
+            closeAfter(LINGER_MICROS);
+        }
+    }
+
+    private void dropBody() {
+        site.bodyBytes.giveBack(body.size());
+        body = new ByteWriter();
+    }
+
+    private void closeAfter(long micros) {
+        deadline.cancel();
+        deadline = site.loop.schedule(micros, channel::close);
+    }
+
+    private static void checkSize(long bytes) {
+        if (bytes > BODY_BYTES) {
+            throw new BraidException(
+                    ErrorCode.TOO_LARGE, "A request's body may have " + BODY_BYTES + " bytes. Send it in parts.");
+        }
+    }
+}

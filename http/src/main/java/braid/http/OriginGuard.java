@@ -1,0 +1,64 @@
+package braid.http;
+
+import static io.netty.handler.codec.http.HttpHeaderNames.HOST;
+import static io.netty.handler.codec.http.HttpHeaderNames.ORIGIN;
+
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.server.Door;
+import braid.server.Settings;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.util.NetUtil;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps web pages from using their visitor's browser to reach the door. A browser names the page in {@code Origin} or
+ * {@code Sec-Fetch-Site}. A page can also point its own host name at this machine, which {@code Host} then shows.
+ */
+final class OriginGuard {
+    private final List<String> hosts = new ArrayList<>();
+    private final List<String> origins;
+
+    OriginGuard(Door.Context context) {
+        hosts.addAll(List.of(
+                "localhost", context.listen().host(), context.advertised().host()));
+        hosts.addAll(context.configuration().get(Settings.HTTP_HOSTS).orElse(List.of()));
+        origins = context.configuration().get(Settings.HTTP_ORIGINS).orElse(List.of());
+    }
+
+    /** Returns the other origin that the request is allowed to come from, if any, or throws {@code FORBIDDEN}. */
+    @Nullable
+    String admit(HttpRequest request) {
+        String host = request.headers().get(HOST, "localhost");
+        String name = host.replaceFirst(":\\d*$", "").toLowerCase(Locale.ROOT);
+        if (!NetUtil.isValidIpV4Address(name)
+                && !NetUtil.isValidIpV6Address(name)
+                && hosts.stream().noneMatch(name::equalsIgnoreCase)) {
+            throw forbidden("This node does not answer to the name '" + name + "'. Use its address, or add the name to "
+                    + Settings.HTTP_HOSTS.name() + ".");
+        }
+        String origin = request.headers().get(ORIGIN);
+        if (origin != null && origins.contains(origin)) {
+            return origin;
+        }
+        boolean own = origin != null
+                ? origin.equalsIgnoreCase("http://" + host) || origin.equalsIgnoreCase("https://" + host)
+                : !request.headers().get("Sec-Fetch-Site", "none").endsWith("-site") || isLinkToPage(request);
+        if (!own) {
+            throw forbidden("A page of another origin may not use this node, unless the origin is listed in "
+                    + Settings.HTTP_ORIGINS.name() + ".");
+        }
+        return null;
+    }
+
+    private static boolean isLinkToPage(HttpRequest request) {
+        return request.uri().equals("/") && "document".equals(request.headers().get("Sec-Fetch-Dest"));
+    }
+
+    private static BraidException forbidden(String message) {
+        return new BraidException(ErrorCode.FORBIDDEN, message);
+    }
+}

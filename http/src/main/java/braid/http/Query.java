@@ -1,0 +1,98 @@
+package braid.http;
+
+import braid.client.ReadOptions;
+import braid.client.Start;
+import braid.json.Starts;
+import braid.model.Cursor;
+import braid.model.Limits;
+import braid.server.Values;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import java.time.Duration;
+import java.util.Optional;
+
+/** What a request to read asks for. */
+record Query(
+        String feed,
+        Optional<Start> from,
+        Optional<Integer> stream,
+        Optional<Integer> partition,
+        boolean untilNow,
+        long limit,
+        Duration patience,
+        Format format,
+        boolean progress) {
+
+    private static final int DEFAULT_PAGE = 1000;
+    private static final Duration DEFAULT_WAIT = Duration.ofSeconds(25);
+    private static final Duration MAX_WAIT = Duration.ofMinutes(5);
+    /** A long poll throws away what it has buffered, and a stalled stream keeps it. */
+    private static final int PAGE_BUFFER_BYTES = 128 << 10;
+
+    private static final int STREAM_BUFFER_BYTES = 512 << 10;
+
+    enum Format {
+        PAGE(Exchange.JSON),
+        LINES("application/x-ndjson"),
+        EVENTS("text/event-stream");
+
+        final String type;
+
+        Format(String type) {
+            this.type = type;
+        }
+
+        static Format named(String name) {
+            return switch (name) {
+                case "page" -> PAGE;
+                case "lines" -> LINES;
+                case "events" -> EVENTS;
+                default -> throw Exchange.invalid("'" + name + "' is not page, lines or events.");
+            };
+        }
+
+        static Format accepted(String accept) {
+            return accept.contains(EVENTS.type) ? EVENTS : accept.contains(LINES.type) ? LINES : PAGE;
+        }
+    }
+
+    static String[] parameters() {
+        return new String[] {"from", "stream", "partition", "until_now", "limit", "wait", "format", "progress"};
+    }
+
+    static Query of(Exchange exchange) {
+        Format format = exchange.parameter("format", Format::named)
+                .or(() -> exchange.header(HttpHeaderNames.ACCEPT).map(Format::accepted))
+                .orElse(Format.PAGE);
+        Duration wait = exchange.parameter("wait", Values::duration).orElse(DEFAULT_WAIT);
+        if (wait.compareTo(MAX_WAIT) > 0) {
+            throw Exchange.invalid("A request may wait " + MAX_WAIT.toMinutes() + "m at most.");
+        }
+        Query query = new Query(
+                exchange.name(),
+                exchange.header("Last-Event-ID")
+                        .map(id -> Start.after(Cursor.parse(id)))
+                        .or(() -> exchange.parameter("from", Starts::parse)),
+                exchange.parameter("stream", Values.between(0, Limits.STREAMS - 1)),
+                exchange.parameter("partition", Values.between(0, Limits.PARTITIONS - 1)),
+                exchange.parameter("until_now", Values::flag).orElse(wait.isZero()),
+                exchange.parameter("limit", Values.between(1, Integer.MAX_VALUE))
+                        .map(Integer::longValue)
+                        .orElse(format == Format.PAGE ? DEFAULT_PAGE : Long.MAX_VALUE),
+                wait.isZero() ? Site.PATIENCE : wait,
+                format,
+                exchange.parameter("progress", Values::flag).orElse(false));
+        if (query.stream.isPresent() && query.partition.isPresent()) {
+            throw Exchange.invalid("Give stream or partition, not both.");
+        }
+        return query;
+    }
+
+    ReadOptions readOptions() {
+        ReadOptions options = ReadOptions.feed(feed)
+                .from(from.orElse(Start.earliest()))
+                .bufferBytes(format == Format.PAGE ? PAGE_BUFFER_BYTES : STREAM_BUFFER_BYTES);
+        stream.ifPresent(options::streams);
+        partition.ifPresent(options::partition);
+        return untilNow ? options.untilNow() : options;
+    }
+}

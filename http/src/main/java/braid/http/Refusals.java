@@ -1,0 +1,57 @@
+package braid.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import braid.json.Json;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+
+/** Errors as HTTP shows them. */
+final class Refusals {
+    private Refusals() {}
+
+    static HttpResponseStatus statusOf(ErrorCode code) {
+        return switch (code) {
+            case INVALID_ARGUMENT, CURSOR_DAMAGED, CURSOR_FOREIGN, UNSUPPORTED_VERSION ->
+                HttpResponseStatus.BAD_REQUEST;
+            case UNAUTHENTICATED -> HttpResponseStatus.UNAUTHORIZED;
+            case FORBIDDEN -> HttpResponseStatus.FORBIDDEN;
+            case NOT_FOUND -> HttpResponseStatus.NOT_FOUND;
+            case ALREADY_EXISTS, CONFLICT, FENCED -> HttpResponseStatus.CONFLICT;
+            case CURSOR_EXPIRED, CURSOR_UNSAFE, WRITER_FORGOTTEN -> HttpResponseStatus.GONE;
+            case TOO_LARGE -> HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;
+            case OVERLOADED -> HttpResponseStatus.TOO_MANY_REQUESTS;
+            default ->
+                code.isRetryable() ? HttpResponseStatus.SERVICE_UNAVAILABLE : HttpResponseStatus.INTERNAL_SERVER_ERROR;
+        };
+    }
+
+    static String json(BraidException refusal) {
+        return Json.write(Json.ErrorReply.of(refusal));
+    }
+
+    static void addRetryHint(HttpHeaders headers, BraidException refusal) {
+        if (refusal.isRetryable()) {
+            headers.setInt(HttpHeaderNames.RETRY_AFTER, Math.max(1, (refusal.retryAfterMillis() + 999) / 1000));
+        }
+    }
+
+    /** Returns the last answer of a connection. */
+    static FullHttpResponse closing(BraidException refusal) {
+        FullHttpResponse response = new DefaultFullHttpResponse(
+                HttpVersion.HTTP_1_1, statusOf(refusal.code()), Unpooled.copiedBuffer(json(refusal) + "\n", UTF_8));
+        response.headers().set(HttpHeaderNames.CONTENT_TYPE, Exchange.JSON);
+        addRetryHint(response.headers(), refusal);
+        HttpUtil.setContentLength(response, response.content().readableBytes());
+        HttpUtil.setKeepAlive(response, false);
+        return response;
+    }
+}

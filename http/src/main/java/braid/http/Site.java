@@ -1,0 +1,42 @@
+package braid.http;
+
+import braid.client.BraidClient;
+import braid.host.real.NettyLoop;
+import braid.server.Door;
+import braid.server.Settings;
+import java.time.Duration;
+
+/** What the connections of one door share. Owned by its loop. */
+final class Site {
+    /** How long a request is retried here, before its sender is told to. */
+    static final Duration PATIENCE = Duration.ofSeconds(10);
+
+    private static final long BODY_BYTES = 64 << 20;
+    private static final int READERS = 512;
+
+    final Door.Context context;
+    final NettyLoop loop;
+    final BraidClient client;
+    final Routes routes = new Routes();
+    final OriginGuard origins;
+    final Quota connections;
+    final Quota bodyBytes = new Quota(BODY_BYTES, "bytes of HTTP requests");
+    final Quota readers = new Quota(READERS, "HTTP readers");
+
+    Site(Door.Context context, NettyLoop loop) {
+        this.context = context;
+        this.loop = loop;
+        this.origins = new OriginGuard(context);
+        this.connections = new Quota(Settings.maxConnectionsIn(context.configuration()), "HTTP connections");
+        this.client = BraidClient.builder()
+                .servers(context.nodeAddress())
+                .timeout(PATIENCE)
+                .loop(loop, loop.network())
+                .build();
+
+        routes.addResource("/v1/openapi.json", "openapi.json", Exchange.JSON);
+        new WriteRoutes(this).addTo(routes);
+        new ReadRoutes(this).addTo(routes);
+        AdminRoutes.addTo(routes);
+    }
+}

@@ -1,0 +1,123 @@
+package braid.http;
+
+import braid.client.Saved;
+import braid.json.ChangeInput;
+import braid.json.ChangeLines;
+import braid.json.Receipt;
+import braid.link.Futures;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.model.Feed;
+import braid.protocol.ReadProtocol.Edge;
+import braid.protocol.ReadProtocol.Locate;
+import braid.server.BatchSender;
+import braid.server.Values;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Writing to a table. A body is checked whole before any of it is saved. */
+final class WriteRoutes {
+    private static final int MAX_CHANGES = 100_000;
+    private static final long PATIENCE_MICROS = Site.PATIENCE.toMillis() * 1000;
+
+    private record Written(int saved, List<Receipt> changes) {}
+
+    private record NewWriter(String writer) {}
+
+    private final Site site;
+    private final BatchSender sender;
+
+    WriteRoutes(Site site) {
+        this.site = site;
+        this.sender = new BatchSender(site.loop, site.loop.network(), site.context.nodeAddress(), "");
+    }
+
+    void addTo(Routes routes) {
+        routes.add(HttpMethod.POST, "/v1/tables/{table}/changes", this::write, "writer", "number");
+        routes.add(HttpMethod.POST, "/v1/tables/{table}/writers", this::createWriter);
+    }
+
+    private void write(Exchange exchange) throws IOException {
+        Optional<WriterId> writer = exchange.parameter("writer", WriterId::parse);
+        Optional<Integer> number = exchange.parameter("number", Values.between(0, Integer.MAX_VALUE - 1));
+        if (writer.isPresent() != number.isPresent()) {
+            throw Exchange.invalid("Give both writer and number, or neither.");
+        }
+        List<ChangeInput> changes = ChangeLines.readAll(exchange.body(), MAX_CHANGES);
+        if (changes.isEmpty()) {
+            throw Exchange.invalid(
+                    "The body is empty. Send one change a line, like {\"key\": \"a\", \"value\": \"b\"}.");
+        }
+        CompletableFuture<List<Saved>> saved = writer.isPresent()
+                ? writeOnce(exchange, writer.get(), number.orElseThrow() + 1, changes)
+                : writePlainly(exchange, changes);
+        exchange.reply(
+                HttpResponseStatus.OK,
+                saved.thenApply(all -> new Written(
+                        all.size(),
+                        all.stream()
+                                .map(one -> Receipt.of(exchange.name(), one))
+                                .toList())));
+    }
+
+    private CompletableFuture<List<Saved>> writePlainly(Exchange exchange, List<ChangeInput> changes) {
+        List<CompletableFuture<Saved>> writes = new ArrayList<>();
+        try {
+            for (ChangeInput change : changes) {
+                writes.add(exchange.client()
+                        .writer()
+                        .write(exchange.name(), change.key(), change.value(), change.headers()));
+            }
+        } catch (BraidException full) {
+            throw writes.isEmpty() ? full : inDoubt(full.code(), full.getMessage());
+        }
+        Runnable giveUp = () -> exchange.fail(inDoubt(ErrorCode.TIMED_OUT, "The write was not acknowledged in time."));
+        exchange.onEnd(site.loop.schedule(PATIENCE_MICROS, giveUp)::cancel);
+        return Futures.all(writes);
+    }
+
+    private CompletableFuture<List<Saved>> writeOnce(
+            Exchange exchange, WriterId writer, int number, List<ChangeInput> changes) {
+        return table(exchange)
+                .thenComposeAsync(
+                        feed -> {
+                            if (feed.identity() != writer.table()) {
+                                throw Exchange.invalid("The writer was made for another table. Make one for each.");
+                            }
+                            return new NumberedWrite(
+                                            writer, number, feed.tables().get(0), changes)
+                                    .save(batch -> sender.save(batch, PATIENCE_MICROS));
+                        },
+                        site.loop);
+    }
+
+    private void createWriter(Exchange exchange) {
+        long lane = site.loop.random().nextLong();
+        exchange.reply(
+                HttpResponseStatus.CREATED,
+                table(exchange)
+                        .thenCompose(feed -> exchange.client()
+                                .call(new Locate(feed.id(), List.of(), Edge.LATEST))
+                                .thenApply(now ->
+                                        new NewWriter(new WriterId(feed.identity(), lane, now.stamp()).toString()))));
+    }
+
+    private static CompletableFuture<Feed> table(Exchange exchange) {
+        return exchange.client().describe(exchange.name()).thenApply(feed -> {
+            if (!feed.isTable()) {
+                throw Exchange.invalid("'" + feed.name() + "' is a feed, which can only be read.");
+            }
+            return feed;
+        });
+    }
+
+    private static BraidException inDoubt(ErrorCode code, String cause) {
+        return new BraidException(
+                code, cause + " Some of its changes may be saved. With a writer and a number, a retry is safe.", 1000);
+    }
+}

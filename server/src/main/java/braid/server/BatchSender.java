@@ -1,0 +1,100 @@
+package braid.server;
+
+import braid.host.Loop;
+import braid.host.Network;
+import braid.link.Dispatcher;
+import braid.link.Futures;
+import braid.link.Link;
+import braid.link.LinkProtocol;
+import braid.link.LinkProtocol.Failure;
+import braid.link.LinkProtocol.Hello;
+import braid.link.Links;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.protocol.WriteProtocol.Ack;
+import braid.protocol.WriteProtocol.Batch;
+import braid.protocol.WriteProtocol.Resend;
+import braid.protocol.WriteProtocol.Write;
+import braid.protocol.WriteProtocol.Written;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Saves batches that a door has numbered for its own caller, which the client library's writer cannot do since it
+ * numbers them itself. They go through the door's own node as their gateway. Owned by the loop.
+ */
+public final class BatchSender {
+    private static final long ATTEMPT_MICROS = 1_500_000;
+
+    private record Key(int shard, long lane, long number) {}
+
+    private final Loop loop;
+    private final Links links;
+    private final String gateway;
+    private final Map<Key, CompletableFuture<Ack>> unanswered = new LinkedHashMap<>();
+    private @Nullable Link link;
+
+    public BatchSender(Loop loop, Network network, String gateway, String token) {
+        Dispatcher dispatcher = new Dispatcher();
+        dispatcher.on(Written.class, (from, written) -> written.acks().forEach(this::onAck));
+        dispatcher.on(
+                Resend.class,
+                (from, resend) -> fail(
+                        key -> resend.shards().contains(key.shard),
+                        new BraidException(ErrorCode.UNAVAILABLE, "The shard's leader is out of reach.")));
+        this.loop = loop;
+        this.gateway = gateway;
+        this.links = new Links(loop, network, dispatcher, () -> Hello.of(0, LinkProtocol.CLIENT, token));
+    }
+
+    /** Sends a batch until it is saved, a refusal is final, or time is up. */
+    public CompletableFuture<Ack> save(Batch batch, long forMicros) {
+        return Futures.retrying(loop, forMicros, () -> attempt(batch));
+    }
+
+    private CompletableFuture<Ack> attempt(Batch batch) {
+        Key key = new Key(batch.shard(), batch.lane(), batch.number());
+        Link through = link();
+        if (unanswered.containsKey(key) || !through.isWritable()) {
+            return Futures.refused(ErrorCode.BUSY, "Earlier writes are still under way.");
+        }
+        CompletableFuture<Ack> answer = new CompletableFuture<>();
+        unanswered.put(key, answer);
+        through.send(new Write(List.of(batch)));
+        Loop.Timer timer = loop.schedule(
+                ATTEMPT_MICROS,
+                () -> fail(key::equals, new BraidException(ErrorCode.TIMED_OUT, "The shard has not answered.")));
+        return answer.whenComplete((ack, failure) -> timer.cancel());
+    }
+
+    private Link link() {
+        if (link == null || !link.isOpen()) {
+            link = links.dial(gateway);
+            link.onClosed(reason -> fail(key -> true, reason));
+        }
+        return link;
+    }
+
+    private void onAck(Ack ack) {
+        CompletableFuture<Ack> answer = unanswered.remove(new Key(ack.shard(), ack.lane(), ack.number()));
+        Failure failure = ack.failure();
+        if (answer != null && failure == null) {
+            answer.complete(ack);
+        } else if (answer != null && failure != null) {
+            answer.completeExceptionally(failure.toException());
+        }
+    }
+
+    private void fail(Predicate<Key> which, BraidException why) {
+        for (Key key : unanswered.keySet().stream().filter(which).toList()) {
+            CompletableFuture<Ack> answer = unanswered.remove(key);
+            if (answer != null) {
+                answer.completeExceptionally(why);
+            }
+        }
+    }
+}
