@@ -39,6 +39,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             TailCommand.class,
             BenchCommand.class,
             DemoCommand.class,
+            CompletionCommand.class,
         })
 public final class Braid {
     static final int FAILED = 1;

@@ -10,7 +10,6 @@ import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.protocol.ReadProtocol.Edge;
 import braid.protocol.ReadProtocol.Locate;
-import braid.server.BatchSender;
 import braid.server.Values;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;

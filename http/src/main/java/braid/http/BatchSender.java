@@ -1,4 +1,4 @@
-package braid.server;
+package braid.http;
 
 import braid.host.Loop;
 import braid.host.Network;
@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * Saves batches that a door has numbered for its own caller, which the client library's writer cannot do since it
  * numbers them itself. They go through the door's own node as their gateway. Owned by the loop.
  */
-public final class BatchSender {
+final class BatchSender {
     private static final long ATTEMPT_MICROS = 1_500_000;
 
     private record Key(int shard, long lane, long number) {}
@@ -38,7 +38,7 @@ public final class BatchSender {
     private final Map<Key, CompletableFuture<Ack>> unanswered = new LinkedHashMap<>();
     private @Nullable Link link;
 
-    public BatchSender(Loop loop, Network network, String gateway, String token) {
+    BatchSender(Loop loop, Network network, String gateway, String token) {
         Dispatcher dispatcher = new Dispatcher();
         dispatcher.on(Written.class, (from, written) -> written.acks().forEach(this::onAck));
         dispatcher.on(
@@ -52,7 +52,7 @@ public final class BatchSender {
     }
 
     /** Sends a batch until it is saved, a refusal is final, or time is up. */
-    public CompletableFuture<Ack> save(Batch batch, long forMicros) {
+    CompletableFuture<Ack> save(Batch batch, long forMicros) {
         return Futures.retrying(loop, forMicros, () -> attempt(batch));
     }
 
