@@ -40,6 +40,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             BenchCommand.class,
             DemoCommand.class,
             CompletionCommand.class,
+            SimulateCommand.class,
         })
 public final class Braid {
     static final int FAILED = 1;

@@ -93,6 +93,7 @@ public final class SimHost implements Host {
             crash();
         }
         powered = true;
+        disk.onProcessEnded();
         world.network().resetConnections(name);
         process = new SimProcess(this, random.split());
     }

@@ -154,7 +154,7 @@ public final class History {
         return saved.stream().filter(write -> isIn(write, feed, view)).toList();
     }
 
-    private static boolean isIn(Write write, Feed feed, View view) {
+    static boolean isIn(Write write, Feed feed, View view) {
         if (!feed.tables().contains(write.table())) {
             return false;
         }

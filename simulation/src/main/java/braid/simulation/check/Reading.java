@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * saved changes and hand-offs, in order.
  */
 public final class Reading {
+    private static final long UNKNOWN = Long.MAX_VALUE;
+
     final View view;
     private final History history;
     private final String reader;
@@ -23,10 +25,10 @@ public final class Reading {
     private final List<HandOff> handOffs = new ArrayList<>();
     private @Nullable Position from;
     private @Nullable Position reached;
-    private long mayMissThroughStamp = -1;
+    private int trimmableAtStart = -1;
     private long mayMissSentBefore;
     private boolean endedAtNow;
-    private long expiredThroughStamp = -1;
+    private int trimmableAtExpiry = -1;
 
     Reading(History history, String reader, View view, long openedAt) {
         this.history = history;
@@ -41,9 +43,9 @@ public final class Reading {
         reached = position;
     }
 
-    /** The reader asked for the earliest change, and retention cannot have taken any above this stamp. */
-    public void startsAtEarliest(long trimmableStamp) {
-        mayMissThroughStamp = trimmableStamp;
+    /** The reader asked for the earliest change, and retention can have taken only the run's first so many writes. */
+    public void startsAtEarliest(int trimmableWrites) {
+        trimmableAtStart = trimmableWrites;
     }
 
     /** The reader asked for the latest, and has just been told that it is in place. */
@@ -74,9 +76,16 @@ public final class Reading {
         endedAtNow = true;
     }
 
-    /** The reader was told that its cursor has expired, when retention cannot have taken anything above this stamp. */
-    public void onExpired(long trimmableStamp) {
-        expiredThroughStamp = trimmableStamp;
+    /** The reader was told that its cursor has expired, when retention can have taken only the first so many writes. */
+    public void onExpired(int trimmableWrites) {
+        trimmableAtExpiry = trimmableWrites;
+    }
+
+    /** Returns whether the reader has come past every acknowledged write of its view. */
+    public boolean isCaughtUp(Feed feed) {
+        return history.writes().stream()
+                .filter(write -> write.isAcknowledged() && (reached == null || reached.isBefore(write.position())))
+                .noneMatch(write -> History.isIn(write, feed, view));
     }
 
     @Override
@@ -87,19 +96,20 @@ public final class Reading {
 
     void verify(Feed feed, List<Write> expected) {
         int next = 0;
-        boolean expiryJustified = expiredThroughStamp < 0;
+        long trimmedStamp = highestStampOfFirst(trimmableAtStart);
+        boolean expiryJustified = trimmableAtExpiry < 0 || highestStampOfFirst(trimmableAtExpiry) == UNKNOWN;
         for (Write write : expected) {
             if (next < delivered.size() && delivered.get(next).id == write.id) {
                 next++;
             } else if (reached == null || reached.isBefore(write.position())) {
                 require(
-                        !endedAtNow || write.acknowledgedAt > openedAt || isExcused(write),
+                        !endedAtNow || write.acknowledgedAt > openedAt || isExcused(write, trimmedStamp),
                         "Reading until now missed a write",
                         this,
                         write);
-                expiryJustified |= write.position().stamp() <= expiredThroughStamp;
+                expiryJustified |= write.id < trimmableAtExpiry;
             } else {
-                require(isBeforeStart(write) && isExcused(write), "A change was skipped", this, write);
+                require(isBeforeStart(write) && isExcused(write, trimmedStamp), "A change was skipped", this, write);
             }
         }
         require(
@@ -107,10 +117,7 @@ public final class Reading {
                 "A change is in the wrong stream",
                 this,
                 delivered.subList(next, delivered.size()));
-        require(
-                expiryJustified || mayHaveLostUnknownWrite(),
-                "A cursor expired though nothing after it was trimmed",
-                this);
+        require(expiryJustified, "A cursor expired though nothing after it was trimmed", this);
         verifyHandOffs(feed);
     }
 
@@ -118,15 +125,20 @@ public final class Reading {
         return from != null && !from.isBefore(write.position());
     }
 
-    private boolean isExcused(Write write) {
+    private boolean isExcused(Write write, long trimmedStamp) {
         if (mayMissSentBefore > 0) {
             return write.sentAt < mayMissSentBefore;
         }
-        return mayMissThroughStamp < 0 ? isBeforeStart(write) : write.position().stamp() <= mayMissThroughStamp;
+        return trimmableAtStart < 0 ? isBeforeStart(write) : write.position().stamp() <= trimmedStamp;
     }
 
-    private boolean mayHaveLostUnknownWrite() {
-        return expiredThroughStamp > 0 && history.writes().stream().anyMatch(write -> write.position == null);
+    /** A write that nobody heard of again may have been saved and trimmed at any stamp. */
+    private long highestStampOfFirst(int writes) {
+        return history.writes().stream()
+                .limit(Math.max(0, writes))
+                .mapToLong(write -> write.position == null ? UNKNOWN : write.position.stamp())
+                .max()
+                .orElse(0);
     }
 
     private void verifyHandOffs(Feed feed) {

@@ -118,7 +118,7 @@ class HistoryTest {
     @Test
     void anExpiryWithNothingTrimmedAfterTheCursorIsCaught() {
         reading.startsAfter(first.position());
-        reading.onExpired(first.position().stamp());
+        reading.onExpired(1);
         assertBroken(this::verify, "expired");
     }
 

@@ -1,0 +1,203 @@
+package braid.simulation;
+
+import braid.replication.ReplicationProtocol.PeerMessage;
+import braid.testing.SimDisk;
+import braid.testing.SimHost;
+import braid.testing.SimNetwork;
+import braid.testing.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes things go wrong at random, each for a while, and any number at once. It keeps to the one limit that Braid
+ * states: of a shard's disks, only one at a time has lost data.
+ */
+final class Faults {
+    enum Kind {
+        POWER_CUT,
+        POWER_CUT_IN_MID_JOB,
+        POWER_CUT_EVERYWHERE,
+        KILL,
+        PAUSE,
+        ISOLATION,
+        CUT,
+        ONE_WAY_CUT,
+        SPLIT,
+        DELAY,
+        RESETS,
+        BLACK_HOLE,
+        MANGLED_REPLICATION,
+        CLOCK_STEP,
+        STALLED_DISK,
+        FULL_DISK,
+        FAILED_SYNC,
+        EMPTY_DISK,
+        OLD_DISK,
+        FLIPPED_BIT,
+        CLIENT_TROUBLE
+    }
+
+    private final SimCluster cluster;
+    private final World world;
+    private final SimNetwork network;
+    private final RandomGenerator random;
+    private final List<SimHost> clients;
+    private final Consumer<String> log;
+    private final List<Kind> kinds = new ArrayList<>();
+    private final List<SimDisk.Image> backups = new ArrayList<>();
+    private final List<Runnable> remedies = new ArrayList<>();
+    private final SimNode unlucky;
+    private int count;
+
+    Faults(SimCluster cluster, List<SimHost> clients, Consumer<String> log) {
+        this.cluster = cluster;
+        this.world = cluster.world;
+        this.network = world.network();
+        this.random = world.random();
+        this.clients = clients;
+        this.log = log;
+        this.unlucky = cluster.pick(cluster.nodes);
+        // A run with a few kinds, each many times, reaches states that an even mix of all hardly ever does.
+        for (int i = random.nextInt(2, 10); i > 0; i--) {
+            kinds.add(cluster.pick(List.of(Kind.values())));
+        }
+        backups.add(unlucky.host.disk().copy());
+    }
+
+    int count() {
+        return count;
+    }
+
+    void strike() {
+        Kind kind = cluster.pick(kinds);
+        SimNode node = victim(kind);
+        long micros = random.nextLong(1, 1L << random.nextInt(17, 23));
+        log.accept("%s: %s for %d ms".formatted(kind, node.name(), micros / 1000));
+        count++;
+        backups.add(unlucky.host.disk().copy());
+        Runnable remedy = begin(kind, node);
+        remedies.add(remedy);
+        world.schedule(micros, () -> {
+            if (remedies.remove(remedy)) {
+                remedy.run();
+            }
+        });
+    }
+
+    /** Ends every fault, but leaves the clocks as wrong as they are. */
+    void heal() {
+        remedies.forEach(Runnable::run);
+        remedies.clear();
+        cluster.nodes.forEach(SimNode::startIfDown);
+    }
+
+    private SimNode victim(Kind kind) {
+        if (kind == Kind.EMPTY_DISK || kind == Kind.OLD_DISK || kind == Kind.FLIPPED_BIT) {
+            return unlucky;
+        }
+        SimNode anyone = cluster.pick(cluster.nodes);
+        return random.nextBoolean()
+                ? anyone
+                : cluster.leaderOf(random.nextInt(-1, cluster.plan.shards())).orElse(anyone);
+    }
+
+    /** Begins a fault, and returns what ends it. */
+    private Runnable begin(Kind kind, SimNode node) {
+        SimHost host = node.host;
+        SimDisk disk = host.disk();
+        String other = cluster.pick(cluster.nodes).name();
+        Runnable reconnect = () -> network.heal(host.name());
+        return switch (kind) {
+            case POWER_CUT -> until(host::crash, node::startIfDown);
+            case POWER_CUT_IN_MID_JOB -> until(() -> host.crashAfterDiskOperations(random.nextInt(40)), node::restart);
+            case POWER_CUT_EVERYWHERE ->
+                until(() -> cluster.nodes.forEach(each -> each.host.crash()), this::startAllRaggedly);
+            case KILL -> until(host::kill, node::startIfDown);
+            case PAUSE -> until(host::pause, host::resume);
+            case ISOLATION -> until(() -> network.isolate(host.name()), reconnect);
+            case CUT -> until(() -> network.cut(host.name(), other), reconnect);
+            case ONE_WAY_CUT -> until(() -> cutOneWay(node), reconnect);
+            case SPLIT -> until(this::split, network::heal);
+            case DELAY ->
+                until(() -> network.delay(host.name(), Duration.ofMillis(1L << random.nextInt(11))), reconnect);
+            case RESETS -> until(() -> network.resetConnections(host.name()), network::resetOneConnection);
+            case BLACK_HOLE -> until(() -> network.blackHoleConnections(host.name()), reconnect);
+            case MANGLED_REPLICATION ->
+                until(
+                        () -> network.mangle(PeerMessage.class::isInstance, random.nextDouble(0.01, 0.25)),
+                        () -> network.intercept(null));
+            case CLOCK_STEP -> until(() -> stepClock(node), () -> stepClock(node));
+            case STALLED_DISK -> until(() -> disk.setStalled(true), () -> disk.setStalled(false));
+            case FULL_DISK -> until(() -> disk.fill(random.nextInt(4096)), disk::makeRoom);
+            case FAILED_SYNC -> until(disk::failNextSync, node::restart);
+            case EMPTY_DISK -> until(() -> replaceDisk(null), node::startIfDown);
+            case OLD_DISK -> until(() -> replaceDisk(cluster.pick(backups)), node::startIfDown);
+            case FLIPPED_BIT ->
+                until(
+                        () -> log.accept("  in " + disk.flipRandomBit("")),
+                        random.nextBoolean() ? node::restart : () -> {});
+            case CLIENT_TROUBLE -> troubleClient(cluster.pick(clients));
+        };
+    }
+
+    private static Runnable until(Runnable fault, Runnable remedy) {
+        fault.run();
+        return remedy;
+    }
+
+    private void startAllRaggedly() {
+        cluster.nodes.forEach(node -> world.schedule(random.nextLong(500_000), node::startIfDown));
+    }
+
+    private void cutOneWay(SimNode node) {
+        boolean deaf = random.nextBoolean();
+        for (SimNode other : cluster.nodes) {
+            if (random.nextInt(4) > 0) {
+                network.cutOneWay((deaf ? other : node).name(), (deaf ? node : other).name());
+            }
+        }
+    }
+
+    /** Divides the nodes in two. Clients still reach both sides. */
+    private void split() {
+        List<SimNode> side =
+                cluster.nodes.stream().filter(node -> random.nextBoolean()).toList();
+        for (SimNode other : cluster.nodes) {
+            if (!side.contains(other)) {
+                side.forEach(node -> network.cut(node.name(), other.name()));
+            }
+        }
+    }
+
+    private void stepClock(SimNode node) {
+        long reach = cluster.pick(List.of(1L, 2_000L, 600_000L));
+        node.setClockOffset(Duration.ofMillis(random.nextLong(-reach, reach)));
+    }
+
+    private void replaceDisk(SimDisk.@Nullable Image backup) {
+        unlucky.host.crash();
+        if (backup == null) {
+            unlucky.host.disk().wipe();
+        } else {
+            unlucky.host.disk().restore(backup);
+        }
+    }
+
+    private Runnable troubleClient(SimHost client) {
+        log.accept("  of " + client.name());
+        return switch (random.nextInt(4)) {
+            case 0 -> until(client::pause, client::resume);
+            case 1 -> until(() -> network.isolate(client.name()), () -> network.heal(client.name()));
+            case 2 ->
+                until(
+                        () -> cluster.nodes.forEach(node -> network.cutOneWay(node.name(), client.name())),
+                        () -> network.heal(client.name()));
+            default ->
+                until(() -> network.resetConnections(client.name()), () -> network.blackHoleConnections(client.name()));
+        };
+    }
+}

@@ -1,0 +1,85 @@
+package braid.simulation;
+
+import static braid.model.Invariants.check;
+
+import braid.client.Admin;
+import braid.link.Futures;
+import braid.model.ErrorCode;
+import braid.model.Feed;
+import braid.protocol.AdminProtocol.Shape;
+import braid.protocol.AdminProtocol.Span;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/** Moves partitions, resizes a feed, and adds and removes nodes, with no regard for what else is going on. */
+final class Operator {
+    private final SimCluster cluster;
+    private final RandomGenerator random;
+    private final Admin admin;
+    private final int feedId;
+    private final Consumer<String> log;
+    private boolean removedOne;
+    private int unanswered;
+
+    Operator(SimCluster cluster, Feed feed, Consumer<String> log) {
+        this.cluster = cluster;
+        this.random = cluster.random();
+        this.admin = cluster.operator.admin();
+        this.feedId = feed.id();
+        this.log = log;
+    }
+
+    void reshape() {
+        Feed feed = cluster.feed(feedId);
+        int to = random.nextInt(feed.streams());
+        int partition = random.nextInt(feed.tables().get(0).partitions());
+        Shape shape = switch (random.nextInt(4)) {
+            case 0 -> new Shape.Resize(random.nextInt(1, 9));
+            case 1 -> new Shape.Move(feed.tables().get(0).name(), List.of(new Span(partition / 2, partition)), to);
+            default -> new Shape.Share(random.nextInt(feed.streams()), cluster.pick(List.of(30, 100)), to);
+        };
+        order(shape.toString(), admin.reshape(feed.name(), shape));
+    }
+
+    void changeNodes() {
+        if (removedOne || random.nextBoolean()) {
+            log.accept("adding " + cluster.addNode().name());
+            return;
+        }
+        removedOne = true;
+        SimNode leaver = cluster.pick(cluster.members());
+        leaver.leaving = true;
+        order("removing " + leaver.name(), admin.remove(leaver.id()));
+    }
+
+    boolean isDone() {
+        return unanswered == 0;
+    }
+
+    private void order(String what, CompletableFuture<?> outcome) {
+        log.accept(what);
+        unanswered++;
+        Futures.whenDone(
+                cluster.operatorHost.loop(),
+                outcome,
+                done -> {
+                    unanswered--;
+                    log.accept("done: " + what);
+                },
+                refusal -> {
+                    unanswered--;
+                    log.accept("refused: " + what + ": " + refusal.getMessage());
+                    // A random shape may make no sense, and a new node may not have joined yet.
+                    boolean senseless =
+                            refusal.code() == ErrorCode.INVALID_ARGUMENT || refusal.code() == ErrorCode.NOT_FOUND;
+                    check(
+                            refusal.isRetryable() || senseless,
+                            "An order was refused for good",
+                            what,
+                            refusal.code(),
+                            refusal);
+                });
+    }
+}

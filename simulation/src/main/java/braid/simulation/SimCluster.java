@@ -1,0 +1,245 @@
+package braid.simulation;
+
+import static braid.model.Invariants.check;
+import static java.util.Objects.requireNonNull;
+
+import braid.client.Admin;
+import braid.client.BraidClient;
+import braid.client.Change;
+import braid.config.NodeConfig;
+import braid.config.NodeConfig.Policy;
+import braid.config.NodeConfig.Tuning;
+import braid.model.Feed;
+import braid.model.PartitionIds;
+import braid.model.Position;
+import braid.model.Table;
+import braid.shard.Shard;
+import braid.simulation.check.History;
+import braid.simulation.check.Write;
+import braid.testing.SimHost;
+import braid.testing.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Nodes in a simulated world, with the history of what their clients see. */
+final class SimCluster {
+    private static final long PATIENCE_MICROS = 60_000_000;
+
+    /** What a cluster is made with. */
+    record Plan(int nodes, int shards, Policy policy, Tuning tuning) {
+        /** Returns whether retention is short enough to remove anything during a run. */
+        boolean trims() {
+            return policy.retentionBytes() > 0 || policy.retention().compareTo(Policy.DEFAULT.retention()) < 0;
+        }
+    }
+
+    final World world;
+    final Plan plan;
+    final List<SimNode> nodes = new ArrayList<>();
+    final History history = new History();
+    /** The operator's client, which no fault touches. */
+    final BraidClient operator;
+
+    final SimHost operatorHost;
+
+    private final Map<Integer, Feed> feeds = new TreeMap<>();
+    private final List<Long> sentAtMillis = new ArrayList<>();
+    private int clients;
+
+    /** Starts the nodes, which form a cluster as time passes. */
+    SimCluster(World world, Plan plan) {
+        this.world = world;
+        this.plan = plan;
+        IntStream.range(0, plan.nodes).forEach(id -> addNode());
+        this.operatorHost = newHost("operator");
+        this.operator = client(operatorHost);
+    }
+
+    SimNode addNode() {
+        int id = nodes.size();
+        String address = SimNode.addressOf(id);
+        List<String> founders = IntStream.range(0, Math.min(3, plan.nodes))
+                .mapToObj(SimNode::addressOf)
+                .toList();
+        SimNode node = new SimNode(
+                world,
+                new NodeConfig(
+                        id, address, address, "", founders, plan.nodes, plan.shards, "", "", plan.policy, plan.tuning));
+        nodes.add(node);
+        node.restart();
+        return node;
+    }
+
+    SimHost newHost(String role) {
+        return world.host(role + clients++);
+    }
+
+    BraidClient client(SimHost host) {
+        return BraidClient.builder()
+                .servers(nodes.stream().map(SimNode::address).toList())
+                .loop(host.loop(), host.network())
+                .build();
+    }
+
+    Table createTable(String name, int partitions, String delimiter) {
+        return remember(world.await(operator.admin().createTable(name, partitions, delimiter, Admin.DEFAULT_STREAMS)))
+                .tables()
+                .get(0);
+    }
+
+    Feed createFeed(String name, List<String> tables, List<String> prefixes, int streams) {
+        return remember(world.await(operator.admin().createFeed(name, tables, prefixes, streams)));
+    }
+
+    /** Returns every table and feed, each as the best-informed node has it. */
+    List<Feed> feeds() {
+        return List.copyOf(feeds.keySet()).stream().map(this::feed).toList();
+    }
+
+    Feed feed(int id) {
+        for (SimNode node : nodes) {
+            Feed copy = node.isRunning() ? node.node().context().catalog().feed(id) : null;
+            if (copy != null) {
+                feeds.merge(id, copy, (known, other) -> other.settled() > known.settled() ? other : known);
+            }
+        }
+        return requireNonNull(feeds.get(id));
+    }
+
+    List<SimNode> replicasOf(int shard) {
+        return nodes.stream()
+                .filter(node -> node.isRunning() && node.node().shards().get(shard) != null)
+                .toList();
+    }
+
+    /** Returns the running node that leads a shard in the highest term. */
+    Optional<SimNode> leaderOf(int shard) {
+        return replicasOf(shard).stream()
+                .filter(node -> shardOn(node, shard).replica().isLeader())
+                .max(Comparator.comparingLong(
+                        node -> shardOn(node, shard).replica().term()));
+    }
+
+    /** Returns whether every shard, and the catalog, has a leader and a full set of voters that are caught up. */
+    boolean isHealthy() {
+        return IntStream.range(-1, plan.shards)
+                .allMatch(shard -> leaderOf(shard)
+                        .map(leader ->
+                                shardOn(leader, shard).replica().members().voters())
+                        .filter(voters -> voters.size() >= Math.min(3, plan.nodes))
+                        .filter(voters -> voters.stream().allMatch(voter -> isCaughtUp(nodes.get(voter), shard)))
+                        .isPresent());
+    }
+
+    Write send(String writer, Table table, String key, @Nullable String filler) {
+        sentAtMillis.add(world.nowMicros() / 1000);
+        return history.send(writer, table, key, filler);
+    }
+
+    /** Returns how many of the first writes may look older than the retention to two nodes, given their clocks' steps. */
+    int trimmableWrites() {
+        if (plan.policy.retentionBytes() > 0) {
+            return sentAtMillis.size();
+        }
+        long steps = nodes.stream()
+                .map(SimNode::clockRangeMillis)
+                .sorted(Comparator.reverseOrder())
+                .skip(1)
+                .findFirst()
+                .orElse(0L);
+        long oldThrough =
+                world.nowMicros() / 1000 + steps - plan.policy.retention().toMillis() + 1;
+        return (int) sentAtMillis.stream().takeWhile(sent -> sent <= oldThrough).count();
+    }
+
+    /** Returns the nodes that have not been drained or destroyed. */
+    List<SimNode> members() {
+        return nodes.stream().filter(node -> !node.leaving).toList();
+    }
+
+    /** Returns the write that a delivered change is, having checked it. */
+    Write identify(Change change) {
+        Position position = change.cursor().position();
+        Write write = history.identify(position, change.key(), change.value(), change.headers());
+        boolean agrees = change.table().equals(write.table().name())
+                && position.equals(new Position(
+                        change.stamp(), PartitionIds.of(write.table().id(), change.partition()), change.sequence()));
+        check(agrees, "A change disagrees with its cursor", change);
+        return write;
+    }
+
+    /** Waits for a condition that is too costly to test after every event, and returns how long that took. */
+    Duration await(String what, BooleanSupplier condition, Supplier<String> state) {
+        long start = world.nowMicros();
+        while (!condition.getAsBoolean()) {
+            if (world.nowMicros() - start > PATIENCE_MICROS) {
+                throw new AssertionError("A minute was not enough for " + what + "\n    " + state.get());
+            }
+            world.runFor(50_000);
+        }
+        return Duration.ofMillis((world.nowMicros() - start) / 1000);
+    }
+
+    /** Checks the whole history, and that no node has read a partition without news. */
+    void verify() {
+        history.verify(this::feed);
+        for (SimNode node : nodes) {
+            check(
+                    !node.isRunning() || node.counter("empty_partition_reads_total") == 0,
+                    "An idle partition was read",
+                    node.name());
+        }
+    }
+
+    /** Describes every replica, a line each. */
+    @Override
+    public String toString() {
+        StringBuilder text = new StringBuilder("down: "
+                + nodes.stream()
+                        .filter(node -> !node.isRunning())
+                        .map(SimNode::name)
+                        .toList());
+        for (int shard = -1; shard < plan.shards; shard++) {
+            for (SimNode node : replicasOf(shard)) {
+                text.append("\n    ")
+                        .append(node.name())
+                        .append(' ')
+                        .append(node.node().shards().replicas().status(shard));
+            }
+        }
+        return text.toString();
+    }
+
+    RandomGenerator random() {
+        return world.random();
+    }
+
+    <T> T pick(List<T> choices) {
+        return choices.get(random().nextInt(choices.size()));
+    }
+
+    static Shard shardOn(SimNode node, int shard) {
+        return requireNonNull(node.node().shards().get(shard));
+    }
+
+    private boolean isCaughtUp(SimNode node, int shard) {
+        return replicasOf(shard).contains(node)
+                && shardOn(node, shard).replica().isTrusted()
+                && shardOn(node, shard).replica().isInTouch();
+    }
+
+    private Feed remember(Feed feed) {
+        feeds.put(feed.id(), feed);
+        return feed;
+    }
+}

@@ -1,0 +1,107 @@
+package braid.simulation;
+
+import static java.util.Objects.requireNonNull;
+
+import braid.config.NodeConfig;
+import braid.node.Node;
+import braid.testing.SimDisk;
+import braid.testing.SimHost;
+import braid.testing.World;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.LongSummaryStatistics;
+import org.jspecify.annotations.Nullable;
+
+/** A node on its simulated machine. */
+final class SimNode {
+    final SimHost host;
+    final NodeConfig config;
+    /** Whether it has been told to leave the cluster, or will never run again. */
+    boolean leaving;
+
+    private @Nullable Node node;
+    private final LongSummaryStatistics clockOffsetsMillis = new LongSummaryStatistics(1, 0, 0, 0);
+    private long highestClockMillis;
+
+    SimNode(World world, NodeConfig config) {
+        this.host = world.host("node" + config.id());
+        this.config = config;
+        host.onFailure(cause -> {
+            if (!isInjected(cause)) {
+                world.fail(host.name(), cause);
+            }
+        });
+    }
+
+    static String addressOf(int id) {
+        return "node" + id + ":7400";
+    }
+
+    int id() {
+        return config.id();
+    }
+
+    String name() {
+        return host.name();
+    }
+
+    String address() {
+        return config.advertise();
+    }
+
+    /** Starts the node, after cutting its power if it is up. */
+    void restart() {
+        host.restart();
+        node = null;
+        host.loop().execute(() -> {
+            try {
+                node = Node.start(host, config);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
+    }
+
+    void startIfDown() {
+        if (!host.isUp()) {
+            restart();
+        }
+    }
+
+    boolean isRunning() {
+        return host.isUp() && node != null;
+    }
+
+    Node node() {
+        return requireNonNull(node);
+    }
+
+    long counter(String name) {
+        return node().context().counters().read().stream()
+                .filter(counter -> counter.name().equals(name))
+                .findAny()
+                .orElseThrow()
+                .value();
+    }
+
+    void setClockOffset(Duration offset) {
+        highestClockMillis = highestClockMillis();
+        clockOffsetsMillis.accept(offset.toMillis());
+        host.setClockOffset(offset);
+    }
+
+    /** Returns the most by which steps of its clock can have stretched any span of time. */
+    long clockRangeMillis() {
+        return clockOffsetsMillis.getMax() - clockOffsetsMillis.getMin();
+    }
+
+    /** Returns the latest time that this node's clock has ever shown. */
+    long highestClockMillis() {
+        return Math.max(highestClockMillis, host.loop().wallMicros() / 1000);
+    }
+
+    private static boolean isInjected(Throwable failure) {
+        return failure instanceof SimDisk.SyncFailure || (failure.getCause() != null && isInjected(failure.getCause()));
+    }
+}

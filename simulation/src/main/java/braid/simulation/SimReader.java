@@ -1,0 +1,239 @@
+package braid.simulation;
+
+import static braid.model.Invariants.check;
+import static java.util.Objects.requireNonNull;
+
+import braid.client.Batch;
+import braid.client.BraidClient;
+import braid.client.Change;
+import braid.client.ReadOptions;
+import braid.client.Reader;
+import braid.client.Start;
+import braid.link.Futures;
+import braid.model.BraidException;
+import braid.model.Cursor;
+import braid.model.ErrorCode;
+import braid.model.Feed;
+import braid.model.HandOff;
+import braid.model.Position;
+import braid.model.View;
+import braid.simulation.check.Reading;
+import braid.simulation.check.Write;
+import braid.testing.SimHost;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One reader of the client library, which reports all that it is given to the history. It opens at {@link #open}. */
+final class SimReader {
+    /** The changes read so far, of all streams. */
+    final List<Write> changes = new ArrayList<>();
+    /** Every cursor given so far: after each change and after each batch. */
+    final List<Cursor> cursors = new ArrayList<>();
+
+    final SimHost host;
+    final Feed feed;
+    final ReadOptions options;
+    private final SimCluster cluster;
+
+    private final BraidClient client;
+    private final List<Integer> streams;
+    private final Map<Integer, Reading> readings = new TreeMap<>();
+    private Consumer<Reading> declareStart;
+    private boolean firstLayout;
+    private @Nullable Reader reader;
+    private @Nullable BraidException failure;
+    private int limit = Integer.MAX_VALUE;
+    private boolean stalled;
+    private boolean closed;
+
+    /** Prepares to read some streams, or one other choice of {@link View#stream()}. */
+    SimReader(SimCluster cluster, SimHost host, BraidClient client, Feed feed, List<Integer> streams) {
+        this.cluster = cluster;
+        this.host = host;
+        this.client = client;
+        this.feed = feed;
+        this.streams = streams;
+        this.declareStart = reading -> reading.startsAtEarliest(cluster.trimmableWrites());
+        this.options = ReadOptions.feed(feed.name());
+        int first = streams.get(0);
+        if (first >= 0) {
+            options.streams(streams);
+        } else if (first != View.WHOLE_FEED) {
+            options.partition(View.partition(0) - first);
+        }
+    }
+
+    SimReader fromLatest() {
+        declareStart = Reading::startsAtLatest;
+        options.from(Start.latest());
+        return this;
+    }
+
+    SimReader afterStamp(long stamp) {
+        declareStart = reading -> reading.startsAfter(Position.passed(stamp));
+        options.from(Start.afterStamp(stamp));
+        return this;
+    }
+
+    SimReader after(Cursor cursor) {
+        declareStart = reading -> reading.startsAfter(cursor.position());
+        options.from(Start.after(Cursor.parse(cursor.toString())));
+        return this;
+    }
+
+    SimReader firstLayout() {
+        firstLayout = true;
+        options.firstLayout();
+        return this;
+    }
+
+    SimReader via(SimNode node) {
+        options.via(node.address());
+        return this;
+    }
+
+    SimReader untilNow() {
+        options.untilNow();
+        return this;
+    }
+
+    /** Closes after so many changes, even in the middle of a batch. */
+    SimReader limit(int count) {
+        limit = count;
+        return this;
+    }
+
+    SimReader open() {
+        for (int stream : streams) {
+            readings.put(
+                    stream,
+                    cluster.history.read(host.name(), new View(feed.id(), feed.identity(), stream, firstLayout)));
+        }
+        Futures.whenDone(host.loop(), client.openReader(options), this::onOpened, this::onFailed);
+        return this;
+    }
+
+    /** Stops polling, or starts again. */
+    void setStalled(boolean value) {
+        stalled = value;
+        host.loop().execute(this::drain);
+    }
+
+    void close() {
+        closed = true;
+        if (reader != null) {
+            reader.close();
+        }
+    }
+
+    boolean isOpen() {
+        return reader != null && !closed;
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    boolean followsLayouts() {
+        return !firstLayout;
+    }
+
+    @Nullable
+    BraidException failure() {
+        return failure;
+    }
+
+    Cursor lastCursor() {
+        return cursors.get(cursors.size() - 1);
+    }
+
+    /** Returns whether it has ended, or has come past every acknowledged write of its streams. */
+    boolean isCaughtUp() {
+        Feed now = cluster.feed(feed.id());
+        return closed || (reader != null && readings.values().stream().allMatch(reading -> reading.isCaughtUp(now)));
+    }
+
+    @Override
+    public String toString() {
+        return (reader == null ? "opening " : "") + readings.values();
+    }
+
+    private void onOpened(Reader opened) {
+        reader = opened;
+        if (closed) {
+            opened.close();
+            return;
+        }
+        for (Cursor start : opened.start()) {
+            declareStart.accept(readingOf(start.stream()));
+            onCursor(start);
+        }
+        opened.onReady(this::drain);
+    }
+
+    private void drain() {
+        try {
+            while (reader != null && !closed && !stalled) {
+                Batch batch = reader.poll();
+                if (batch != null) {
+                    onBatch(batch);
+                } else if (reader.isFinished()) {
+                    readings.values().forEach(Reading::onEndedAtNow);
+                    close();
+                } else {
+                    return;
+                }
+            }
+        } catch (BraidException refusal) {
+            onFailed(refusal);
+        }
+    }
+
+    private void onBatch(Batch batch) {
+        Reading reading = readingOf(batch.stream());
+        for (Change change : batch) {
+            Write write = cluster.identify(change);
+            reading.onChange(write);
+            changes.add(write);
+            cursors.add(change.cursor());
+            if (changes.size() == limit) {
+                close();
+                return;
+            }
+        }
+        onCursor(batch.cursor());
+        HandOff handOff = batch.handOff();
+        if (handOff != null) {
+            reading.onHandOff(handOff);
+            requireNonNull(reader).pass(batch.stream());
+        }
+    }
+
+    private void onCursor(Cursor cursor) {
+        readingOf(cursor.stream()).onCursor(cursor.position());
+        cursors.add(cursor);
+    }
+
+    private void onFailed(BraidException why) {
+        if (closed) {
+            return;
+        }
+        failure = why;
+        close();
+        if (why.code() != ErrorCode.CURSOR_EXPIRED) {
+            check(why.isRetryable() && reader == null, "A good reader was refused", this, why.code(), why);
+        } else if (streams.size() == 1) { // With more, the error does not say for which.
+            readingOf(streams.get(0)).onExpired(cluster.trimmableWrites());
+        } else {
+            check(cluster.plan.trims(), "A cursor expired though nothing is ever trimmed", this);
+        }
+    }
+
+    private Reading readingOf(int stream) {
+        return requireNonNull(readings.get(stream));
+    }
+}

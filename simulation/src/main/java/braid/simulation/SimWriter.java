@@ -1,0 +1,79 @@
+package braid.simulation;
+
+import static braid.model.Invariants.check;
+
+import braid.client.BraidClient;
+import braid.link.Futures;
+import braid.model.ErrorCode;
+import braid.model.Stamps;
+import braid.model.Table;
+import braid.simulation.check.Write;
+import braid.testing.SimHost;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A program that writes through the client library, and reports each write and its outcome to the history. */
+final class SimWriter {
+    /** A leader stamps an entry with the end of its tick. */
+    private static final long STAMP_LEAD_MILLIS = 1_000;
+
+    final SimHost host;
+    private final SimCluster cluster;
+    private final BraidClient client;
+    private Consumer<ErrorCode> onRefused = code -> check(false, "A good write was refused for good", code);
+    private int unanswered;
+
+    SimWriter(SimCluster cluster) {
+        this.cluster = cluster;
+        this.host = cluster.newHost("writer");
+        this.client = cluster.client(host);
+    }
+
+    /** Passes final refusals to a listener. Otherwise one fails the run. */
+    SimWriter mayBeRefused(Consumer<ErrorCode> listener) {
+        onRefused = listener;
+        return this;
+    }
+
+    /** Sends a put whose value ends in {@code filler}, or with null a delete. */
+    Write write(Table table, String key, @Nullable String filler) {
+        Write write = cluster.send(host.name(), table, key, filler);
+        unanswered++;
+        Futures.whenDone(
+                host.loop(),
+                client.writer().write(table.name(), write.key(), write.value(), write.headers()),
+                saved -> {
+                    unanswered--;
+                    cluster.history.acknowledged(write, saved.partition(), saved.sequence(), saved.stamp());
+                    checkStamp(write);
+                },
+                refusal -> {
+                    unanswered--;
+                    if (!refusal.isRetryable()) {
+                        onRefused.accept(refusal.code());
+                    }
+                });
+        return write;
+    }
+
+    boolean isDone() {
+        return unanswered == 0 || !host.isUp();
+    }
+
+    @Override
+    public String toString() {
+        return host.name() + " with " + unanswered + " unanswered writes";
+    }
+
+    /** Readers ask for times far ahead. If one of those ever became a stamp, it would show here. */
+    private void checkStamp(Write write) {
+        long latest = cluster.nodes.stream()
+                .mapToLong(SimNode::highestClockMillis)
+                .max()
+                .orElseThrow();
+        check(
+                Stamps.toMillis(write.position().stamp()) <= latest + STAMP_LEAD_MILLIS,
+                "A stamp is ahead of every clock",
+                write);
+    }
+}

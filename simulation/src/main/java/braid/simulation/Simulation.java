@@ -1,0 +1,153 @@
+package braid.simulation;
+
+import static braid.model.Invariants.check;
+
+import braid.config.NodeConfig.Policy;
+import braid.config.NodeConfig.Tuning;
+import braid.model.Feed;
+import braid.model.Table;
+import braid.model.View;
+import braid.simulation.SimCluster.Plan;
+import braid.testing.SimHost;
+import braid.testing.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/** One run. Its seed decides all: the cluster, its sizes, the clients, the faults and the timing of every message. */
+public final class Simulation {
+    private static final int WRITES = 1_000;
+    private static final int MIN_FAULTS = 3;
+
+    /**
+     * What a run that passed has done.
+     *
+     * @param fingerprint the same for every run of one seed
+     */
+    public record Result(long fingerprint, int nodes, int writes, int faults, long deliveries, long simulatedMillis) {}
+
+    private final World world;
+    private final RandomGenerator random;
+    private final Consumer<String> log;
+    private final SimCluster cluster;
+    private final List<SimHost> clients = new ArrayList<>();
+    private final List<SimReader> readers = new ArrayList<>();
+
+    private Simulation(long seed, Consumer<String> story) {
+        this.world = new World(seed);
+        this.random = world.random();
+        this.log = line -> story.accept("%6d ms  %s".formatted(world.nowMicros() / 1000, line));
+        this.cluster = new SimCluster(world, randomPlan());
+    }
+
+    /** Runs a seed, telling its story line by line. Throws an {@link AssertionError} if a promise is broken. */
+    public static Result run(long seed, Consumer<String> story) {
+        return new Simulation(seed, story).run();
+    }
+
+    private Result run() {
+        log.accept(cluster.plan.toString());
+        List<Table> tables = List.of(
+                cluster.createTable("orders", pick(1, 7, 60, 3_000), ""),
+                cluster.createTable("stock", pick(3, 50), "/"));
+        Feed changes = cluster.createFeed("changes", List.of("orders", "stock"), List.of(), pick(1, 2, 3, 5, 8));
+        cluster.createFeed("warehouses", List.of("stock"), List.of("wh1/", "wh4/"), pick(1, 2));
+        await("the cluster to form", cluster::isHealthy, cluster::toString);
+
+        Traffic traffic = new Traffic(cluster, tables, clients);
+        List<Browser> browsers = List.of(new Browser(cluster), new Browser(cluster));
+        browsers.forEach(browser -> clients.add(browser.host));
+        read(changes, IntStream.range(0, changes.streams()).boxed().toList()).open();
+        Faults faults = new Faults(cluster, clients, log);
+
+        long stormMicros = random.nextLong(2_000_000, 9_000_000);
+        traffic.schedule(WRITES, stormMicros);
+        scatter(MIN_FAULTS + random.nextInt(10), stormMicros, faults::strike);
+        Operator operator = new Operator(cluster, changes, log);
+        scatter(pick(0, 1, 3, 6), stormMicros, operator::reshape);
+        scatter(pick(0, 0, 0, 1, 2), stormMicros, operator::changeNodes);
+        world.runFor(stormMicros);
+
+        log.accept("healing");
+        faults.heal();
+        browsers.forEach(browser -> readers.add(browser.settle()));
+        await("every order to be answered", operator::isDone, cluster::toString);
+        checkThatAllHeals(traffic, changes);
+        cluster.verify();
+        return new Result(
+                world.fingerprint(),
+                cluster.nodes.size(),
+                traffic.sent(),
+                faults.count(),
+                cluster.history.deliveries(),
+                world.nowMicros() / 1000);
+    }
+
+    private void checkThatAllHeals(Traffic traffic, Feed changes) {
+        await("every replica to catch up", cluster::isHealthy, cluster::toString);
+        traffic.schedule(1, 1);
+        world.runFor(1);
+        await(
+                "every write to be answered",
+                () -> traffic.writers().stream().allMatch(SimWriter::isDone),
+                traffic.writers()::toString);
+        SimReader audit = read(changes, List.of(View.WHOLE_FEED))
+                .via(cluster.pick(cluster.members()))
+                .untilNow()
+                .open();
+        await("a new reader to reach the end", audit::isClosed, audit::toString);
+        check(
+                audit.failure() == null || cluster.plan.trims(),
+                "A new reader failed",
+                audit,
+                String.valueOf(audit.failure()));
+        for (SimReader reader : readers) {
+            await("a reader to catch up", reader::isCaughtUp, reader::toString);
+        }
+    }
+
+    private void scatter(int times, long overMicros, Runnable action) {
+        for (int i = 0; i < times; i++) {
+            world.schedule(random.nextLong(overMicros), action);
+        }
+    }
+
+    private SimReader read(Feed feed, List<Integer> streams) {
+        SimHost host = cluster.newHost("reader");
+        clients.add(host);
+        SimReader reader = new SimReader(cluster, host, cluster.client(host), feed, streams);
+        readers.add(reader);
+        return reader;
+    }
+
+    private void await(String what, BooleanSupplier condition, Supplier<String> state) {
+        cluster.await(what, condition, state);
+        log.accept("waited for " + what);
+    }
+
+    /** Sizes are tiny, so that in a thousand writes windows seal, files end, segments turn over and rings overflow. */
+    private Plan randomPlan() {
+        Duration forEver = Policy.DEFAULT.retention();
+        Policy policy = switch (random.nextInt(6)) {
+            case 0, 1 -> new Policy(Duration.ofSeconds(pick(1, 3)), 0, Policy.DEFAULT.replaceAfter());
+            case 2 -> new Policy(forEver, pick(8_000, 30_000), Policy.DEFAULT.replaceAfter());
+            default -> Policy.DEFAULT;
+        };
+        Tuning tuning =
+                tuning(pick(600, 3_000, 20_000), pick(1, 3, 8), pick(1, 500, 256 << 10), pick(1_000, 20_000, 1 << 20));
+        return new Plan(pick(5, 5, 5, 6, 7), pick(2, 3, 4, 6), policy, tuning);
+    }
+
+    static Tuning tuning(int windowBytes, int windowsPerFile, int pageBytes, long ringBytes) {
+        return new Tuning(0, windowBytes, windowsPerFile, pageBytes, ringBytes);
+    }
+
+    private int pick(int... choices) {
+        return choices[random.nextInt(choices.length)];
+    }
+}

@@ -1,0 +1,72 @@
+package braid.simulation;
+
+import braid.model.Table;
+import braid.testing.SimHost;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/** Writers that send bursts of puts and deletes to a few hot keys and many cold ones. Now and then one crashes. */
+final class Traffic {
+    private static final int WRITERS = 2;
+
+    private final SimCluster cluster;
+    private final RandomGenerator random;
+    private final List<Table> tables;
+    private final List<SimHost> clients;
+    private final List<SimWriter> writers = new ArrayList<>();
+    private final int keys;
+    private int sent;
+
+    /** Makes the writers, and keeps their machines in {@code clients}. */
+    Traffic(SimCluster cluster, List<Table> tables, List<SimHost> clients) {
+        this.cluster = cluster;
+        this.random = cluster.random();
+        this.tables = tables;
+        this.clients = clients;
+        this.keys = cluster.pick(List.of(3, 40, 5_000));
+        for (int i = 0; i < WRITERS; i++) {
+            addWriter();
+        }
+    }
+
+    /** Spreads bursts at random over some time, with at least so many writes in all. */
+    void schedule(int writes, long overMicros) {
+        int largest = cluster.pick(List.of(12, 30, 100));
+        for (int planned = 0; planned < writes; ) {
+            int size = random.nextInt(1, largest);
+            planned += size;
+            cluster.world.schedule(random.nextLong(overMicros), () -> burst(size));
+        }
+    }
+
+    int sent() {
+        return sent;
+    }
+
+    List<SimWriter> writers() {
+        return writers;
+    }
+
+    private void burst(int size) {
+        SimWriter writer = cluster.pick(writers);
+        for (int i = 0; i < size; i++) {
+            int key = random.nextInt(1 + random.nextInt(keys));
+            String filler =
+                    random.nextInt(10) == 0 ? null : "v".repeat(random.nextInt(random.nextInt(100) == 0 ? 5_000 : 60));
+            writer.write(cluster.pick(tables), "wh" + key % 7 + "/" + key, filler);
+            sent++;
+        }
+        if (random.nextInt(200) == 0) {
+            writers.remove(writer);
+            cluster.world.schedule(random.nextLong(8_000), writer.host::crash);
+            addWriter();
+        }
+    }
+
+    private void addWriter() {
+        SimWriter writer = new SimWriter(cluster);
+        writers.add(writer);
+        clients.add(writer.host);
+    }
+}

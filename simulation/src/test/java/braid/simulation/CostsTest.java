@@ -1,0 +1,146 @@
+package braid.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import braid.config.NodeConfig.Policy;
+import braid.model.Cursor;
+import braid.model.PartitionIds;
+import braid.model.View;
+import braid.simulation.SimCluster.Plan;
+import braid.simulation.check.Write;
+import braid.testing.SimHost;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Costs that grew in other change feeds with partitions, readers or history. Work is counted here, never timed. */
+class CostsTest extends Story {
+    /** CockroachDB, issue 67191: progress traffic swamped a quiet feed. */
+    @Test
+    void aQuietFeedCostsTheSameWithAHundredTimesThePartitions() {
+        start(6, 12, 1, 1);
+        List<Long> bytesSent = new ArrayList<>();
+        for (int partitions : List.of(4_000, 40_000, 400_000)) {
+            orders = cluster.createTable("table" + partitions, partitions, "");
+            changes = cluster.createFeed("feed" + partitions, List.of(orders.name()), List.of(), 32);
+            List<SimReader> teams = IntStream.range(0, 60)
+                    .mapToObj(i -> team().via(node(i % 6)).fromLatest().open())
+                    .toList();
+            pass(15);
+            long sent = network.bytesSent();
+            long read = sum(node -> node.host.disk().bytesRead() + node.counter("partition_reads_total"));
+            pass(10);
+            bytesSent.add(network.bytesSent() - sent);
+            assertThat(sum(node -> node.host.disk().bytesRead() + node.counter("partition_reads_total")))
+                    .isEqualTo(read);
+            Write lone = writer.write(orders, "key", "value");
+            pass(1);
+            assertThat(teams).allSatisfy(team -> assertThat(team.changes).containsExactly(lone));
+            teams.forEach(team -> team.host.kill());
+        }
+        assertThat(bytesSent).allSatisfy(bytes -> assertThat(bytes).isCloseTo(bytesSent.get(0), withinPercentage(20)));
+    }
+
+    /** TiCDC, issue 3110: one node's restart caused an hour of scanning. */
+    @Test
+    void aRestartReadsTheSameWithSixtyTeamsAsWithOne() {
+        start(3, 6, 2_500, 4);
+        fillHistory(40);
+        List<SimReader> teams = new ArrayList<>(List.of(team().fromLatest().open()));
+        long withOne = bytesReadByARestart(teams);
+        Stream.generate(() -> team().fromLatest().open()).limit(59).forEach(teams::add);
+        assertThat(bytesReadByARestart(teams)).isCloseTo(withOne, withinPercentage(10));
+    }
+
+    @Test
+    void aRestartReadsAboutTheSameWithTenTimesTheHistory() {
+        start(new Plan(3, 2, Policy.DEFAULT, Simulation.tuning(16_384, 16, 1_024, 64 << 10)), 833, 1);
+        fillHistory(100);
+        long withLittle = bytesReadByARestart(List.of());
+        fillHistory(900);
+        assertThat(bytesReadByARestart(List.of())).isLessThan(withLittle * 3 / 2);
+    }
+
+    /** etcd, issue 22264: one late reader blocked writes. */
+    @Test
+    void drainingTenTimesTheBacklogCostsTenTimesAsMuchAndDelaysNoWrite() {
+        start(3, 2, 500, 1);
+        fillHistory(50);
+        long small = bytesReadToDrain();
+        fillHistory(450);
+        assertThat(bytesReadToDrain()).isBetween(7 * small, 13 * small);
+    }
+
+    @Test
+    void overSevenDaysASparseReaderSkipsIdleHoursAndOldCursorsResumeExactly() {
+        start(new Plan(3, 2, keeping(Duration.ofDays(8)), Simulation.tuning(4_096, 8, 1_024, 64 << 10)), 5_000, 1);
+        List<Write> rare = new ArrayList<>();
+        List<Cursor> daily = new ArrayList<>();
+        for (int hour = 0; hour < 7 * 24; hour++) {
+            // The idle rest of each hour is skipped, since simulating its pings would show nothing.
+            Duration elapsed = Duration.ofHours(hour);
+            cluster.nodes.forEach(node -> node.setClockOffset(elapsed));
+            if (hour % 24 == 0) {
+                daily.add(readToEnd(reader(0).fromLatest()).lastCursor());
+            }
+            if (hour % 80 == 3) {
+                rare.add(save("rare"));
+            }
+            fillHistory(2);
+            pass(1);
+        }
+        cluster.nodes.forEach(SimNode::restart);
+        awaitHealth();
+
+        long before = sum(node -> node.host.disk().bytesRead());
+        SimHost host = cluster.newHost("sparse");
+        int partition =
+                View.partition(PartitionIds.partition(rare.get(0).position().partition()));
+        SimReader sparse =
+                new SimReader(cluster, host, cluster.client(host), cluster.feed(orders.id()), List.of(partition));
+        assertThat(readToEnd(sparse).changes).isEqualTo(rare);
+        long sparseBytes = sum(node -> node.host.disk().bytesRead()) - before;
+        assertThat(sparseBytes).isLessThan(bytesReadToDrain() / 10);
+        for (int day = 0; day < 7; day++) {
+            assertThat(readToEnd(reader(0).after(daily.get(day))).changes.size())
+                    .isGreaterThanOrEqualTo((7 - day) * 24 * 200);
+        }
+    }
+
+    private void fillHistory(int hundreds) {
+        IntStream.range(0, hundreds).forEach(round -> save(100, i -> "key" + i * 7));
+    }
+
+    private long bytesReadByARestart(List<SimReader> teams) {
+        startLoad(i -> "key" + i);
+        pass(1);
+        SimNode node = node(0);
+        long before = node.host.disk().bytesRead();
+        node.host.kill();
+        pass(1);
+        node.restart();
+        awaitHealth();
+        pass(1);
+        stopLoad();
+        assertThat(await(() -> teams.stream().allMatch(SimReader::isCaughtUp))).isLessThan(Duration.ofSeconds(1));
+        return node.host.disk().bytesRead() - before;
+    }
+
+    /** Reads all in small pages, with writes going on that must stay prompt. */
+    private long bytesReadToDrain() {
+        long before = sum(node -> node.host.disk().bytesRead());
+        SimReader late = reader(0).untilNow();
+        late.options.bufferBytes(4_096);
+        late.open();
+        while (!late.isClosed()) {
+            long sentAt = world.nowMicros();
+            save("live");
+            assertThat(world.nowMicros() - sentAt).isLessThan(50_000);
+        }
+        return sum(node -> node.host.disk().bytesRead()) - before;
+    }
+}

@@ -1,0 +1,203 @@
+package braid.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import braid.client.BraidClient;
+import braid.config.NodeConfig.Policy;
+import braid.config.NodeConfig.Tuning;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.model.Feed;
+import braid.model.PartitionIds;
+import braid.model.Table;
+import braid.model.View;
+import braid.protocol.AdminProtocol.Reshaped;
+import braid.protocol.AdminProtocol.Shape;
+import braid.protocol.AdminProtocol.Span;
+import braid.simulation.SimCluster.Plan;
+import braid.simulation.check.Write;
+import braid.testing.SimHost;
+import braid.testing.SimNetwork;
+import braid.testing.World;
+import braid.wire.Bytes;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+
+/**
+ * What scenario tests are told with: a cluster with the table {@code orders} and the feed {@code changes} over it.
+ * Whatever a test asserts itself, all that its clients saw is held to every promise at its end.
+ */
+abstract class Story {
+    static final Tuning SMALL = Simulation.tuning(4_096, 4, 1_024, 64 << 10);
+
+    final World world = new World(1);
+    final SimNetwork network = world.network();
+    SimCluster cluster;
+    Table orders;
+    Feed changes;
+    SimWriter writer;
+    private SimHost readerHost;
+    private BraidClient readerClient;
+    private boolean loadOn;
+
+    void start(int nodes, int shards, int partitions, int streams) {
+        start(new Plan(nodes, shards, Policy.DEFAULT, SMALL), partitions, streams);
+    }
+
+    void start(Plan plan, int partitions, int streams) {
+        cluster = new SimCluster(world, plan);
+        orders = cluster.createTable("orders", partitions, "");
+        changes = cluster.createFeed("changes", List.of("orders"), List.of(), streams);
+        awaitHealth();
+        writer = new SimWriter(cluster);
+        readerHost = cluster.newHost("reader");
+        readerClient = cluster.client(readerHost);
+    }
+
+    @AfterEach
+    void everyPromiseWasKept() {
+        cluster.verify();
+    }
+
+    static Policy keeping(Duration retention) {
+        return new Policy(retention, 0, Policy.DEFAULT.replaceAfter());
+    }
+
+    static void assertRefused(ErrorCode code, Runnable attempt) {
+        assertThatThrownBy(attempt::run)
+                .isInstanceOfSatisfying(
+                        BraidException.class, why -> assertThat(why.code()).isEqualTo(code));
+    }
+
+    Write save(String key) {
+        return save(1, i -> key).get(0);
+    }
+
+    /** Sends writes all at once, and waits until they are acknowledged. */
+    List<Write> save(int count, IntFunction<String> keys) {
+        List<Write> writes = IntStream.range(0, count)
+                .mapToObj(i -> writer.write(orders, keys.apply(i), "value"))
+                .toList();
+        world.runUntil(writer::isDone);
+        return writes;
+    }
+
+    /** Sends a write every 10 ms, until {@link #stopLoad()}. */
+    void startLoad(IntFunction<String> keys) {
+        loadOn = true;
+        keepWriting(keys, 0);
+    }
+
+    void stopLoad() {
+        loadOn = false;
+        world.runUntil(writer::isDone);
+    }
+
+    String keyIn(int shard) {
+        return keyWhosePartition(partition -> orders.shardOf(partition) == shard);
+    }
+
+    /** Returns a key of a stream in the feed's first layout. */
+    String keyOfStream(int stream) {
+        return keyWhosePartition(partition -> changes.streamOf(PartitionIds.of(orders.id(), partition), 0) == stream);
+    }
+
+    /** Moves a key's partition to a stream. */
+    CompletableFuture<Reshaped> move(String key, int stream) {
+        int partition = orders.partitionOf(Bytes.utf8(key));
+        return cluster.operator
+                .admin()
+                .reshape(changes.name(), new Shape.Move("", List.of(new Span(partition, partition)), stream));
+    }
+
+    private String keyWhosePartition(IntPredicate fits) {
+        return IntStream.iterate(0, i -> i + 1)
+                .mapToObj(i -> "key" + i)
+                .filter(key -> fits.test(orders.partitionOf(Bytes.utf8(key))))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** Returns an unopened reader of these streams of {@code changes}, or with none of the whole feed. */
+    SimReader reader(int... streams) {
+        List<Integer> choice = streams.length == 0
+                ? List.of(View.WHOLE_FEED)
+                : Arrays.stream(streams).boxed().toList();
+        return new SimReader(cluster, readerHost, readerClient, changes, choice);
+    }
+
+    /** Returns an unopened reader of every stream, with a client of its own. */
+    SimReader team() {
+        SimHost host = cluster.newHost("team");
+        return new SimReader(
+                cluster,
+                host,
+                cluster.client(host),
+                changes,
+                IntStream.range(0, changes.streams()).boxed().toList());
+    }
+
+    SimReader readToEnd(SimReader unopened) {
+        unopened.untilNow().open();
+        world.runUntil(unopened::isClosed);
+        return unopened;
+    }
+
+    void awaitCaughtUp(SimReader... readers) {
+        await(() -> Arrays.stream(readers).allMatch(SimReader::isCaughtUp));
+    }
+
+    void awaitHealth() {
+        await(cluster::isHealthy);
+    }
+
+    Duration await(BooleanSupplier condition) {
+        return cluster.await("the story to go on", condition, cluster::toString);
+    }
+
+    void pass(int seconds) {
+        world.runFor(Duration.ofSeconds(seconds));
+    }
+
+    SimNode node(int id) {
+        return cluster.nodes.get(id);
+    }
+
+    SimNode leaderOf(int shard) {
+        await(() -> cluster.leaderOf(shard).isPresent());
+        return cluster.leaderOf(shard).orElseThrow();
+    }
+
+    SimNode followerOf(int shard) {
+        SimNode leader = leaderOf(shard);
+        return cluster.replicasOf(shard).stream()
+                .filter(node -> node != leader)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** Cuts a node off from the other nodes, but not from clients. */
+    void cutFromPeers(SimNode node) {
+        cluster.nodes.forEach(other -> network.cut(node.name(), other.name()));
+    }
+
+    long sum(ToLongFunction<SimNode> figure) {
+        return cluster.nodes.stream().mapToLong(figure).sum();
+    }
+
+    private void keepWriting(IntFunction<String> keys, int number) {
+        if (loadOn) {
+            writer.write(orders, keys.apply(number), "value");
+            world.schedule(10_000, () -> keepWriting(keys, number + 1));
+        }
+    }
+}
