@@ -45,6 +45,7 @@ final class Copier {
         List<Integer> sources = Stream.concat(Stream.of(fromNode), others(shard).stream())
                 .distinct()
                 .toList();
+        shard.logs().history().foreseeTrim(manifest.trimmedThrough());
         return new Job(shard, manifest, sources, false).filesAfter(manifest.trimmedThrough());
     }
 

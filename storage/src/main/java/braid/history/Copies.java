@@ -17,12 +17,14 @@ public final class Copies {
     private final Archive archive;
     private final int shard;
     private final History history;
+    private final Inventory inventory;
     private final HistoryWriter writer;
 
-    Copies(Archive archive, int shard, History history, HistoryWriter writer) {
+    Copies(Archive archive, int shard, History history, Inventory inventory, HistoryWriter writer) {
         this.archive = archive;
         this.shard = shard;
         this.history = history;
+        this.inventory = inventory;
         this.writer = writer;
     }
 
@@ -57,7 +59,7 @@ public final class Copies {
         return onWriter(() -> writer.describe(outline.start())).thenApply(file -> {
             boolean same = outline.ended() && file.end() == outline.through();
             if (same) {
-                history.onCopied(file);
+                onCopied(file);
             }
             return same;
         });
@@ -70,6 +72,7 @@ public final class Copies {
 
     /** Writes a part that another replica has {@link #read}, and checks that it is the one expected. */
     public CompletableFuture<Void> write(Outline outline, int part, Bytes bytes) {
+        inventory.onWriting(outline.start());
         return onWriter(() -> {
                     writer.write(outline.start(), part, bytes);
                     return writer.has(outline, part);
@@ -89,7 +92,12 @@ public final class Copies {
                     StoredFile file = writer.sync(outline.start(), true);
                     return outline.ended() ? writer.end(outline.start(), outline.parts() - 1, nowMillis) : file;
                 })
-                .thenAccept(history::onCopied);
+                .thenAccept(this::onCopied);
+    }
+
+    private void onCopied(StoredFile file) {
+        inventory.onWritten(file);
+        history.onMoved();
     }
 
     private Summary summaryAfter(Shelf shelf, long stamp) {

@@ -31,6 +31,7 @@ public final class History {
     private final TreeSet<Long> damage = new TreeSet<>();
     private Manifest latest;
     private Manifest durable;
+    private long foreseenTrim;
     private long edition;
     private @Nullable Shelf shelf;
     private boolean deleted;
@@ -44,7 +45,7 @@ public final class History {
         HistoryWriter writer = new HistoryWriter(archive.disk(), shard);
         this.inventory = new Inventory(archive.loop(), archive.writer(shard), writer);
         this.sealer = new Sealer(archive, shard, writer, this::onDurable, this::noteDamage);
-        this.copies = new Copies(archive, shard, this, writer);
+        this.copies = new Copies(archive, shard, this, inventory, writer);
         Futures.whenDone(archive.loop(), inventory.listed(), listed -> onCheckpointed(manifest), archive.loop()::fail);
         Futures.whenDone(archive.loop(), inventory.surveyed(), surveyed -> noteGaps(), archive.loop()::fail);
         CompletableFuture<Boolean> checked =
@@ -68,6 +69,7 @@ public final class History {
     public CompletableFuture<Manifest> seal(List<Run> runs, Supplier<List<Position>> tips, boolean endFile) {
         Manifest before = latest;
         if (!runs.isEmpty()) {
+            inventory.onWriting(latest.openStart());
             latest = latest.withWindow(runs, tips.get());
         }
         if (endFile || latest.openWindows() >= archive.windowsPerFile()) {
@@ -88,9 +90,15 @@ public final class History {
         shelf = null;
     }
 
+    /** Hides files that the log ahead is known to have trimmed. A replica may need their room in order to get there. */
+    public void foreseeTrim(long throughStamp) {
+        foreseenTrim = Math.max(foreseenTrim, throughStamp);
+        shelf = null;
+    }
+
     /** Returns the stamp at or below which ended files are hidden from readers. */
     public long trimmedThrough() {
-        return Math.min(latest.trimmedThrough(), durable.openStart());
+        return Math.min(Math.max(latest.trimmedThrough(), foreseenTrim), durable.openStart());
     }
 
     public void onCheckpointed(Manifest manifest) {
@@ -153,12 +161,14 @@ public final class History {
         noteGaps();
     }
 
-    /** Continues from a manifest whose files have been copied here. */
+    /** Continues from a checkpointed manifest whose files have been copied here. */
     public void restore(Manifest manifest) {
         latest = manifest;
         durable = manifest;
+        foreseenTrim = 0;
         onMoved();
         sealer.abandon();
+        onCheckpointed(manifest);
     }
 
     public void delete() {
@@ -181,9 +191,10 @@ public final class History {
         inventory.deleteTrimmed(trimmedThrough(), durable.openStart());
     }
 
-    void onCopied(StoredFile file) {
-        inventory.onWritten(file);
-        onMoved();
+    /** Outdates what readers have cached. */
+    void onMoved() {
+        edition = archive.nextEdition();
+        shelf = null;
     }
 
     /** Runs a job on the present shelf. Damage is noted for repair, and becomes a refusal that asks for a retry. */
@@ -226,11 +237,6 @@ public final class History {
         if (file != null) {
             inventory.onWritten(file);
         }
-    }
-
-    private void onMoved() {
-        edition = archive.nextEdition();
-        shelf = null;
     }
 
     private void noteGaps() {

@@ -58,6 +58,11 @@ final class Inventory {
         return file == null ? 0 : file.bytes();
     }
 
+    /** Notes a file that is about to be written, so that it is not left behind if the writing is given up. */
+    void onWriting(long start) {
+        files.putIfAbsent(start, StoredFile.unended(start, 0));
+    }
+
     /** Notes a file that has been written, or found to match another replica's. */
     void onWritten(StoredFile file) {
         put(file);

@@ -116,8 +116,7 @@ final class Sealer {
                 .max()
                 .orElse(0);
         while (!queue.isEmpty() && queue.element().before().openStart() < firstKept) {
-            Seal seal = queue.element();
-            finish(StoredFile.unended(seal.before().openStart(), 0)); // Listed, so that any remains get deleted.
+            finish(null);
         }
     }
 
