@@ -52,6 +52,10 @@ public final class Batch implements Iterable<Change> {
         return epoch;
     }
 
+    public boolean isEmpty() {
+        return !hasChangeAfter(after);
+    }
+
     /** Returns the changes as objects, which may be kept and passed to other threads. */
     public List<Change> changes() {
         List<Change> changes = new ArrayList<>();
@@ -84,6 +88,15 @@ public final class Batch implements Iterable<Change> {
 
     Position end() {
         return holdsStream() ? page.from() : page.to();
+    }
+
+    /** Decompresses the page only if the position lies inside it. */
+    boolean hasChangeAfter(Position position) {
+        if (page.changes() == 0 || !position.isBefore(page.to())) {
+            return false;
+        }
+        return !page.from().isBefore(position)
+                || new Scan(scan.feed()).open(stream, page, position).next();
     }
 
     boolean holdsStream() {

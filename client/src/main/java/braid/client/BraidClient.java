@@ -78,6 +78,21 @@ public final class BraidClient implements AutoCloseable {
         return gate.submit(new Opener(gate, switchboard, options)::openReader);
     }
 
+    /** Joins a group, and waits until it has. */
+    public GroupWorker join(GroupOptions options) {
+        gate.checkMayBlock();
+        return gate.await(joinAsync(options));
+    }
+
+    /** Joins a group without waiting. */
+    public CompletableFuture<GroupWorker> joinAsync(GroupOptions options) {
+        return gate.submit(() -> GroupWorker.join(gate, switchboard, options));
+    }
+
+    public Groups groups() {
+        return new Groups(this);
+    }
+
     /** Looks up a table or a feed. */
     public CompletableFuture<Feed> describe(String name) {
         return call(new Describe(name)).thenApply(Described::feed);

@@ -93,6 +93,7 @@ final class Inbox {
 
     private boolean nudged;
     private boolean complete;
+    private boolean closed;
     private @Nullable BraidException failure;
 
     Inbox(LoopGate gate) {
@@ -106,19 +107,19 @@ final class Inbox {
 
     /** Returns the next batch or null. Throws a failure once the batches that came before it are taken. */
     synchronized @Nullable Batch take() {
-        if (!turns.isEmpty()) {
-            asleep = false;
-            return turns.remove().take();
+        if (turns.isEmpty() || closed) {
+            sleep();
+            return null;
         }
+        asleep = false;
+        return turns.remove().take();
+    }
+
+    /** Notes that the consumer has nothing to do, or throws if it never will. */
+    synchronized void sleep() {
         if (failure != null) {
             throw failure;
         }
-        sleep();
-        return null;
-    }
-
-    /** Notes that the consumer has nothing to do. */
-    synchronized void sleep() {
         asleep = true;
         if (nudged) {
             nudged = false;
@@ -166,6 +167,13 @@ final class Inbox {
             nudge();
             notifyAll(); // The loop may be about to stop.
         }
+    }
+
+    /** Fails at once, whatever is waiting, and calls back no more. */
+    synchronized void close(BraidException why) {
+        closed = true;
+        onReady = () -> {};
+        fail(why);
     }
 
     private synchronized boolean awaitWakeUp(long deadline) {

@@ -12,7 +12,6 @@ import braid.protocol.ReadProtocol.Relay;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
 
 /**
  * The subscriptions that fill one consumer's inbox, within one budget of bytes. Made and owned by the loop; {@link
@@ -38,7 +37,6 @@ final class Intake {
     private final Set<Subscription> subscriptions = new LinkedHashSet<>();
     private final Loop.Timer reviewer;
     private Runnable onAllComplete = () -> {};
-    private Consumer<BraidException> onFailure = why -> {};
     private boolean placing;
     private boolean failed;
 
@@ -59,10 +57,6 @@ final class Intake {
 
     void onAllComplete(Runnable callback) {
         onAllComplete = callback;
-    }
-
-    void onFailure(Consumer<BraidException> callback) {
-        onFailure = callback;
     }
 
     /** Starts to read the stream of a cursor. */
@@ -101,8 +95,14 @@ final class Intake {
             switchboard.intakes.remove(this);
             subscriptions.forEach(Subscription::stop);
             inbox.fail(why);
-            onFailure.accept(why);
         }
+    }
+
+    /** Ends everything for a consumer that has closed. Any thread may call. */
+    void close(String what) {
+        BraidException closed = new BraidException(ErrorCode.CLOSED, "The " + what + " was closed.");
+        inbox.close(closed);
+        gate.execute(() -> fail(closed));
     }
 
     static void checkFeedOf(Cursor cursor, Feed feed) {

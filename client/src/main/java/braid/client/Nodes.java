@@ -42,10 +42,10 @@ final class Nodes {
     }
 
     final Loop loop;
+    final long timeoutMicros;
     final Dispatcher dispatcher = new Dispatcher();
     private final Network network;
     private final String token;
-    private final long timeoutMicros;
     private final Map<String, Contact> contacts = new LinkedHashMap<>();
     private final List<BiConsumer<Link, BraidException>> lossListeners = new ArrayList<>();
     private final List<Runnable> writableListeners = new ArrayList<>();
@@ -105,16 +105,29 @@ final class Nodes {
 
     /** Does the same, but only through these nodes if any are named. */
     <R extends Message> CompletableFuture<R> call(Request<R> request, List<String> only) {
-        Route route = only.isEmpty() ? anyRoute() : Route.pinned(this, only);
         CompletableFuture<R> result = new CompletableFuture<>();
-        attempt(request, route, loop.nowMicros() + timeoutMicros, result);
+        attempt(request, route(only), loop.nowMicros() + timeoutMicros, result);
         return result;
     }
 
-    /** Returns a route that starts at a node that is in use anyway. */
-    Route anyRoute() {
+    /** Asks a node that is in use anyway, once. */
+    <R extends Message> CompletableFuture<R> callOnce(Request<R> request) {
+        return closed != null
+                ? CompletableFuture.failedFuture(closed)
+                : route(List.of()).link().call(request);
+    }
+
+    /** Returns a route through these nodes, or with none named, one that starts at a node that is in use anyway. */
+    Route route(List<String> only) {
+        if (!only.isEmpty()) {
+            return Route.pinned(this, only);
+        }
         String first = lastUsed != null ? lastUsed : known().get(loop.random().nextInt(contacts.size()));
         return Route.preferring(this, List.of(first));
+    }
+
+    boolean isClosed() {
+        return closed != null;
     }
 
     void close(BraidException reason) {

@@ -34,8 +34,7 @@ final class Opener {
             options.start.cursors.forEach(cursor -> checkCursor(cursor, feed, streams));
             streams.forEach(stream -> checkExists(feed, stream));
             return cursors(described, streams)
-                    .thenCompose(cursors ->
-                            openIntake(feed, streams).thenApply(intake -> new Reader(gate, intake, cursors)));
+                    .thenCompose(cursors -> openIntake(feed, streams).thenApply(intake -> new Reader(intake, cursors)));
         });
     }
 
@@ -84,7 +83,7 @@ final class Opener {
         }
     }
 
-    private void checkExists(Feed feed, int stream) {
+    void checkExists(Feed feed, int stream) {
         if (new View(feed.id(), feed.identity(), stream, options.firstLayout).existsIn(feed)) {
             return;
         }

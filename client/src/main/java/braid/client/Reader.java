@@ -18,14 +18,12 @@ import org.jspecify.annotations.Nullable;
  * {@link #pass}. Only a reader of numbered streams meets those.
  */
 public final class Reader implements Source {
-    private final LoopGate gate;
     private final Intake intake;
     private final List<Cursor> start;
     private final Map<Integer, Subscription> streams = new ConcurrentSkipListMap<>();
     private volatile @Nullable Batch atHandOff;
 
-    Reader(LoopGate gate, Intake intake, List<Cursor> start) {
-        this.gate = gate;
+    Reader(Intake intake, List<Cursor> start) {
         this.intake = intake;
         this.start = start;
         intake.onAllComplete(intake.inbox::complete);
@@ -103,10 +101,6 @@ public final class Reader implements Source {
 
     @Override
     public void close() {
-        BraidException closed = new BraidException(ErrorCode.CLOSED, "The reader was closed.");
-        intake.inbox.onReady(() -> {});
-        streams.values().forEach(subscription -> subscription.slot.remove());
-        intake.inbox.fail(closed);
-        gate.execute(() -> intake.fail(closed));
+        intake.close("reader");
     }
 }

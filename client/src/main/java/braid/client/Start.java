@@ -69,6 +69,12 @@ public final class Start {
         return new Start(cursors, other.edge, other.stamp);
     }
 
+    Start forAllStreams() {
+        ReadOptions.require(
+                cursors.isEmpty(), "A group starts at one point for all its streams: earliest, latest or a time.");
+        return this;
+    }
+
     /** Returns the one stamp for the streams that have no cursor. */
     CompletableFuture<Located> locate(Described described, Function<Edge, CompletableFuture<Located>> locator) {
         if (edge != null) {

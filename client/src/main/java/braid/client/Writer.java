@@ -1,6 +1,8 @@
 package braid.client;
 
+import braid.link.Beat;
 import braid.link.Futures;
+import braid.link.LinkProtocol.ReadBeat;
 import braid.link.Pacer;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -48,7 +50,8 @@ public final class Writer {
         this.waitsWhenFull = waitsWhenFull;
         this.buffer = new WriteBuffer(bufferBytes);
         this.outcomes = new Outcomes(buffer);
-        this.pacer = new Pacer(nodes.loop, this::onTick);
+        this.pacer =
+                new Pacer(nodes.loop, new Beat(nodes.loop, () -> nodes.callOnce(new ReadBeat()))::micros, this::onTick);
         this.lanes = new Lanes(nodes, outcomes, pacer);
     }
 

@@ -16,10 +16,6 @@ public final class Pacer {
     private long lastFlush = Long.MIN_VALUE / 2;
     private boolean pending;
 
-    public Pacer(Loop loop, Runnable flush) {
-        this(loop, loop::wallMicros, flush);
-    }
-
     public Pacer(Loop loop, LongSupplier beatMicros, Runnable flush) {
         this.beatMicros = beatMicros;
         this.loop = loop;

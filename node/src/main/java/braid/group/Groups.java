@@ -1,12 +1,91 @@
 package braid.group;
 
-import braid.merge.Locator;
+import braid.group.CoordinatorProtocol.Forward;
+import braid.group.CoordinatorProtocol.ListInShard;
+import braid.link.Futures;
+import braid.link.Request;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
 import braid.peer.NodeContext;
+import braid.protocol.GroupProtocol.DropGroup;
+import braid.protocol.GroupProtocol.GroupList;
+import braid.protocol.GroupProtocol.GroupStatus;
+import braid.protocol.GroupProtocol.GroupSummary;
+import braid.protocol.GroupProtocol.Join;
+import braid.protocol.GroupProtocol.ListGroups;
+import braid.protocol.GroupProtocol.ReadKafkaGroup;
+import braid.protocol.GroupProtocol.SeekGroup;
+import braid.protocol.GroupProtocol.ShowGroup;
+import braid.protocol.GroupProtocol.Sync;
+import braid.protocol.GroupProtocol.ToGroup;
+import braid.protocol.GroupProtocol.WriteKafkaGroup;
 import braid.shard.Shards;
+import braid.wire.Bytes;
+import braid.wire.Message;
+import java.util.Comparator;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
-/** Starts the coordinators of the groups whose shards this node leads. */
+/** Takes clients' requests about groups, on any node, and passes each to its group's coordinator. */
 public final class Groups {
-    private Groups() {}
+    private final NodeContext context;
+    private final LagMeter lagMeter;
 
-    public static void start(NodeContext context, Shards shards, Locator locator) {}
+    private Groups(NodeContext context) {
+        this.context = context;
+        this.lagMeter = new LagMeter(context);
+    }
+
+    public static void start(NodeContext context, Shards shards) {
+        new Coordinators(context, shards).start();
+        Groups groups = new Groups(context);
+        groups.pass(Join.class);
+        groups.pass(Sync.class);
+        groups.pass(ReadKafkaGroup.class);
+        groups.pass(WriteKafkaGroup.class);
+        groups.passAndMeasure(ShowGroup.class);
+        groups.passAndMeasure(SeekGroup.class);
+        groups.passAndMeasure(DropGroup.class);
+        context.dispatcher().serve(ListGroups.class, (link, list) -> groups.list());
+    }
+
+    /** Returns the shard that keeps a group. */
+    public static int shardOf(String group, int shards) {
+        return Math.floorMod(Bytes.utf8(group).checksum(), shards);
+    }
+
+    private <R extends Message, Q extends Request<R> & ToGroup> void pass(Class<Q> type) {
+        context.dispatcher().serve(type, (link, request) -> this.<R, Q>forward(request));
+    }
+
+    private <Q extends Request<GroupStatus> & ToGroup> void passAndMeasure(Class<Q> type) {
+        context.dispatcher()
+                .serve(
+                        type,
+                        (link, request) -> this.<GroupStatus, Q>forward(request).thenCompose(lagMeter::measure));
+    }
+
+    @SuppressWarnings("unchecked") // A request's type says what answers it.
+    private <R extends Message, Q extends Request<R> & ToGroup> CompletableFuture<R> forward(Q request) {
+        Edits.checkName("group", request.group());
+        return (CompletableFuture<R>)
+                context.leaders().call(new Forward(shardOf(request.group(), shards()), "", request));
+    }
+
+    private CompletableFuture<GroupList> list() {
+        return Futures.all(IntStream.range(0, shards())
+                        .mapToObj(shard -> context.leaders().call(new ListInShard(shard)))
+                        .toList())
+                .thenApply(lists -> new GroupList(lists.stream()
+                        .flatMap(list -> list.groups().stream())
+                        .sorted(Comparator.comparing(GroupSummary::name))
+                        .toList()));
+    }
+
+    private int shards() {
+        if (context.catalog().shards() == 0) {
+            throw new BraidException(ErrorCode.UNAVAILABLE, "The cluster has not formed yet.");
+        }
+        return context.catalog().shards();
+    }
 }

@@ -59,14 +59,14 @@ public final class Node {
         Upkeep upkeep = new Upkeep(context);
         Outlets outlets = new Outlets(dispatcher);
         Inlets inlets = new Inlets(context);
-        Locator locator = new Locator(context);
+        new Locator(context);
         shards = new Shards(context, storage, upkeep, outlets);
         Gateway gateway = new Gateway(context, shards);
         gateway.start();
         Topics.start(context, shards, gateway);
         new Subscriptions(context, outlets, inlets, new Mergers(context, inlets)).start();
         upkeep.start(shards);
-        Groups.start(context, shards, locator);
+        Groups.start(context, shards);
         Control.start(context, shards, catalog);
 
         Counters counters = context.counters();

@@ -1,0 +1,202 @@
+package braid.client;
+
+import braid.link.Futures;
+import braid.model.BraidException;
+import braid.model.Cursor;
+import braid.model.ErrorCode;
+import braid.model.Feed;
+import braid.protocol.GroupProtocol.Grant;
+import braid.protocol.ReadProtocol.Described;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One worker of a group. It is given streams and resumes each where the group left it. Hand-offs need no handling: a
+ * stream waits at one until the group has processed its givers, so each key stays in order across all workers.
+ *
+ * <p>Unless progress is manual, a poll says that the batch before it is done. Closing does not, as it may follow an
+ * exception; to stop without repeats, call {@link #done} first.
+ */
+public final class GroupWorker implements Source {
+    private static final Logger LOG = LoggerFactory.getLogger(GroupWorker.class);
+
+    private final LoopGate gate;
+    private final GroupOptions options;
+    private final Intake intake;
+    private final Holdings holdings;
+    private final Membership membership;
+    private @Nullable Batch inHand;
+    private volatile @Nullable CompletableFuture<Void> left;
+    private volatile boolean finished;
+
+    private GroupWorker(LoopGate gate, Nodes nodes, GroupOptions options, Intake intake) {
+        this.gate = gate;
+        this.options = options;
+        this.intake = intake;
+        this.holdings = new Holdings(intake.scan.feed().homes().size());
+        this.membership = new Membership(nodes, options, intake, holdings);
+    }
+
+    static CompletableFuture<GroupWorker> join(LoopGate gate, Switchboard switchboard, GroupOptions options) {
+        Opener opener = new Opener(gate, switchboard, options.reading);
+        return opener.describe().thenCompose(described -> {
+            options.choice.streams().forEach(stream -> opener.checkExists(described.feed(), stream));
+            return opener.openIntake(described.feed(), List.of())
+                    .thenCompose(intake ->
+                            new GroupWorker(gate, switchboard.nodes, options, intake).enter(opener, described));
+        });
+    }
+
+    /** Returns the feed as it was when the worker joined. */
+    public Feed feed() {
+        return intake.scan.feed();
+    }
+
+    /** Returns the streams that the worker is reading, as of its last poll. */
+    public List<Integer> streams() {
+        return holdings.opened().stream().map(holding -> holding.grant.stream()).toList();
+    }
+
+    @Override
+    public @Nullable Batch poll(Duration timeout) {
+        return intake.inbox.await(this, timeout);
+    }
+
+    @Override
+    public @Nullable Batch poll() {
+        if (left != null) {
+            throw new BraidException(ErrorCode.CLOSED, "The worker has left its group.");
+        }
+        if (inHand != null && !options.manualProgress) {
+            done(inHand.cursor());
+        }
+        inHand = null;
+        // Asked first, since an answer that renews the lease may also bring chores. Own cursors are fenced by epoch.
+        boolean mayRead = options.store != null || membership.hasLease();
+        for (Holdings.Chore chore = holdings.nextChore(); chore != null; chore = holdings.nextChore()) {
+            if (chore.open()) {
+                open(chore.holding());
+            } else {
+                release(chore.holding());
+            }
+            reportSoon();
+        }
+        if (!mayRead) {
+            intake.inbox.sleep();
+            return null;
+        }
+        Batch batch = intake.inbox.take();
+        if (batch != null && holdings.onDelivered(batch)) {
+            reportSoon();
+        }
+        finished = batch == null && intake.lastStamp != Intake.NEVER && holdings.areDeliveredThrough(intake.lastStamp);
+        inHand = batch;
+        return batch;
+    }
+
+    /**
+     * Says that a stream is processed up to a cursor, or with own cursors, saved. It costs no message: the group hears
+     * within seconds, and at once if a hand-off waits. Any thread may call. Throws {@code FENCED} for a stream that has
+     * gone.
+     */
+    public void done(Cursor cursor) {
+        Intake.checkFeedOf(cursor, feed());
+        if (holdings.markDone(cursor)) {
+            reportSoon();
+        }
+    }
+
+    /** Completes when all that is done is durable in the cluster. Fails with {@code FENCED} if a stream has gone. */
+    public CompletableFuture<Void> commit() {
+        List<Holding> held = holdings.opened();
+        return gate.submit(() -> membership.commit(held));
+    }
+
+    /** Commits what is done, and gives the streams to the other workers at once. For the thread that polls. */
+    public CompletableFuture<Void> leave() {
+        CompletableFuture<Void> leaving = left;
+        if (leaving == null) {
+            List<Holding> held = holdings.opened();
+            try {
+                held.forEach(this::release);
+            } finally {
+                intake.close("worker");
+                leaving = gate.submit(() -> membership.leave(held));
+                left = leaving;
+            }
+        }
+        return leaving;
+    }
+
+    @Override
+    public void onReady(Runnable callback) {
+        intake.inbox.onReady(callback);
+    }
+
+    @Override
+    public boolean isFinished() {
+        return finished;
+    }
+
+    /** Leaves, and where it may, waits until it has. Use {@link #leave()} to learn whether that worked. */
+    @Override
+    public void close() {
+        CompletableFuture<Void> leaving = leave();
+        try {
+            if (gate.mayBlock()) {
+                gate.await(leaving);
+            }
+        } catch (BraidException why) {
+            LOG.warn("Group '{}' may repeat this worker's last changes: {}", options.group, why.getMessage());
+        }
+    }
+
+    /** Fixing a start may ask every shard, so that is done only if the group turns out to be new. */
+    private CompletableFuture<GroupWorker> enter(Opener opener, Described described) {
+        return membership
+                .join(null)
+                .exceptionallyCompose(error -> options.hasStart
+                                && Futures.cause(error) instanceof BraidException no
+                                && no.code() == ErrorCode.NOT_FOUND
+                        ? opener.locateStart(described, List.of()).thenCompose(membership::join)
+                        : CompletableFuture.failedFuture(error))
+                .whenComplete((joined, error) -> {
+                    if (error != null) {
+                        intake.close("worker");
+                    }
+                })
+                .thenApply(joined -> this);
+    }
+
+    private void open(Holding holding) {
+        Grant grant = holding.grant;
+        Cursor own = options.store == null ? null : options.store.gained(grant.stream(), grant.epoch());
+        Cursor start = own == null ? grant.start() : own;
+        if (start.stream() != grant.stream()) {
+            throw new BraidException(
+                    ErrorCode.CURSOR_FOREIGN,
+                    "The store gave a cursor of stream %d for stream %d.".formatted(start.stream(), grant.stream()));
+        }
+        holdings.onOpened(holding, intake.open(start, grant.epoch()), start);
+    }
+
+    private void release(Holding holding) {
+        Subscription subscription = holding.subscription;
+        if (subscription != null) {
+            intake.drop(subscription);
+            options.onLost.accept(holding.grant.stream());
+            if (options.store != null) {
+                options.store.lost(holding.grant.stream(), holding.grant.epoch());
+            }
+        }
+        holdings.onClosed(holding);
+    }
+
+    private void reportSoon() {
+        gate.execute(membership::syncSoon);
+    }
+}

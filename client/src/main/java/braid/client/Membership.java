@@ -1,0 +1,204 @@
+package braid.client;
+
+import braid.host.Loop;
+import braid.link.Futures;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.protocol.GroupProtocol.Join;
+import braid.protocol.GroupProtocol.Kind;
+import braid.protocol.GroupProtocol.Member;
+import braid.protocol.GroupProtocol.Purpose;
+import braid.protocol.GroupProtocol.Sync;
+import braid.protocol.GroupProtocol.Synced;
+import braid.protocol.ReadProtocol.Located;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A worker's conversation with its group's coordinator. Owned by the loop, but for {@link #hasLease()}. */
+final class Membership {
+    private record Commit(List<Holding> held, CompletableFuture<Void> result, long deadline) {}
+
+    private final Nodes nodes;
+    private final Loop loop;
+    private final GroupOptions options;
+    private final Intake intake;
+    private final Holdings holdings;
+    private final List<Commit> commits = new ArrayList<>();
+    private Route route;
+    private Member member;
+    private long revision;
+    /** Only the answer to the latest request leads to another. */
+    private long latest;
+
+    private boolean joined;
+    private boolean syncIsDue;
+    private boolean leaving;
+    private volatile long leaseEnd = Long.MIN_VALUE;
+
+    Membership(Nodes nodes, GroupOptions options, Intake intake, Holdings holdings) {
+        this.nodes = nodes;
+        this.loop = nodes.loop;
+        this.options = options;
+        this.intake = intake;
+        this.holdings = holdings;
+        this.route = nodes.route(options.reading.via);
+        this.member = newMember();
+    }
+
+    /** Returns whether the group cannot yet have given this worker's streams away for silence. */
+    boolean hasLease() {
+        return loop.nowMicros() < leaseEnd;
+    }
+
+    CompletableFuture<Void> join(@Nullable Located start) {
+        Kind kind = options.store == null ? Kind.CHECKPOINTS : Kind.OWN_CURSORS;
+        Join join = new Join(options.group, intake.scan.feed().id(), kind, member, start);
+        long sentAt = loop.nowMicros();
+        return nodes.call(join, options.reading.via).thenAccept(synced -> {
+            joined = true;
+            onSynced(synced, sentAt);
+            syncSoon();
+        });
+    }
+
+    /** Reports at the end of this turn of the loop, without waiting for the open request to be answered. */
+    void syncSoon() {
+        if (!syncIsDue) {
+            syncIsDue = true;
+            loop.execute(this::sync);
+        }
+    }
+
+    /** Commits the progress of the streams that the consumer believes it holds. */
+    CompletableFuture<Void> commit(List<Holding> held) {
+        if (!joined) {
+            return held.isEmpty() ? CompletableFuture.completedFuture(null) : CompletableFuture.failedFuture(fenced());
+        }
+        Commit commit = new Commit(held, new CompletableFuture<>(), loop.nowMicros() + nodes.timeoutMicros);
+        commits.add(commit);
+        syncSoon();
+        return commit.result;
+    }
+
+    CompletableFuture<Void> leave(List<Holding> held) {
+        leaving = true;
+        return commit(held);
+    }
+
+    private void sync() {
+        syncIsDue = false;
+        if (!joined || nodes.isClosed()) {
+            return;
+        }
+        Purpose purpose = leaving ? Purpose.LEAVE : commits.isEmpty() ? Purpose.LISTEN : Purpose.COMMIT;
+        Sync sync =
+                new Sync(options.group, member.id(), purpose, revision, holdings.streamsKnown(), holdings.reports());
+        // The reports say nothing of a stream that is known to be gone.
+        List<Commit> hopeless = commits.stream()
+                .filter(commit -> holdings.isAnyFenced(commit.held))
+                .toList();
+        if (!hopeless.isEmpty()) {
+            settle(hopeless, fenced());
+        }
+        List<Commit> covered = List.copyOf(commits);
+        long number = ++latest;
+        long sentAt = loop.nowMicros();
+        Futures.whenDone(
+                loop,
+                route.link().call(sync),
+                synced -> {
+                    if (!joined || sync.member() != member.id()) {
+                        return;
+                    }
+                    onSynced(synced, sentAt);
+                    joined = purpose != Purpose.LEAVE;
+                    settle(covered, synced.committed() ? null : fenced());
+                    if (number == latest) {
+                        route = nodes.route(options.reading.via);
+                        syncSoon();
+                    }
+                },
+                refusal -> {
+                    if (number == latest && joined) {
+                        onRefused(refusal);
+                    }
+                });
+    }
+
+    private void onSynced(Synced synced, long sentAt) {
+        if (synced.revision() < revision) {
+            return; // Overtaken by a later answer.
+        }
+        revision = synced.revision();
+        boolean hadLease = hasLease();
+        boolean news = holdings.apply(synced);
+        leaseEnd = Math.max(leaseEnd, sentAt + member.sessionMillis() * 1000L);
+        if (news || !hadLease) {
+            intake.inbox.nudge();
+        }
+    }
+
+    private void onRefused(BraidException why) {
+        if (why.isRetryable()) {
+            long now = loop.nowMicros();
+            settle(commits.stream().filter(commit -> commit.deadline < now).toList(), why);
+            joined = !leaving || !commits.isEmpty();
+            long refused = latest;
+            loop.schedule(route.moveOn(why), () -> {
+                if (refused == latest) {
+                    syncSoon();
+                }
+            });
+            return;
+        }
+        joined = false;
+        holdings.fenceAll();
+        intake.inbox.nudge();
+        settle(List.copyOf(commits), why);
+        if (why.code() == ErrorCode.FENCED) {
+            member = newMember();
+            revision = 0;
+            rejoin();
+        } else {
+            intake.fail(why);
+        }
+    }
+
+    private void rejoin() {
+        if (leaving) {
+            return;
+        }
+        Futures.whenDone(loop, join(null), done -> {}, refusal -> {
+            if (refusal.isRetryable()) {
+                loop.schedule(refusal.retryAfterMillis() * 1000L, this::rejoin);
+            } else {
+                intake.fail(refusal);
+            }
+        });
+    }
+
+    private void settle(List<Commit> settled, @Nullable BraidException failure) {
+        commits.removeAll(settled);
+        for (Commit commit : settled) {
+            if (failure == null) {
+                commit.result.complete(null);
+            } else {
+                commit.result.completeExceptionally(failure);
+            }
+        }
+    }
+
+    private Member newMember() {
+        long id = loop.random().nextLong(1, Long.MAX_VALUE);
+        String name = options.workerName.isEmpty() ? "worker-%06x".formatted(id & 0xFF_FFFF) : options.workerName;
+        return new Member(id, name, options.choice, options.sessionMillis);
+    }
+
+    private static BraidException fenced() {
+        return new BraidException(
+                ErrorCode.FENCED,
+                "A stream has gone to another worker, which resumes from its last checkpoint. Poll to carry on.");
+    }
+}

@@ -1,0 +1,217 @@
+package braid.protocol;
+
+import braid.link.Request;
+import braid.model.Cursor;
+import braid.model.HandOff;
+import braid.protocol.ReadProtocol.Located;
+import braid.wire.Bytes;
+import braid.wire.Message;
+import braid.wire.Tag;
+import braid.wire.Vocabulary;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Groups. Tags 180 to 209.
+ *
+ * <p>A worker joins, and from then on always has a {@link Sync} open. Each one says all that the worker knows, and each
+ * answer all that it must know, so any of them may be lost, late or repeated.
+ */
+public final class GroupProtocol implements Vocabulary.Protocol {
+    public static final int MIN_SESSION_MILLIS = 2_000;
+    public static final int MAX_SESSION_MILLIS = 3_600_000;
+
+    /** A request that the group's coordinator answers. */
+    public sealed interface ToGroup {
+        String group();
+    }
+
+    /** Where a group's progress is kept. */
+    public enum Kind {
+        CHECKPOINTS,
+        /** In the workers' own database. The cluster only hears of it. */
+        OWN_CURSORS,
+        KAFKA
+    }
+
+    /** A worker's wish: these streams, or those whose number leaves {@code index} when divided by {@code of}. */
+    public record Choice(List<Integer> streams, int index, int of) {
+        public static final Choice AUTOMATIC = new Choice(List.of(), 0, 0);
+
+        public boolean isAutomatic() {
+            return of == 0 && streams.isEmpty();
+        }
+
+        public boolean includes(int stream) {
+            return of > 0 ? stream % of == index : streams.contains(stream);
+        }
+    }
+
+    /**
+     * One worker's time in a group.
+     *
+     * @param id random and not 0; a worker that was put out comes back with a new one
+     * @param sessionMillis how long it may be silent
+     */
+    public record Member(long id, String name, Choice choice, int sessionMillis) {}
+
+    /** Joins a group, or with a {@code start} makes it if need be. Without one, a new group is {@code NOT_FOUND}. */
+    @Tag(180)
+    public record Join(
+            String group,
+            int feed,
+            Kind kind,
+            Member member,
+            @Nullable Located start) implements Request<Synced>, ToGroup {}
+
+    public enum Purpose {
+        /** Answer when there is news for the worker, or after a few seconds. */
+        LISTEN,
+        /** Answer when the reports are durable. */
+        COMMIT,
+        /** The same, and end the membership. */
+        LEAVE
+    }
+
+    /**
+     * A worker's heartbeat. {@code FENCED} if it is no longer a member.
+     *
+     * @param revision the highest that the worker has been told
+     * @param streams how many streams the worker knows the feed to have had
+     */
+    @Tag(181)
+    public record Sync(String group, long member, Purpose purpose, long revision, int streams, List<Report> reports)
+            implements Request<Synced>, ToGroup {}
+
+    /**
+     * One stream that a worker knows it was granted.
+     *
+     * @param done everything up to here is processed; null until the stream is opened
+     * @param waitingAt the hand-off at which the stream is held
+     */
+    public record Report(
+            int stream,
+            long epoch,
+            Tenure tenure,
+            @Nullable Cursor done,
+            @Nullable HandOff waitingAt) {}
+
+    public enum Tenure {
+        HELD,
+        /** The worker has heard that it must give the stream up. */
+        REVOKED,
+        RELEASED
+    }
+
+    /**
+     * All that a worker holds.
+     *
+     * @param revision rises with each durable change of the group
+     * @param streams how many streams the group knows
+     * @param moreToCome whether streams meant for this worker are still held by others
+     * @param committed for a commit or a leave, whether every report was taken
+     */
+    @Tag(182)
+    public record Synced(long revision, List<Grant> grants, int streams, boolean moreToCome, boolean committed)
+            implements Message {}
+
+    /**
+     * The right to read a stream.
+     *
+     * @param epoch higher for each grant of the stream, also after the group was dropped and made anew
+     * @param start the checkpoint, or for own cursors the group's start
+     * @param mayPass the stamp of a hand-off whose givers have all arrived, or 0
+     */
+    public record Grant(long epoch, Cursor start, boolean revoked, long mayPass) {
+        public int stream() {
+            return start.stream();
+        }
+    }
+
+    @Tag(183)
+    public record ListGroups() implements Request<GroupList> {}
+
+    @Tag(184)
+    public record GroupList(List<GroupSummary> groups) implements Message {}
+
+    /** A group. {@code owner} is empty in a cluster without tokens. */
+    public record GroupSummary(String name, Kind kind, List<String> feeds, List<String> workers, String owner) {}
+
+    @Tag(185)
+    public record ShowGroup(String group) implements Request<GroupStatus>, ToGroup {}
+
+    /** Moves all streams of a group without workers to one stamp. Answers with the group as it is, or would be, then. */
+    @Tag(186)
+    public record SeekGroup(String group, long feedIdentity, Located to, boolean preview)
+            implements Request<GroupStatus>, ToGroup {}
+
+    /** Forgets a group without workers. Answers with the group as it was. */
+    @Tag(187)
+    public record DropGroup(String group, boolean preview) implements Request<GroupStatus>, ToGroup {}
+
+    @Tag(188)
+    public record GroupStatus(GroupSummary group, List<StreamStatus> streams) implements Message {}
+
+    /**
+     * A group's progress on one stream.
+     *
+     * @param worker empty if none holds the stream
+     * @param cursor null in a Kafka group
+     * @param offset in a Kafka group the next to read, otherwise -1
+     */
+    public record StreamStatus(
+            String feed,
+            int stream,
+            String worker,
+            @Nullable Cursor cursor,
+            long offset,
+            boolean retired,
+            @Nullable Wait waiting,
+            Lag lag) {
+        public StreamStatus with(Lag measured) {
+            return new StreamStatus(feed, stream, worker, cursor, offset, retired, waiting, measured);
+        }
+    }
+
+    /** A stream is held at the hand-off with this stamp, until the group has processed these streams up to it. */
+    public record Wait(long stamp, List<Integer> givers) {}
+
+    /**
+     * The changes that are saved but not processed, and the age of the oldest of them.
+     *
+     * @param problem if not empty, why the lag is not known
+     */
+    public record Lag(long changes, long millis, String problem) {
+        public static final Lag NONE = new Lag(0, 0, "");
+    }
+
+    @Tag(189)
+    public record ReadKafkaGroup(String group) implements Request<KafkaGroup>, ToGroup {}
+
+    /** Replaces a Kafka group if its revision is still the one given; otherwise {@code FENCED}. */
+    @Tag(190)
+    public record WriteKafkaGroup(String group, KafkaGroup value) implements Request<KafkaGroup>, ToGroup {}
+
+    /**
+     * A group of Kafka clients, as the Kafka door keeps it.
+     *
+     * @param revision 0 if there is no such group
+     * @param state whatever else the door needs
+     */
+    @Tag(191)
+    public record KafkaGroup(long revision, List<KafkaMember> members, List<KafkaOffset> offsets, Bytes state)
+            implements Message {
+        public static final KafkaGroup NONE = new KafkaGroup(0, List.of(), List.of(), Bytes.EMPTY);
+
+        public KafkaGroup at(long newRevision) {
+            return new KafkaGroup(newRevision, members, offsets, state);
+        }
+    }
+
+    public record KafkaMember(String name, List<KafkaPartition> partitions) {}
+
+    public record KafkaPartition(String feed, int stream) {}
+
+    /** An offset counts as 0 once {@code identity} is not that of the feed of this name. */
+    public record KafkaOffset(String feed, int stream, long offset, String metadata, long identity) {}
+}

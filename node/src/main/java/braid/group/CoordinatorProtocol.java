@@ -1,0 +1,18 @@
+package braid.group;
+
+import braid.peer.ToShard;
+import braid.protocol.GroupProtocol.GroupList;
+import braid.protocol.GroupProtocol.ToGroup;
+import braid.wire.Message;
+import braid.wire.Tag;
+import braid.wire.Vocabulary;
+
+/** How a client's request gets from the node that it asked to the leader of a group's shard. Tags 200 to 209. */
+public final class CoordinatorProtocol implements Vocabulary.Protocol {
+    /** Answered as the request itself is. {@code caller} is the owner of the client's token, or empty. */
+    @Tag(200)
+    public record Forward(int shard, String caller, ToGroup request) implements ToShard<Message> {}
+
+    @Tag(201)
+    public record ListInShard(int shard) implements ToShard<GroupList> {}
+}

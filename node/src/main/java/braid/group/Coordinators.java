@@ -1,0 +1,170 @@
+package braid.group;
+
+import braid.group.CoordinatorProtocol.Forward;
+import braid.group.CoordinatorProtocol.ListInShard;
+import braid.host.Loop;
+import braid.peer.NodeContext;
+import braid.protocol.GroupProtocol.DropGroup;
+import braid.protocol.GroupProtocol.GroupList;
+import braid.protocol.GroupProtocol.GroupStatus;
+import braid.protocol.GroupProtocol.Join;
+import braid.protocol.GroupProtocol.KafkaGroup;
+import braid.protocol.GroupProtocol.Kind;
+import braid.protocol.GroupProtocol.ReadKafkaGroup;
+import braid.protocol.GroupProtocol.SeekGroup;
+import braid.protocol.GroupProtocol.Sync;
+import braid.protocol.GroupProtocol.ToGroup;
+import braid.protocol.GroupProtocol.WriteKafkaGroup;
+import braid.shard.Registers.Register;
+import braid.shard.Shard;
+import braid.shard.Shards;
+import braid.wire.Message;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The coordinators on this node: one for each group that has workers or a request, in the shards that it leads. */
+final class Coordinators implements Shards.Observer {
+    /** How long a status waits for the workers to report. */
+    private static final long REPORT_MICROS = 100_000;
+
+    private final NodeContext context;
+    private final Shards shards;
+    private final Map<String, Coordinator> byGroup = new TreeMap<>();
+    private Loop.@Nullable Timer ticker;
+
+    Coordinators(NodeContext context, Shards shards) {
+        this.context = context;
+        this.shards = shards;
+    }
+
+    void start() {
+        shards.observe(this);
+        shards.serve(Forward.class, (shard, forward) -> answer(shard, forward).thenApply(Message.class::cast));
+        shards.serve(ListInShard.class, (shard, list) -> shard.close(0).thenApply(current -> list(shard)));
+        context.catalog().onChange(() -> byGroup.values().forEach(Coordinator::onCatalogChanged));
+    }
+
+    @Override
+    public void onLeadership(Shard shard, boolean leading) {
+        for (Coordinator coordinator : List.copyOf(byGroup.values())) {
+            if (coordinator.shard.id() == shard.id()) {
+                byGroup.remove(coordinator.name);
+                coordinator.stop();
+            }
+        }
+        if (leading) {
+            // Workers that died with the last coordinator must time out, though nobody asks.
+            shard.registers().under(GroupRegister.PREFIX).forEach(register -> of(shard, nameOf(register)));
+        }
+    }
+
+    private CompletableFuture<? extends Message> answer(Shard shard, Forward forward) {
+        ToGroup request = forward.request();
+        String name = request.group();
+        if (request instanceof Join join) {
+            return context.catalog()
+                    .requireFeed(join.feed())
+                    .thenCompose(feed -> of(shards.led(shard.id()), name).join(join, feed, forward.caller()));
+        }
+        Coordinator coordinator = of(shard, name);
+        if (request instanceof Sync sync) {
+            return coordinator.sync(sync);
+        } else if (request instanceof SeekGroup seek) {
+            return manage(
+                    coordinator, group -> Edits.seek(group, seek), (before, after) -> seek.preview() ? before : after);
+        } else if (request instanceof DropGroup drop) {
+            return manage(
+                    coordinator,
+                    group -> Edits.inactive(group, name),
+                    (before, after) -> drop.preview() ? before : null);
+        } else if (request instanceof ReadKafkaGroup) {
+            return read(coordinator, group -> kafkaOf(group, name));
+        } else if (request instanceof WriteKafkaGroup write) {
+            return coordinator
+                    .register
+                    .edit(group -> Edits.writeKafka(group, name, write.value(), forward.caller()))
+                    .thenApply(written -> write.value().at(write.value().revision() + 1));
+        }
+        return show(coordinator);
+    }
+
+    private interface Outcome {
+        @Nullable
+        GroupRecord keep(@Nullable GroupRecord before, GroupRecord shown);
+    }
+
+    /** Answers with the group as {@code shown} gives it, and stores what {@code outcome} picks. */
+    private CompletableFuture<GroupStatus> manage(
+            Coordinator coordinator, Function<@Nullable GroupRecord, GroupRecord> shown, Outcome outcome) {
+        List<GroupStatus> status = new ArrayList<>();
+        return coordinator
+                .register
+                .edit(group -> {
+                    GroupRecord result = shown.apply(group);
+                    status.add(statusOf(coordinator, result));
+                    return outcome.keep(group, result);
+                })
+                .thenApply(written -> status.get(0));
+    }
+
+    private CompletableFuture<GroupStatus> show(Coordinator coordinator) {
+        CompletableFuture<Void> reported = new CompletableFuture<>();
+        coordinator.askForReports();
+        context.loop().schedule(coordinator.isIdle() ? 0 : REPORT_MICROS, () -> reported.complete(null));
+        return reported.thenCompose(done -> {
+            Coordinator present = of(shards.led(coordinator.shard.id()), coordinator.name);
+            return read(present, group -> statusOf(present, Edits.existing(group, present.name)));
+        });
+    }
+
+    private static <T> CompletableFuture<T> read(Coordinator coordinator, Function<@Nullable GroupRecord, T> reader) {
+        return coordinator
+                .register
+                .edit(group -> group)
+                .thenApply(current -> reader.apply(coordinator.register.stored()));
+    }
+
+    private GroupStatus statusOf(Coordinator coordinator, GroupRecord group) {
+        return Statuses.of(coordinator.name, group, coordinator.reports, context.catalog());
+    }
+
+    private static KafkaGroup kafkaOf(@Nullable GroupRecord group, String name) {
+        if (group == null) {
+            return KafkaGroup.NONE;
+        }
+        Edits.checkKind(group, name, Kind.KAFKA);
+        return group.kafka();
+    }
+
+    private static GroupList list(Shard shard) {
+        return new GroupList(shard.registers().under(GroupRegister.PREFIX).stream()
+                .map(register -> Edits.existing(GroupRegister.decode(register), nameOf(register))
+                        .summary(nameOf(register)))
+                .toList());
+    }
+
+    private static String nameOf(Register register) {
+        return register.key().substring(GroupRegister.PREFIX.length());
+    }
+
+    private Coordinator of(Shard shard, String group) {
+        if (ticker == null) {
+            ticker = context.loop().every(Coordinator.TICK_MILLIS * 1000L, this::tick);
+        }
+        return byGroup.computeIfAbsent(group, name -> new Coordinator(context, shard, name));
+    }
+
+    private void tick() {
+        byGroup.values().removeIf(Coordinator::isIdle);
+        byGroup.values().forEach(Coordinator::tick);
+        if (byGroup.isEmpty() && ticker != null) {
+            ticker.cancel();
+            ticker = null;
+        }
+    }
+}

@@ -1,0 +1,162 @@
+package braid.group;
+
+import static braid.group.GroupRecord.NOBODY;
+
+import braid.group.GroupRecord.FeedName;
+import braid.model.BraidException;
+import braid.model.Cursor;
+import braid.model.ErrorCode;
+import braid.model.Feed;
+import braid.protocol.GroupProtocol;
+import braid.protocol.GroupProtocol.Join;
+import braid.protocol.GroupProtocol.KafkaGroup;
+import braid.protocol.GroupProtocol.Kind;
+import braid.protocol.GroupProtocol.Member;
+import braid.protocol.GroupProtocol.Report;
+import braid.protocol.GroupProtocol.SeekGroup;
+import braid.protocol.GroupProtocol.Sync;
+import braid.protocol.ReadProtocol.Located;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The changes that can be asked of a group, and the reasons to refuse them. */
+final class Edits {
+    private static final int MAX_NAME_LENGTH = 255;
+
+    private Edits() {}
+
+    static void checkName(String what, String name) {
+        require(
+                !name.isBlank()
+                        && name.length() <= MAX_NAME_LENGTH
+                        && name.chars().noneMatch(Character::isISOControl),
+                "A %s's name must have 1 to %d characters, and no control characters."
+                        .formatted(what, MAX_NAME_LENGTH));
+    }
+
+    static GroupRecord join(@Nullable GroupRecord present, Join join, Feed feed, String caller) {
+        Member member = join.member();
+        checkName("worker", member.name());
+        require(
+                member.id() != NOBODY
+                        && join.kind() != Kind.KAFKA
+                        && member.sessionMillis() >= GroupProtocol.MIN_SESSION_MILLIS
+                        && member.sessionMillis() <= GroupProtocol.MAX_SESSION_MILLIS,
+                "The worker's id, kind or session timeout is not valid.");
+        GroupRecord group = present != null ? present : create(join, feed, caller);
+        checkKind(group, join.group(), join.kind());
+        checkFeed(group, join.group(), feed.identity());
+        return group.member(member.id()) != null
+                ? group
+                : group.withMembers(Stream.concat(group.members().stream(), Stream.of(member))
+                        .toList());
+    }
+
+    static GroupRecord remove(GroupRecord group, long member) {
+        return group.withMembers(group.members().stream()
+                        .filter(each -> each.id() != member)
+                        .toList())
+                .withSeats(group.seats().stream()
+                        .map(seat -> seat.holder() == member ? seat.vacated() : seat)
+                        .toList());
+    }
+
+    static GroupRecord seek(@Nullable GroupRecord present, SeekGroup seek) {
+        GroupRecord group = inactive(present, seek.group());
+        checkKind(group, seek.group(), Kind.CHECKPOINTS);
+        checkFeed(group, seek.group(), seek.feedIdentity());
+        return group.movedTo(checkStart(seek.to()));
+    }
+
+    static GroupRecord writeKafka(@Nullable GroupRecord present, String name, KafkaGroup value, String caller) {
+        if (present != null) {
+            checkKind(present, name, Kind.KAFKA);
+        }
+        KafkaGroup now = present == null ? KafkaGroup.NONE : present.kafka();
+        KafkaGroup next = value.at(value.revision() + 1);
+        if (now.revision() != value.revision() && !now.equals(next)) {
+            throw new BraidException(ErrorCode.FENCED, "Group '" + name + "' has changed since it was read.");
+        }
+        return GroupRecord.ofKafka(present == null ? caller : present.owner(), next);
+    }
+
+    static GroupRecord existing(@Nullable GroupRecord group, String name) {
+        if (group == null) {
+            throw new BraidException(ErrorCode.NOT_FOUND, "There is no group '" + name + "'. See 'braid group list'.");
+        }
+        return group;
+    }
+
+    static GroupRecord inactive(@Nullable GroupRecord present, String name) {
+        GroupRecord group = existing(present, name);
+        List<String> workers = group.summary(name).workers();
+        if (!workers.isEmpty()) {
+            throw new BraidException(
+                    ErrorCode.CONFLICT,
+                    "Group '%s' is active. Stop its workers first: %s. One that has crashed drops out after its session timeout."
+                            .formatted(name, String.join(", ", workers)));
+        }
+        return group;
+    }
+
+    static void checkReports(GroupRecord group, Sync sync) {
+        for (Report report : sync.reports()) {
+            Cursor done = report.done();
+            require(
+                    report.stream() >= 0
+                            && report.stream() < group.seats().size()
+                            && (done == null
+                                    || (done.stream() == report.stream()
+                                            && done.feedIdentity()
+                                                    == group.feed().identity()
+                                            && done.position().stamp() >= 0)),
+                    "A report is not of a stream of the group.");
+        }
+    }
+
+    static void checkKind(GroupRecord group, String name, Kind wanted) {
+        if (group.kind() != wanted) {
+            String keeps = switch (group.kind()) {
+                case CHECKPOINTS -> "keeps its checkpoints in the cluster";
+                case OWN_CURSORS -> "keeps its cursors in its workers' own database";
+                case KAFKA -> "is a group of Kafka clients";
+            };
+            throw new BraidException(
+                    ErrorCode.CONFLICT,
+                    "Group '%s' %s, so this does not apply to it. Use another name, or drop the group."
+                            .formatted(name, keeps));
+        }
+    }
+
+    private static GroupRecord create(Join join, Feed feed, String owner) {
+        Located start = join.start();
+        if (start == null) {
+            throw new BraidException(
+                    ErrorCode.NOT_FOUND,
+                    "Group '" + join.group() + "' is new, so it must say where it starts: earliest, latest or a time.");
+        }
+        FeedName named = new FeedName(feed.id(), feed.identity(), feed.name());
+        return new GroupRecord(join.kind(), owner, named, checkStart(start), List.of(), List.of(), KafkaGroup.NONE);
+    }
+
+    private static Located checkStart(Located start) {
+        require(start.stamp() >= 0 && start.recoveries() >= 0, "A start cannot be negative.");
+        return start;
+    }
+
+    private static void checkFeed(GroupRecord group, String name, long identity) {
+        if (group.feed().identity() != identity) {
+            throw new BraidException(
+                    ErrorCode.CONFLICT,
+                    "Group '%s' belongs to another feed, which is or was named '%s'. Use another name, or drop the group."
+                            .formatted(name, group.feed().name()));
+        }
+    }
+
+    private static void require(boolean condition, String message) {
+        if (!condition) {
+            throw new BraidException(ErrorCode.INVALID_ARGUMENT, message);
+        }
+    }
+}

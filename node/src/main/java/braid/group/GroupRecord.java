@@ -1,0 +1,131 @@
+package braid.group;
+
+import braid.model.Cursor;
+import braid.model.Position;
+import braid.protocol.GroupProtocol.GroupSummary;
+import braid.protocol.GroupProtocol.KafkaGroup;
+import braid.protocol.GroupProtocol.KafkaMember;
+import braid.protocol.GroupProtocol.KafkaOffset;
+import braid.protocol.GroupProtocol.KafkaPartition;
+import braid.protocol.GroupProtocol.Kind;
+import braid.protocol.GroupProtocol.Member;
+import braid.protocol.ReadProtocol.Located;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that is durable about a group.
+ *
+ * @param start where a stream begins that has no checkpoint, or no cursor in the workers' database
+ * @param members in the order in which they joined
+ * @param seats one for every stream that the feed has ever had, since a rewind needs the retired ones too
+ */
+record GroupRecord(
+        Kind kind,
+        String owner,
+        FeedName feed,
+        Located start,
+        List<Member> members,
+        List<Seat> seats,
+        KafkaGroup kafka) {
+    static final long NOBODY = 0;
+
+    record FeedName(int id, long identity, String name) {}
+
+    /**
+     * One stream.
+     *
+     * @param holder the member that may read it
+     * @param heir the member that should; it gets the stream once the holder has let go
+     * @param epoch of the last grant: the stamp that the shard had closed just before
+     */
+    record Seat(Position position, int recoveries, long holder, long heir, long epoch) {
+        static Seat at(Located start) {
+            return new Seat(Position.passed(start.stamp()), start.recoveries(), NOBODY, NOBODY, 0);
+        }
+
+        Seat advancedTo(Cursor cursor) {
+            return new Seat(cursor.position(), cursor.recoveries(), holder, heir, epoch);
+        }
+
+        Seat vacated() {
+            return new Seat(position, recoveries, NOBODY, heir, epoch);
+        }
+
+        /** Names the heir, who takes the seat at once if it is free. */
+        Seat leftTo(long member, long newEpoch) {
+            return holder == NOBODY && member != NOBODY
+                    ? new Seat(position, recoveries, member, member, newEpoch)
+                    : new Seat(position, recoveries, holder, member, epoch);
+        }
+
+        boolean isHeldBy(long member, long underEpoch) {
+            return holder == member && epoch == underEpoch;
+        }
+
+        boolean isRevoked() {
+            return holder != heir;
+        }
+    }
+
+    static GroupRecord ofKafka(String owner, KafkaGroup kafka) {
+        return new GroupRecord(
+                Kind.KAFKA, owner, new FeedName(0, 0, ""), new Located(0, 0), List.of(), List.of(), kafka);
+    }
+
+    GroupRecord withMembers(List<Member> others) {
+        return new GroupRecord(kind, owner, feed, start, others, seats, kafka);
+    }
+
+    GroupRecord withSeats(List<Seat> others) {
+        return new GroupRecord(kind, owner, feed, start, members, others, kafka);
+    }
+
+    GroupRecord movedTo(Located to) {
+        List<Seat> moved = seats.stream().map(seat -> Seat.at(to)).toList();
+        return new GroupRecord(kind, owner, feed, to, members, moved, kafka);
+    }
+
+    @Nullable
+    Member member(long id) {
+        return members.stream().filter(member -> member.id() == id).findFirst().orElse(null);
+    }
+
+    Cursor checkpoint(int stream) {
+        Seat seat = seats.get(stream);
+        return new Cursor(feed.identity, stream, seat.position, seat.recoveries);
+    }
+
+    /** Returns where a new holder begins, unless it has a cursor of its own. */
+    Cursor resumePoint(int stream) {
+        return kind == Kind.CHECKPOINTS
+                ? checkpoint(stream)
+                : new Cursor(feed.identity, stream, Position.passed(start.stamp()), start.recoveries());
+    }
+
+    GroupSummary summary(String name) {
+        if (kind != Kind.KAFKA) {
+            return new GroupSummary(
+                    name,
+                    kind,
+                    List.of(feed.name),
+                    members.stream().map(Member::name).toList(),
+                    owner);
+        }
+        List<String> feeds = Stream.concat(
+                        kafka.offsets().stream().map(KafkaOffset::feed),
+                        kafka.members().stream()
+                                .flatMap(member -> member.partitions().stream())
+                                .map(KafkaPartition::feed))
+                .distinct()
+                .sorted()
+                .toList();
+        return new GroupSummary(
+                name,
+                kind,
+                feeds,
+                kafka.members().stream().map(KafkaMember::name).toList(),
+                owner);
+    }
+}

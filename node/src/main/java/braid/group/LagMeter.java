@@ -1,0 +1,151 @@
+package braid.group;
+
+import braid.link.Futures;
+import braid.model.BraidException;
+import braid.model.Cursor;
+import braid.model.ErrorCode;
+import braid.model.Feed;
+import braid.model.Layout;
+import braid.model.PartitionIds;
+import braid.model.PartitionSet;
+import braid.model.Position;
+import braid.model.Stamps;
+import braid.peer.NodeContext;
+import braid.protocol.GroupProtocol.GroupStatus;
+import braid.protocol.GroupProtocol.Lag;
+import braid.protocol.GroupProtocol.StreamStatus;
+import braid.shard.ShardProtocol.Count;
+import braid.shard.ShardProtocol.Counted;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
+
+/**
+ * Measures lag from the shards' sequence numbers. It asks no consumer, so the lag of one that has stopped keeps rising.
+ * The age of the oldest unprocessed change is found by bisection, since a checkpoint may be far older than that change.
+ */
+final class LagMeter {
+    private static final long NOW = Long.MAX_VALUE;
+    private static final long PRECISION = Stamps.ofMillis(500);
+
+    private final NodeContext context;
+
+    LagMeter(NodeContext context) {
+        this.context = context;
+    }
+
+    CompletableFuture<GroupStatus> measure(GroupStatus status) {
+        return Futures.all(status.streams().stream().map(this::measure).toList())
+                .thenApply(streams -> new GroupStatus(status.group(), streams));
+    }
+
+    private CompletableFuture<StreamStatus> measure(StreamStatus stream) {
+        return context.catalog()
+                .requireFeed(stream.feed())
+                .thenCompose(feed -> {
+                    Cursor cursor = stream.cursor();
+                    return cursor != null ? lagAfter(cursor, feed) : lagAfter(stream.offset(), feed, stream.stream());
+                })
+                .exceptionallyCompose(error -> Futures.cause(error) instanceof BraidException why
+                        ? CompletableFuture.completedFuture(new Lag(0, 0, why.getMessage()))
+                        : CompletableFuture.failedFuture(error))
+                .thenApply(stream::with);
+    }
+
+    private CompletableFuture<Lag> lagAfter(Cursor cursor, Feed feed) {
+        if (cursor.feedIdentity() != feed.identity()) {
+            return Futures.refused(ErrorCode.NOT_FOUND, "The group's feed was dropped.");
+        }
+        Position done = cursor.position();
+        return lag(done.completeStamp(), through -> {
+            List<CompletableFuture<Long>> parts = new ArrayList<>();
+            for (int i = 0; i < feed.layouts().size(); i++) {
+                Layout layout = feed.layouts().get(i);
+                long end = Math.min(
+                        through,
+                        i + 1 < feed.layouts().size()
+                                ? feed.layouts().get(i + 1).since()
+                                : NOW);
+                Position from = done.stamp() > layout.since() ? done : Position.endOf(layout.since());
+                if (from.completeStamp() < end) {
+                    feed.partitionsOf(cursor.stream(), layout)
+                            .forEach((shard, set) -> parts.add(countBetween(shard, set, from, end)));
+                }
+            }
+            return sum(parts);
+        });
+    }
+
+    /** A Kafka offset is the number of changes before it, in the feed's first layout. */
+    private CompletableFuture<Lag> lagAfter(long offset, Feed feed, int stream) {
+        if (offset < 0) {
+            return Futures.refused(ErrorCode.NOT_FOUND, "The group has not committed an offset.");
+        }
+        return lag(Stamps.NONE, through -> {
+            List<CompletableFuture<Long>> parts = new ArrayList<>();
+            feed.partitionsOf(stream, feed.layouts().get(0))
+                    .forEach((shard, set) -> parts.add(count(shard, set, through)));
+            return sum(parts).thenApply(changes -> changes - offset);
+        });
+    }
+
+    /** Measures with a function that counts the unprocessed changes up to a stamp; it has none up to {@code clear}. */
+    private CompletableFuture<Lag> lag(long clear, LongFunction<CompletableFuture<Long>> unprocessed) {
+        long now = Stamps.ofMillis(context.loop().wallMicros() / 1000);
+        return unprocessed
+                .apply(NOW)
+                .thenCompose(changes -> changes <= 0
+                        ? CompletableFuture.completedFuture(Lag.NONE)
+                        : lastClearStamp(clear, clear + PRECISION, now, unprocessed)
+                                .thenApply(oldest -> new Lag(changes, Stamps.toMillis(Math.max(0, now - oldest)), "")));
+    }
+
+    /** The first probe is just above {@code clear}, which settles it for a busy stream. */
+    private static CompletableFuture<Long> lastClearStamp(
+            long clear, long probe, long above, LongFunction<CompletableFuture<Long>> unprocessed) {
+        if (above - clear <= PRECISION) {
+            return CompletableFuture.completedFuture(clear);
+        }
+        return unprocessed
+                .apply(probe)
+                .exceptionallyCompose(error ->
+                        Futures.cause(error) instanceof BraidException no && no.code() == ErrorCode.CURSOR_EXPIRED
+                                ? CompletableFuture.completedFuture(0L)
+                                : CompletableFuture.failedFuture(error))
+                .thenCompose(changes -> {
+                    long low = changes > 0 ? clear : probe;
+                    long high = changes > 0 ? probe : above;
+                    return lastClearStamp(low, low + (high - low) / 2, high, unprocessed);
+                });
+    }
+
+    private CompletableFuture<Long> countBetween(int shard, PartitionSet set, Position from, long through) {
+        // Within its stamp, a position is past the lower partitions and has not reached the higher ones.
+        long partition = from.partition();
+        CompletableFuture<Long> before = sum(List.of(
+                count(shard, within(set, 0, partition), from.stamp()),
+                CompletableFuture.completedFuture(set.contains(partition) ? from.sequence() : 0),
+                count(shard, within(set, partition + 1, PartitionIds.END), from.stamp() - 1)));
+        return before.thenCompose(done -> count(shard, set, through).thenApply(all -> Math.max(0, all - done)));
+    }
+
+    private CompletableFuture<Long> count(int shard, PartitionSet set, long stamp) {
+        return set.isEmpty()
+                ? CompletableFuture.completedFuture(0L)
+                : context.leaders().call(new Count(shard, set, stamp)).thenApply(Counted::changes);
+    }
+
+    private static CompletableFuture<Long> sum(List<CompletableFuture<Long>> parts) {
+        return Futures.all(parts)
+                .thenApply(counts -> counts.stream().mapToLong(Long::longValue).sum());
+    }
+
+    private static PartitionSet within(PartitionSet set, long from, long to) {
+        List<PartitionSet> ranges = new ArrayList<>();
+        for (int i = 0; i < set.bounds().length; i += 2) {
+            ranges.add(PartitionSet.range(Math.max(from, set.bounds()[i]), Math.min(to, set.bounds()[i + 1])));
+        }
+        return PartitionSet.union(ranges);
+    }
+}

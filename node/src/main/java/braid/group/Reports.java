@@ -1,0 +1,130 @@
+package braid.group;
+
+import braid.group.GroupRecord.Seat;
+import braid.model.Cursor;
+import braid.model.HandOff;
+import braid.model.Position;
+import braid.protocol.GroupProtocol.Kind;
+import braid.protocol.GroupProtocol.Report;
+import braid.protocol.GroupProtocol.Sync;
+import braid.protocol.GroupProtocol.Tenure;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the holders of a group's streams have last said, and so who may pass a hand-off. Kept in memory only: a new
+ * coordinator hears it all again.
+ *
+ * <p>A giver has arrived once its progress to the hand-off cannot be taken back. A checkpoint cannot, once durable. A
+ * cursor in the workers' database can, if that is restored, and the only sign is that a stream is opened again. So
+ * every grant voids all reports of own cursors: one counts only if its worker had heard of the group's last grant.
+ */
+final class Reports {
+    private record Heard(long member, long revision, Report report) {}
+
+    private final Map<Integer, Heard> byStream = new TreeMap<>();
+
+    /** Takes a worker's reports on the streams that it holds. */
+    void hear(GroupRecord group, Sync sync) {
+        for (Report report : sync.reports()) {
+            if (isHeld(group, sync.member(), report)) {
+                Heard heard = new Heard(sync.member(), sync.revision(), report);
+                byStream.merge(report.stream(), heard, (old, fresh) -> isStale(fresh, old) ? old : fresh);
+            }
+        }
+    }
+
+    static boolean isHeld(GroupRecord group, long member, Report report) {
+        return group.seats().get(report.stream()).isHeldBy(member, report.epoch());
+    }
+
+    /** Returns the group with its checkpoints at the reported progress, and released streams vacant. */
+    GroupRecord applyTo(GroupRecord group) {
+        List<Seat> seats = new ArrayList<>(group.seats());
+        byStream.forEach((stream, heard) -> {
+            if (stream < seats.size() && isHeld(group, heard.member, heard.report)) {
+                Seat seat = seats.get(stream);
+                Cursor done = heard.report.done();
+                if (done != null
+                        && (group.kind() == Kind.OWN_CURSORS || seat.position().isBefore(done.position()))) {
+                    seat = seat.advancedTo(done);
+                }
+                seats.set(stream, heard.report.tenure() == Tenure.RELEASED ? seat.vacated() : seat);
+            }
+        });
+        return group.withSeats(seats);
+    }
+
+    /** Returns the hand-off at which a stream's present holder waits. */
+    @Nullable
+    HandOff waitingAt(GroupRecord group, int stream) {
+        Heard heard = byStream.get(stream);
+        return heard != null && isHeld(group, heard.member, heard.report) ? heard.report.waitingAt() : null;
+    }
+
+    /** Returns the givers that have not arrived at a hand-off, judged by the durable record. */
+    List<Integer> missingAt(GroupRecord stored, HandOff handOff) {
+        long lastGrant = lastGrant(stored);
+        return handOff.givers().stream()
+                .filter(giver -> !hasArrived(stored, giver, Position.endOf(handOff.stamp()), lastGrant))
+                .toList();
+    }
+
+    /** Returns whether a release, or a stream that waits, needs the reports to be made durable now. */
+    boolean areUrgent(GroupRecord stored) {
+        GroupRecord reported = applyTo(stored);
+        for (int stream = 0; stream < stored.seats().size(); stream++) {
+            HandOff handOff = waitingAt(stored, stream);
+            if (reported.seats().get(stream).holder()
+                            != stored.seats().get(stream).holder()
+                    || (handOff != null
+                            && missingAt(reported, handOff).isEmpty()
+                            && !missingAt(stored, handOff).isEmpty())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns the revision below which workers must report again now, or 0 if nobody waits for that. */
+    long revisionWanted(GroupRecord stored) {
+        boolean someoneWaits = stored.kind() == Kind.OWN_CURSORS
+                && byStream.values().stream().anyMatch(heard -> heard.report.waitingAt() != null);
+        return someoneWaits ? lastGrant(stored) + 1 : 0;
+    }
+
+    private boolean hasArrived(GroupRecord group, int giver, Position arrival, long lastGrant) {
+        if (giver < 0 || giver >= group.seats().size()) {
+            return false;
+        }
+        Seat seat = group.seats().get(giver);
+        if (group.kind() == Kind.CHECKPOINTS) {
+            return !seat.position().isBefore(arrival);
+        }
+        Heard heard = byStream.get(giver);
+        return heard != null
+                && heard.revision > lastGrant
+                && heard.report.epoch() == seat.epoch()
+                && heard.report.done() != null
+                && !heard.report.done().position().isBefore(arrival);
+    }
+
+    private static long lastGrant(GroupRecord group) {
+        return group.seats().stream().mapToLong(Seat::epoch).max().orElse(0);
+    }
+
+    /** Requests take different ways, so they can overtake each other. */
+    private static boolean isStale(Heard fresh, Heard old) {
+        if (fresh.report.epoch() != old.report.epoch()) {
+            return false;
+        }
+        Cursor before = old.report.done();
+        Cursor now = fresh.report.done();
+        return fresh.revision < old.revision
+                || old.report.tenure() == Tenure.RELEASED
+                || (before != null && (now == null || now.compareTo(before) < 0));
+    }
+}

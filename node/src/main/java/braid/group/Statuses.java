@@ -1,0 +1,65 @@
+package braid.group;
+
+import braid.catalog.Catalog;
+import braid.model.Feed;
+import braid.model.HandOff;
+import braid.protocol.GroupProtocol.GroupStatus;
+import braid.protocol.GroupProtocol.KafkaGroup;
+import braid.protocol.GroupProtocol.KafkaPartition;
+import braid.protocol.GroupProtocol.Kind;
+import braid.protocol.GroupProtocol.Lag;
+import braid.protocol.GroupProtocol.Member;
+import braid.protocol.GroupProtocol.StreamStatus;
+import braid.protocol.GroupProtocol.Wait;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Describes a group for its operators, all but its lag. */
+final class Statuses {
+    private Statuses() {}
+
+    static GroupStatus of(String name, GroupRecord stored, Reports reports, Catalog catalog) {
+        if (stored.kind() == Kind.KAFKA) {
+            return new GroupStatus(stored.summary(name), ofKafka(stored.kafka(), catalog));
+        }
+        GroupRecord group = reports.applyTo(stored);
+        Feed feed = catalog.feed(group.feed().id());
+        List<StreamStatus> streams = new ArrayList<>();
+        for (int stream = 0; stream < group.seats().size(); stream++) {
+            Member holder = group.member(group.seats().get(stream).holder());
+            HandOff handOff = reports.waitingAt(group, stream);
+            List<Integer> givers = handOff == null ? List.of() : reports.missingAt(group, handOff);
+            streams.add(new StreamStatus(
+                    group.feed().name(),
+                    stream,
+                    holder == null ? "" : holder.name(),
+                    group.checkpoint(stream),
+                    -1,
+                    feed != null && stream >= feed.streams(),
+                    handOff == null || givers.isEmpty() ? null : new Wait(handOff.stamp(), givers),
+                    Lag.NONE));
+        }
+        return new GroupStatus(group.summary(name), streams);
+    }
+
+    private static List<StreamStatus> ofKafka(KafkaGroup group, Catalog catalog) {
+        Comparator<KafkaPartition> order =
+                Comparator.comparing(KafkaPartition::feed).thenComparingInt(KafkaPartition::stream);
+        Map<KafkaPartition, String> workers = new TreeMap<>(order);
+        Map<KafkaPartition, Long> offsets = new TreeMap<>(order);
+        group.members().forEach(member -> member.partitions().forEach(each -> workers.put(each, member.name())));
+        workers.keySet().forEach(each -> offsets.put(each, -1L));
+        group.offsets().forEach(each -> {
+            Feed feed = catalog.feed(each.feed());
+            boolean madeAnew = feed != null && feed.identity() != each.identity();
+            offsets.put(new KafkaPartition(each.feed(), each.stream()), madeAnew ? 0 : each.offset());
+        });
+        List<StreamStatus> streams = new ArrayList<>();
+        offsets.forEach((each, offset) -> streams.add(new StreamStatus(
+                each.feed(), each.stream(), workers.getOrDefault(each, ""), null, offset, false, null, Lag.NONE)));
+        return streams;
+    }
+}
