@@ -37,6 +37,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             PutCommand.class,
             DeleteCommand.class,
             TailCommand.class,
+            GroupCommand.class,
             BenchCommand.class,
             DemoCommand.class,
             CompletionCommand.class,

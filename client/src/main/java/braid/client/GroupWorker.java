@@ -51,7 +51,7 @@ public final class GroupWorker implements Source {
         });
     }
 
-    /** Returns the feed as it was when the worker joined. */
+    @Override
     public Feed feed() {
         return intake.scan.feed();
     }

@@ -30,7 +30,7 @@ public final class Reader implements Source {
         start.forEach(cursor -> streams.put(cursor.stream(), intake.open(cursor, 0)));
     }
 
-    /** Returns the feed as it was when the reader opened. */
+    @Override
     public Feed feed() {
         return intake.scan.feed();
     }

@@ -1,5 +1,6 @@
 package braid.client;
 
+import braid.model.Feed;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -8,6 +9,9 @@ import org.jspecify.annotations.Nullable;
  * passing failure. After a final one, {@code poll} throws a {@link braid.model.BraidException}.
  */
 public interface Source extends AutoCloseable {
+    /** Returns the feed as it was when reading began. */
+    Feed feed();
+
     /** Returns the next batch, or null if none comes in time or the source {@link #isFinished()}. */
     @Nullable
     Batch poll(Duration timeout);

@@ -1,0 +1,189 @@
+package braid.cli;
+
+import braid.client.BraidClient;
+import braid.client.Groups;
+import braid.client.Start;
+import braid.json.GroupView;
+import braid.json.Starts;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "group",
+        description = "List consumer groups, show their lag, move them or drop them.",
+        footer = "  braid group show search",
+        subcommands = {
+            GroupCommand.ListAll.class,
+            GroupCommand.Show.class,
+            GroupCommand.Seek.class,
+            GroupCommand.Drop.class
+        })
+final class GroupCommand {
+    @Command(name = "list", description = "List the groups.", footer = "  braid group list")
+    static final class ListAll extends ClientCommand {
+        @Override
+        void run(BraidClient client) {
+            List<GroupView.Summary> groups = client.groups().list().join().stream()
+                    .map(GroupView.Summary::of)
+                    .toList();
+            List<List<?>> rows = new ArrayList<>();
+            groups.forEach(group -> rows.add(List.of(
+                    group.name(),
+                    String.join(",", group.feeds()),
+                    group.kind(),
+                    group.workers().size())));
+            output().print(
+                            Map.of("groups", groups),
+                            groups.isEmpty()
+                                    ? "There are no groups. One is made when its first worker joins."
+                                    : Output.table(List.of("GROUP", "FEED", "KIND", "WORKERS"), rows));
+        }
+    }
+
+    @Command(
+            name = "show",
+            description =
+                    "Show who holds each stream of a group, its lag in changes and in time, and what it waits for.",
+            footer = "  braid group show search")
+    static final class Show extends ClientCommand {
+        @Parameters(paramLabel = "GROUP", description = "The group's name.")
+        String name = "";
+
+        @Override
+        void run(BraidClient client) {
+            GroupView group = GroupView.of(client.groups().show(name).join());
+            List<List<?>> rows = new ArrayList<>();
+            for (GroupView.Stream stream : group.streams()) {
+                if (!stream.retired() || !Objects.equals(stream.lagChanges(), 0L)) {
+                    String worker = Objects.requireNonNullElse(stream.worker(), "-");
+                    rows.add(List.of(
+                            label(group, stream),
+                            worker,
+                            count(stream.lagChanges()),
+                            age(stream.lagMs()),
+                            note(stream)));
+                }
+            }
+            output().print(
+                            group,
+                            headline(group) + "\n\n"
+                                    + Output.table(List.of("STREAM", "WORKER", "LAG", "AGE", ""), rows));
+        }
+    }
+
+    @Command(
+            name = "seek",
+            description = {
+                "Move all of a group's streams to one point, to read again or to skip. Its workers must be stopped.",
+                "Without --force it only shows what would change."
+            },
+            footer = {"  braid group seek search --to 2h", "  braid group seek search --to latest --force"})
+    static final class Seek extends ClientCommand {
+        record Result(boolean applied, GroupView before, GroupView after) {}
+
+        @Parameters(paramLabel = "GROUP", description = "The group's name.")
+        String name = "";
+
+        @Option(
+                names = "--to",
+                required = true,
+                paramLabel = "START",
+                description = "earliest, latest, a time such as 2027-01-05T09:30:00Z, or an age such as 15m.")
+        String to = "";
+
+        @Option(names = "--force", description = "Do it.")
+        boolean force;
+
+        @Override
+        void run(BraidClient client) {
+            Start start = Starts.parse(to);
+            Groups groups = client.groups();
+            GroupView before = GroupView.of(groups.show(name).join());
+            GroupView after = GroupView.of((force ? groups.seek(name, start) : groups.previewSeek(name, start)).join());
+            List<List<?>> rows = new ArrayList<>();
+            for (int i = 0;
+                    i < Math.min(before.streams().size(), after.streams().size());
+                    i++) {
+                GroupView.Stream moved = after.streams().get(i);
+                rows.add(List.of(
+                        i, count(before.streams().get(i).lagChanges()), count(moved.lagChanges()), note(moved)));
+            }
+            rows.add(List.of("all", count(before.lagChanges()), count(after.lagChanges()), ""));
+            String verdict =
+                    force ? "Moved group '" + name + "'." : "Nothing has changed. Add --force to move the group.";
+            output().print(
+                            new Result(force, before, after),
+                            Output.table(List.of("STREAM", "LAG BEFORE", "LAG AFTER", ""), rows) + "\n" + verdict);
+        }
+    }
+
+    @Command(
+            name = "drop",
+            description = {
+                "Forget a group and its checkpoints. Its workers must be stopped.",
+                "Without --force it only shows what would go."
+            },
+            footer = "  braid group drop search --force")
+    static final class Drop extends ClientCommand {
+        record Result(boolean applied, GroupView group) {}
+
+        @Parameters(paramLabel = "GROUP", description = "The group's name.")
+        String name = "";
+
+        @Option(names = "--force", description = "Do it.")
+        boolean force;
+
+        @Override
+        void run(BraidClient client) {
+            Groups groups = client.groups();
+            GroupView group = GroupView.of((force ? groups.drop(name) : groups.previewDrop(name)).join());
+            String verdict = force ? "Dropped it." : "Nothing has changed. Add --force to drop it and its checkpoints.";
+            output().print(new Result(force, group), headline(group) + "\n" + verdict);
+        }
+    }
+
+    private static String headline(GroupView group) {
+        return "Group '%s' reads %s. Workers: %d. Lag: %s changes, the oldest %s."
+                .formatted(
+                        group.name(),
+                        String.join(", ", group.feeds()),
+                        group.workers().size(),
+                        count(group.lagChanges()),
+                        age(group.lagMs()));
+    }
+
+    private static String label(GroupView group, GroupView.Stream stream) {
+        return (group.feeds().size() > 1 ? stream.feed() + "/" : "") + stream.stream();
+    }
+
+    private static String note(GroupView.Stream stream) {
+        GroupView.Waiting waiting = stream.waiting();
+        if (waiting != null) {
+            return "waits for streams " + waiting.forStreams() + " to reach the hand-off of " + waiting.handOff();
+        }
+        return Objects.requireNonNullElse(stream.problem(), stream.retired() ? "retired" : "");
+    }
+
+    private static String count(@Nullable Long changes) {
+        return changes == null ? "?" : String.format(Locale.ROOT, "%,d", changes);
+    }
+
+    private static String age(@Nullable Long millis) {
+        if (millis == null) {
+            return "?";
+        }
+        long seconds = millis / 1000;
+        return seconds < 60
+                ? String.format(Locale.ROOT, "%.1fs", millis / 1000.0)
+                : seconds < 3600
+                        ? seconds / 60 + "m" + seconds % 60 + "s"
+                        : seconds / 3600 + "h" + seconds / 60 % 60 + "m";
+    }
+}
