@@ -1,0 +1,302 @@
+package braid.client;
+
+import static braid.client.Refusals.assertRefused;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.link.Dispatcher;
+import braid.link.Link;
+import braid.model.BraidException;
+import braid.model.ChangeFormat;
+import braid.model.ErrorCode;
+import braid.model.Limits;
+import braid.protocol.WriteProtocol.Ack;
+import braid.protocol.WriteProtocol.Batch;
+import braid.protocol.WriteProtocol.District;
+import braid.protocol.WriteProtocol.GetRoutes;
+import braid.protocol.WriteProtocol.LaneOpened;
+import braid.protocol.WriteProtocol.OpenLane;
+import braid.protocol.WriteProtocol.Resend;
+import braid.protocol.WriteProtocol.Routes;
+import braid.protocol.WriteProtocol.Write;
+import braid.protocol.WriteProtocol.Written;
+import braid.testing.World;
+import braid.wire.ByteReader;
+import braid.wire.Bytes;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class WriterTest {
+    private static final long TICK_MICROS = 5_000;
+
+    private record Received(String node, Link link, Write write) {}
+
+    private final List<Received> received = new ArrayList<>();
+    private final List<String> saved = new ArrayList<>();
+    private final Map<Long, List<Ack>> receipts = new HashMap<>();
+    private BiFunction<String, Batch, Ack> answer = (node, batch) -> save(batch);
+    private final ScriptedCluster cluster = new ScriptedCluster(this::script);
+    private final World world = cluster.world;
+    private final BraidClient client = cluster.client().build();
+    private final Writer writer = client.writer();
+
+    @Test
+    void aBusyWriterSendsOneMessageATickToOneGateway() {
+        world.await(writer.put("orders", "first", ""));
+        received.clear();
+        writeSteadily(1000, 100);
+        world.await(writer.flush());
+
+        assertThat(saved).hasSize(1001);
+        assertThat(received).hasSizeBetween(20, 24);
+        assertThat(received.stream().map(Received::node).distinct()).hasSize(1);
+    }
+
+    @Test
+    void aLoneWriteDoesNotWaitForTheTick() {
+        world.await(writer.put("orders", "key", "1"));
+        world.network().setLatency(100, 100);
+        for (int i = 0; i < 5; i++) {
+            world.runFor(20 * TICK_MICROS + 1000);
+            long start = world.nowMicros();
+            world.await(writer.put("orders", "key", "2"));
+            assertThat(world.nowMicros() - start).isLessThan(1000);
+        }
+    }
+
+    @Test
+    void writesAreSavedOnceAndInOrderThroughLostAnswersAndRefusals() {
+        answer = (node, batch) -> switch (world.random().nextInt(12)) {
+            case 0 -> refusal(batch, ErrorCode.NOT_LEADER);
+            case 1 -> {
+                save(batch);
+                yield refusal(batch, ErrorCode.UNAVAILABLE);
+            }
+            case 2 -> null;
+            default -> save(batch);
+        };
+        List<CompletableFuture<Saved>> results = new ArrayList<>();
+        for (int i = 0; i < 500; i++) {
+            results.add(writer.put("orders", "key", "" + i));
+            world.runFor(3000);
+            if (i % 50 == 49) {
+                world.network().resetConnections("client");
+            }
+        }
+        world.await(writer.flush());
+
+        assertThat(saved)
+                .isEqualTo(IntStream.range(0, 500).mapToObj(i -> "key=" + i).toList());
+        assertThat(results.stream().map(result -> (int) result.join().sequence()))
+                .containsExactlyElementsOf(IntStream.rangeClosed(1, 500).boxed().toList());
+    }
+
+    @Test
+    void aRefusingShardIsAskedNoMoreOftenThanItSays() {
+        world.await(writer.put("orders", "key", "first"));
+        answer = (node, batch) -> null;
+        for (int i = 0; i < 30; i++) {
+            var unused = writer.put("orders", "key", "" + i);
+            world.runFor(TICK_MICROS);
+        }
+        answer = (node, batch) -> refusal(batch, ErrorCode.NOT_LEADER);
+        last().link.send(new Resend(List.of(0, 1, 2, 3)));
+        received.clear();
+        world.runFor(Duration.ofMillis(500));
+
+        assertThat(received).hasSizeBetween(8, 11);
+    }
+
+    @Test
+    void aGatewayThatSavesNothingIsLeftWithinASecondAndTriedAgainLater() {
+        world.await(writer.put("orders", "key", "1"));
+        String preferred = last().node;
+        answer = (node, batch) -> node.equals(preferred) ? refusal(batch, ErrorCode.UNAVAILABLE) : save(batch);
+        long start = world.nowMicros();
+        world.await(writer.put("orders", "key", "2"));
+        assertThat(world.nowMicros() - start).isLessThan(1_000_000);
+
+        answer = (node, batch) -> save(batch);
+        writeSteadily(100, 100_000);
+        assertThat(received.subList(received.size() - 20, received.size()))
+                .allMatch(each -> each.node.equals(preferred));
+    }
+
+    @Test
+    void aKilledGatewayIsLeftAtOnce() {
+        world.await(writer.put("orders", "key", "1"));
+        world.host(last().node).kill();
+        long start = world.nowMicros();
+        world.await(writer.put("orders", "key", "2"));
+
+        assertThat(world.nowMicros() - start).isLessThan(20_000);
+    }
+
+    @Test
+    void aForgottenLaneFailsItsWritesAndIsReplaced() {
+        world.await(writer.put("orders", "key", "1"));
+        long forgotten = lastLane();
+        answer = (node, batch) -> batch.lane() == forgotten ? refusal(batch, ErrorCode.WRITER_FORGOTTEN) : save(batch);
+
+        assertRefused(
+                ErrorCode.WRITER_FORGOTTEN, "may or may not", () -> world.await(writer.put("orders", "key", "2")));
+        assertRefused(ErrorCode.WRITER_FORGOTTEN, "may or may not", () -> world.await(writer.flush()));
+        world.await(writer.put("orders", "key", "3"));
+        world.await(writer.flush());
+        assertThat(saved).containsExactly("key=1", "key=3");
+    }
+
+    @Test
+    void anIdleLaneIsReplacedBeforeTheShardCanForgetIt() {
+        world.await(writer.put("orders", "key", "1"));
+        long first = lastLane();
+        world.runFor(Duration.ofMinutes(4));
+        world.await(writer.put("orders", "key", "2"));
+        assertThat(lastLane()).isEqualTo(first);
+
+        world.runFor(Duration.ofMinutes(6));
+        world.await(writer.put("orders", "key", "3"));
+        assertThat(lastLane()).isNotEqualTo(first);
+    }
+
+    @Test
+    void aStuckShardIsPushedBackAndLeavesRoomForTheOthers() {
+        Writer small = cluster.client().writeBufferBytes(100_000).build().writer();
+        world.await(small.put("orders", keyIn(0), ""));
+        answer = (node, batch) -> batch.shard() == 0 ? null : save(batch);
+        List<CompletableFuture<Saved>> stuck = new ArrayList<>();
+
+        assertRefused(ErrorCode.OVERLOADED, "not taken", () -> {
+            for (int i = 0; i < 100; i++) {
+                stuck.add(small.put("orders", keyIn(0), "x".repeat(1000)));
+            }
+        });
+        assertThat(stuck).hasSizeBetween(40, 50);
+        world.await(small.put("orders", keyIn(1), "flows"));
+
+        answer = (node, batch) -> save(batch);
+        world.await(small.flush());
+        world.await(small.put("orders", keyIn(0), "has room again"));
+    }
+
+    @Test
+    void theLargestValuesAreSplitOverBatchesAndMessages() {
+        for (int i = 0; i < 24; i++) {
+            var unused = writer.put("orders", Bytes.utf8(keyIn(i % 4)), Bytes.of(new byte[Limits.VALUE_BYTES]));
+        }
+        world.await(writer.flush());
+
+        assertThat(saved).hasSize(24);
+        for (Received each : received) {
+            List<Integer> sizes = each.write.batches().stream()
+                    .map(batch -> batch.changes().length())
+                    .toList();
+            assertThat(sizes).allMatch(size -> size <= Limits.BATCH_BYTES);
+            assertThat(sizes.stream().mapToInt(size -> size).sum()).isLessThan(Limits.FRAME_BYTES / 2);
+        }
+    }
+
+    @Test
+    void badInputIsRefusedAndNothingIsSent() {
+        assertRefused(ErrorCode.INVALID_ARGUMENT, "key is empty", () -> world.await(writer.put("orders", "", "x")));
+        assertRefused(
+                ErrorCode.TOO_LARGE,
+                "limit",
+                () -> world.await(writer.put("orders", "key", "x".repeat(Limits.VALUE_BYTES + 1))));
+        assertRefused(ErrorCode.NOT_FOUND, "No such table", () -> world.await(writer.put("nothing", "key", "x")));
+        assertRefused(
+                ErrorCode.INVALID_ARGUMENT, "tables: orders", () -> world.await(writer.put("changes", "key", "x")));
+        assertRefused(
+                ErrorCode.INVALID_ARGUMENT,
+                "HOST:PORT",
+                () -> BraidClient.builder().servers("a:1,b"));
+
+        assertThat(received).isEmpty();
+    }
+
+    @Test
+    void closingLeavesNobodyWaiting() {
+        world.await(writer.put("orders", "key", "1"));
+        answer = (node, batch) -> null;
+        CompletableFuture<Saved> sent = writer.put("orders", "key", "2");
+        CompletableFuture<Void> flushed = writer.flush();
+        world.runFor(Duration.ofMillis(100));
+        client.close();
+
+        assertRefused(ErrorCode.CLOSED, "may or may not", () -> world.await(sent));
+        assertRefused(ErrorCode.CLOSED, "closed", () -> world.await(flushed));
+        assertRefused(ErrorCode.CLOSED, "closed", () -> world.await(writer.put("orders", "key", "3")));
+        assertRefused(ErrorCode.CLOSED, "closed", () -> world.await(client.describe("orders")));
+    }
+
+    private void script(String node, Dispatcher dispatcher) {
+        dispatcher.serve(
+                GetRoutes.class,
+                (link, get) ->
+                        completedFuture(new Routes(List.of(new District(0, ScriptedCluster.ADDRESSES)), TICK_MICROS)));
+        dispatcher.serve(OpenLane.class, (link, open) -> completedFuture(new LaneOpened(1)));
+        dispatcher.on(Write.class, (link, write) -> {
+            received.add(new Received(node, link, write));
+            List<Ack> acks = new ArrayList<>();
+            write.batches().forEach(batch -> acks.add(answer.apply(node, batch)));
+            link.send(new Written(acks.stream().filter(ack -> ack != null).toList()));
+        });
+    }
+
+    /** Does what a shard does: saves the next batch, repeats an old answer, and refuses a gap. */
+    private Ack save(Batch batch) {
+        List<Ack> lane = receipts.computeIfAbsent(batch.lane(), unused -> new ArrayList<>());
+        if (batch.number() > lane.size() + 1) {
+            return refusal(batch, ErrorCode.OUT_OF_ORDER);
+        }
+        if (batch.number() > lane.size()) {
+            int before = saved.size();
+            ChangeFormat change = new ChangeFormat();
+            for (ByteReader in = batch.changes().reader(); in.hasRemaining(); ) {
+                in.readVarint();
+                change.read(in);
+                saved.add(change.key().text() + "=" + change.value().text());
+            }
+            long[] sequences = IntStream.rangeClosed(before + 1, saved.size())
+                    .asLongStream()
+                    .toArray();
+            lane.add(new Ack(batch.shard(), batch.lane(), batch.number(), 1, sequences, null));
+        }
+        return lane.get((int) batch.number() - 1);
+    }
+
+    private static Ack refusal(Batch batch, ErrorCode code) {
+        return Ack.refusing(batch, new BraidException(code, "Refused."));
+    }
+
+    private void writeSteadily(int count, long apartMicros) {
+        for (int i = 0; i < count; i++) {
+            var unused = writer.put("orders", "key" + i, "");
+            world.runFor(apartMicros);
+        }
+    }
+
+    private Received last() {
+        return received.get(received.size() - 1);
+    }
+
+    private long lastLane() {
+        return last().write.batches().get(0).lane();
+    }
+
+    private static String keyIn(int shard) {
+        return IntStream.iterate(0, i -> i + 1)
+                .mapToObj(i -> "key" + i)
+                .filter(key ->
+                        ScriptedCluster.TABLE.shardOf(ScriptedCluster.TABLE.partitionOf(Bytes.utf8(key))) == shard)
+                .findFirst()
+                .orElseThrow();
+    }
+}
