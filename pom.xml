@@ -23,6 +23,7 @@
         <module>bench</module>
         <module>bench-kafka</module>
         <module>cli</module>
+        <module>examples</module>
     </modules>
 
     <properties>

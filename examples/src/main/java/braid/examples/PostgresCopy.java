@@ -1,0 +1,100 @@
+package braid.examples;
+
+import braid.client.Batch;
+import braid.client.BraidClient;
+import braid.client.Change;
+import braid.client.GroupOptions;
+import braid.client.GroupWorker;
+import braid.client.Start;
+import braid.wire.Bytes;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+
+/**
+ * Applies a feed to PostgreSQL exactly once, with each key in order. Run any number of copies, and stop them any way.
+ *
+ * <p>Changes and their cursor are saved in one transaction, so after a crash either both are there or neither. On any
+ * database error the program ends, and the next copy resumes from what was committed.
+ */
+public final class PostgresCopy {
+    private static final Duration SESSION = Duration.ofSeconds(3);
+
+    /** A deleted key keeps its row, with no value. */
+    private static final String SCHEMA =
+            """
+            CREATE TABLE IF NOT EXISTS braid_rows (
+                table_name text, key bytea, value bytea, changes bigint NOT NULL, PRIMARY KEY (table_name, key))
+            """;
+
+    private static final String APPLY =
+            """
+            INSERT INTO braid_rows AS r VALUES (?, ?, ?, 1)
+            ON CONFLICT (table_name, key) DO UPDATE SET value = excluded.value, changes = r.changes + 1
+            """;
+
+    private PostgresCopy() {}
+
+    public static void main(String[] arguments) throws SQLException {
+        if (arguments.length != 4) {
+            System.err.println("Usage: PostgresCopy HOST:PORT,... FEED GROUP JDBC_URL");
+            System.exit(2);
+        }
+        try (BraidClient braid = BraidClient.connect(arguments[0]);
+                Connection database = DriverManager.getConnection(arguments[3])) {
+            prepare(database);
+            copy(braid, arguments[1], arguments[2], database);
+        }
+    }
+
+    static void prepare(Connection database) throws SQLException {
+        database.setAutoCommit(false);
+        try (Statement sql = database.createStatement()) {
+            // A copy that freezes inside a transaction must not keep its successor from the cursor's row.
+            sql.execute("SET idle_in_transaction_session_timeout = " + SESSION.toMillis());
+            sql.execute("SELECT pg_advisory_xact_lock(hashtext('braid_schema'))");
+            sql.execute(PostgresCursors.SCHEMA);
+            sql.execute(SCHEMA);
+        }
+        database.commit();
+    }
+
+    private static void copy(BraidClient braid, String feed, String group, Connection database) throws SQLException {
+        PostgresCursors cursors = new PostgresCursors(database, group);
+        GroupOptions options = GroupOptions.of(group, feed)
+                .startingAt(Start.earliest())
+                .ownCursors(cursors)
+                .sessionTimeout(SESSION);
+        try (GroupWorker worker = braid.join(options)) {
+            while (true) {
+                Batch batch = worker.poll(Duration.ofSeconds(1));
+                if (batch != null && !batch.isEmpty() && save(batch, cursors, database)) {
+                    worker.done(batch.cursor());
+                }
+            }
+        }
+    }
+
+    /** Saves a batch with its cursor, or nothing if the stream has gone to another copy. */
+    static boolean save(Batch batch, PostgresCursors cursors, Connection database) throws SQLException {
+        if (!cursors.advance(batch)) {
+            database.rollback();
+            return false;
+        }
+        try (PreparedStatement apply = database.prepareStatement(APPLY)) {
+            for (Change change : batch) {
+                Bytes value = change.value();
+                apply.setString(1, change.table());
+                apply.setBytes(2, change.key().copy());
+                apply.setBytes(3, value == null ? null : value.copy());
+                apply.addBatch();
+            }
+            apply.executeBatch();
+        }
+        database.commit();
+        return true;
+    }
+}

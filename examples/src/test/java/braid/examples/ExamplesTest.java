@@ -1,0 +1,207 @@
+package braid.examples;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import braid.client.Batch;
+import braid.client.BraidClient;
+import braid.client.GroupOptions;
+import braid.client.GroupWorker;
+import braid.client.Start;
+import braid.local.ClusterPlan;
+import braid.local.LocalCluster;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the examples as processes, against a real cluster and a real PostgreSQL. */
+@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class ExamplesTest {
+    private static final int KEYS = 200;
+
+    /** Keeps every value that a committed transaction wrote, in the order in which the row had them. */
+    private static final String AUDIT =
+            """
+            CREATE TABLE audit (id serial, key bytea, value bytea);
+            CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS
+                $$ BEGIN INSERT INTO audit (key, value) VALUES (new.key, new.value); RETURN new; END $$;
+            CREATE TRIGGER audit AFTER INSERT OR UPDATE ON braid_rows FOR EACH ROW EXECUTE FUNCTION audit()
+            """;
+
+    private static LocalCluster cluster;
+    private static BraidClient braid;
+
+    private final List<Process> processes = new ArrayList<>();
+    private final Map<String, List<String>> written = new TreeMap<>();
+    private int writes;
+    private Postgres postgres;
+
+    @BeforeAll
+    static void startCluster(@TempDir Path folder) {
+        cluster = LocalCluster.up(folder, ClusterPlan.of(3));
+        braid = BraidClient.builder().servers(cluster.servers()).timeout(Duration.ofSeconds(60)).build();
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        braid.close();
+        cluster.close();
+    }
+
+    @AfterEach
+    void stopProcesses() throws Exception {
+        for (Process process : processes) {
+            process.destroyForcibly().waitFor();
+        }
+        if (postgres != null) {
+            postgres.stop();
+        }
+    }
+
+    @Test
+    void theFirstConsumerPrintsWhatWasWritten() throws IOException {
+        braid.admin().createTable("orders", 16).join();
+        braid.writer().put("orders", "order-17", "placed").join();
+
+        try (BufferedReader output = launch(FirstConsumer.class, cluster.servers()).inputReader(UTF_8)) {
+            assertThat(output.readLine()).isEqualTo("order-17 placed");
+        }
+    }
+
+    @Test
+    void aFeedReachesPostgresExactlyOnceThroughCrashesAndResizes(@TempDir Path folder) throws Exception {
+        startPostgres(folder);
+        braid.admin().createTable("stock", 256).join();
+        braid.admin().createFeed("changes", List.of("stock"), 4).join();
+        try (Connection database = postgres.connect()) {
+            PostgresCopy.prepare(database);
+            database.setAutoCommit(true);
+            try (Statement sql = database.createStatement()) {
+                sql.execute("SET idle_in_transaction_session_timeout = 0;" + AUDIT);
+            }
+            List<Process> copies = new ArrayList<>(List.of(launchCopy(), launchCopy()));
+            for (int streams : List.of(7, 3, 5)) {
+                writeUntilCopied(database, writes + 1000);
+                writeSome(2000);
+                copies.remove(0).destroyForcibly();
+                braid.admin().resize("changes", streams).join();
+                copies.add(launchCopy());
+            }
+            writeUntilCopied(database, writes + 1000);
+            braid.writer().flush().join();
+            await(() -> braid.groups().show("copy").join().streams().stream().allMatch(stream -> stream.lag().changes() == 0));
+
+            assertThat(applied(database)).isEqualTo(written);
+        }
+    }
+
+    @Test
+    void aWorkerThatLostItsStreamCannotSave(@TempDir Path folder) throws Exception {
+        startPostgres(folder);
+        braid.admin().createTable("prices", 1).join();
+        braid.writer().put("prices", "milk", "89").join();
+        try (Connection database = postgres.connect()) {
+            PostgresCopy.prepare(database);
+            PostgresCursors cursors = new PostgresCursors(database, "fenced");
+            GroupOptions options =
+                    GroupOptions.of("fenced", "prices").startingAt(Start.earliest()).ownCursors(cursors).streams(0);
+            try (GroupWorker first = braid.join(options)) {
+                Batch stale = firstChanges(first);
+                try (GroupWorker second = braid.join(options)) {
+                    Batch fresh = firstChanges(second);
+
+                    assertThat(PostgresCopy.save(stale, cursors, database)).isFalse();
+                    assertThat(PostgresCopy.save(fresh, cursors, database)).isTrue();
+                    assertThat(count(database, "SELECT sum(changes) FROM braid_rows")).isOne();
+                }
+            }
+        }
+    }
+
+    private void startPostgres(Path folder) throws Exception {
+        var binaries = Postgres.findBinaries();
+        assumeTrue(binaries.isPresent() || System.getenv("CI") != null, "Install Debian's package postgresql to run this.");
+        postgres = Postgres.start(binaries.orElseThrow(), folder);
+    }
+
+    private Process launchCopy() throws IOException {
+        return launch(PostgresCopy.class, cluster.servers(), "changes", "copy", postgres.url());
+    }
+
+    private Process launch(Class<?> program, String... arguments) throws IOException {
+        String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+        List<String> command = new ArrayList<>(
+                List.of(java, "-Xmx128m", "-XX:TieredStopAtLevel=1", "-cp", System.getProperty("java.class.path"), program.getName()));
+        command.addAll(List.of(arguments));
+        Process process = new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT).start();
+        processes.add(process);
+        return process;
+    }
+
+    private void writeUntilCopied(Connection database, int changes) throws Exception {
+        await(() -> {
+            writeSome(20);
+            return count(database, "SELECT count(*) FROM audit") >= changes;
+        });
+    }
+
+    private void writeSome(int count) {
+        for (int i = 0; i < count; i++) {
+            String key = "item-" + writes % KEYS;
+            String value = ++writes % 7 == 0 ? null : "" + writes;
+            written.computeIfAbsent(key, unused -> new ArrayList<>()).add(value);
+            var unused = value == null ? braid.writer().delete("stock", key) : braid.writer().put("stock", key, value);
+        }
+    }
+
+    private static Map<String, List<String>> applied(Connection database) throws SQLException {
+        Map<String, List<String>> applied = new TreeMap<>();
+        try (Statement sql = database.createStatement();
+                ResultSet rows =
+                        sql.executeQuery("SELECT convert_from(key, 'UTF8'), convert_from(value, 'UTF8') FROM audit ORDER BY id")) {
+            while (rows.next()) {
+                applied.computeIfAbsent(rows.getString(1), unused -> new ArrayList<>()).add(rows.getString(2));
+            }
+        }
+        return applied;
+    }
+
+    private static long count(Connection database, String query) throws SQLException {
+        try (Statement sql = database.createStatement();
+                ResultSet row = sql.executeQuery(query)) {
+            row.next();
+            return row.getLong(1);
+        }
+    }
+
+    private static Batch firstChanges(GroupWorker worker) {
+        Batch batch = null;
+        while (batch == null || batch.isEmpty()) {
+            batch = worker.poll(Duration.ofSeconds(1));
+        }
+        return batch;
+    }
+
+    private static void await(Callable<Boolean> condition) throws Exception {
+        while (!condition.call()) {
+            Thread.sleep(20);
+        }
+    }
+}
