@@ -13,7 +13,8 @@ public final class FirstConsumer {
 
     public static void main(String[] arguments) {
         try (BraidClient braid = BraidClient.connect(arguments[0]);
-                GroupWorker worker = braid.join(GroupOptions.of("search", "orders").startingAt(Start.earliest()))) {
+                GroupWorker worker =
+                        braid.join(GroupOptions.of("search", "orders").startingAt(Start.earliest()))) {
             while (true) {
                 Batch batch = worker.poll(Duration.ofSeconds(1));
                 if (batch != null) {

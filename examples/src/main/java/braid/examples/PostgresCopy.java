@@ -24,14 +24,12 @@ public final class PostgresCopy {
     private static final Duration SESSION = Duration.ofSeconds(3);
 
     /** A deleted key keeps its row, with no value. */
-    private static final String SCHEMA =
-            """
+    private static final String SCHEMA = """
             CREATE TABLE IF NOT EXISTS braid_rows (
                 table_name text, key bytea, value bytea, changes bigint NOT NULL, PRIMARY KEY (table_name, key))
             """;
 
-    private static final String APPLY =
-            """
+    private static final String APPLY = """
             INSERT INTO braid_rows AS r VALUES (?, ?, ?, 1)
             ON CONFLICT (table_name, key) DO UPDATE SET value = excluded.value, changes = r.changes + 1
             """;

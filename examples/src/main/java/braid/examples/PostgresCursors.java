@@ -11,14 +11,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A group's cursors in PostgreSQL: a row for each stream, which only the holder of the highest epoch can advance. */
 final class PostgresCursors implements CursorStore {
-    static final String SCHEMA =
-            """
+    static final String SCHEMA = """
             CREATE TABLE IF NOT EXISTS braid_cursors (
                 group_name text, stream int, epoch bigint NOT NULL, cursor text, PRIMARY KEY (group_name, stream))
             """;
 
-    private static final String CLAIM =
-            """
+    private static final String CLAIM = """
             INSERT INTO braid_cursors AS c VALUES (?, ?, ?, NULL)
             ON CONFLICT (group_name, stream) DO UPDATE SET epoch = greatest(c.epoch, excluded.epoch)
             RETURNING cursor

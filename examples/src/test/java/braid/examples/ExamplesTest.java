@@ -37,8 +37,7 @@ class ExamplesTest {
     private static final int KEYS = 200;
 
     /** Keeps every value that a committed transaction wrote, in the order in which the row had them. */
-    private static final String AUDIT =
-            """
+    private static final String AUDIT = """
             CREATE TABLE audit (id serial, key bytea, value bytea);
             CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS
                 $$ BEGIN INSERT INTO audit (key, value) VALUES (new.key, new.value); RETURN new; END $$;
@@ -56,7 +55,10 @@ class ExamplesTest {
     @BeforeAll
     static void startCluster(@TempDir Path folder) {
         cluster = LocalCluster.up(folder, ClusterPlan.of(3));
-        braid = BraidClient.builder().servers(cluster.servers()).timeout(Duration.ofSeconds(60)).build();
+        braid = BraidClient.builder()
+                .servers(cluster.servers())
+                .timeout(Duration.ofSeconds(60))
+                .build();
     }
 
     @AfterAll
@@ -80,7 +82,8 @@ class ExamplesTest {
         braid.admin().createTable("orders", 16).join();
         braid.writer().put("orders", "order-17", "placed").join();
 
-        try (BufferedReader output = launch(FirstConsumer.class, cluster.servers()).inputReader(UTF_8)) {
+        try (BufferedReader output =
+                launch(FirstConsumer.class, cluster.servers()).inputReader(UTF_8)) {
             assertThat(output.readLine()).isEqualTo("order-17 placed");
         }
     }
@@ -106,7 +109,8 @@ class ExamplesTest {
             }
             writeUntilCopied(database, writes + 1000);
             braid.writer().flush().join();
-            await(() -> braid.groups().show("copy").join().streams().stream().allMatch(stream -> stream.lag().changes() == 0));
+            await(() -> braid.groups().show("copy").join().streams().stream()
+                    .allMatch(stream -> stream.lag().changes() == 0));
 
             assertThat(applied(database)).isEqualTo(written);
         }
@@ -120,8 +124,10 @@ class ExamplesTest {
         try (Connection database = postgres.connect()) {
             PostgresCopy.prepare(database);
             PostgresCursors cursors = new PostgresCursors(database, "fenced");
-            GroupOptions options =
-                    GroupOptions.of("fenced", "prices").startingAt(Start.earliest()).ownCursors(cursors).streams(0);
+            GroupOptions options = GroupOptions.of("fenced", "prices")
+                    .startingAt(Start.earliest())
+                    .ownCursors(cursors)
+                    .streams(0);
             try (GroupWorker first = braid.join(options)) {
                 Batch stale = firstChanges(first);
                 try (GroupWorker second = braid.join(options)) {
@@ -129,7 +135,8 @@ class ExamplesTest {
 
                     assertThat(PostgresCopy.save(stale, cursors, database)).isFalse();
                     assertThat(PostgresCopy.save(fresh, cursors, database)).isTrue();
-                    assertThat(count(database, "SELECT sum(changes) FROM braid_rows")).isOne();
+                    assertThat(count(database, "SELECT sum(changes) FROM braid_rows"))
+                            .isOne();
                 }
             }
         }
@@ -137,7 +144,9 @@ class ExamplesTest {
 
     private void startPostgres(Path folder) throws Exception {
         var binaries = Postgres.findBinaries();
-        assumeTrue(binaries.isPresent() || System.getenv("CI") != null, "Install Debian's package postgresql to run this.");
+        assumeTrue(
+                binaries.isPresent() || System.getenv("CI") != null,
+                "Install Debian's package postgresql to run this.");
         postgres = Postgres.start(binaries.orElseThrow(), folder);
     }
 
@@ -147,10 +156,17 @@ class ExamplesTest {
 
     private Process launch(Class<?> program, String... arguments) throws IOException {
         String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
-        List<String> command = new ArrayList<>(
-                List.of(java, "-Xmx128m", "-XX:TieredStopAtLevel=1", "-cp", System.getProperty("java.class.path"), program.getName()));
+        List<String> command = new ArrayList<>(List.of(
+                java,
+                "-Xmx128m",
+                "-XX:TieredStopAtLevel=1",
+                "-cp",
+                System.getProperty("java.class.path"),
+                program.getName()));
         command.addAll(List.of(arguments));
-        Process process = new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT).start();
+        Process process = new ProcessBuilder(command)
+                .redirectError(ProcessBuilder.Redirect.INHERIT)
+                .start();
         processes.add(process);
         return process;
     }
@@ -167,17 +183,20 @@ class ExamplesTest {
             String key = "item-" + writes % KEYS;
             String value = ++writes % 7 == 0 ? null : "" + writes;
             written.computeIfAbsent(key, unused -> new ArrayList<>()).add(value);
-            var unused = value == null ? braid.writer().delete("stock", key) : braid.writer().put("stock", key, value);
+            var unused = value == null
+                    ? braid.writer().delete("stock", key)
+                    : braid.writer().put("stock", key, value);
         }
     }
 
     private static Map<String, List<String>> applied(Connection database) throws SQLException {
         Map<String, List<String>> applied = new TreeMap<>();
         try (Statement sql = database.createStatement();
-                ResultSet rows =
-                        sql.executeQuery("SELECT convert_from(key, 'UTF8'), convert_from(value, 'UTF8') FROM audit ORDER BY id")) {
+                ResultSet rows = sql.executeQuery(
+                        "SELECT convert_from(key, 'UTF8'), convert_from(value, 'UTF8') FROM audit ORDER BY id")) {
             while (rows.next()) {
-                applied.computeIfAbsent(rows.getString(1), unused -> new ArrayList<>()).add(rows.getString(2));
+                applied.computeIfAbsent(rows.getString(1), unused -> new ArrayList<>())
+                        .add(rows.getString(2));
             }
         }
         return applied;

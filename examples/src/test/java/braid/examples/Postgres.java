@@ -32,7 +32,9 @@ record Postgres(Path binaries, Path folder, int port) {
 
     static Postgres start(Path binaries, Path folder) throws IOException, InterruptedException {
         if (AS_ROOT) {
-            Files.setOwner(folder, folder.getFileSystem().getUserPrincipalLookupService().lookupPrincipalByName("postgres"));
+            Files.setOwner(
+                    folder,
+                    folder.getFileSystem().getUserPrincipalLookupService().lookupPrincipalByName("postgres"));
         }
         Postgres server;
         try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
@@ -59,7 +61,10 @@ record Postgres(Path binaries, Path folder, int port) {
     /** PostgreSQL does not run as root, so root runs it as the account that its package made for it. */
     private void run(String program, String... arguments) throws IOException, InterruptedException {
         List<String> command = new ArrayList<>(AS_ROOT ? List.of("runuser", "-u", "postgres", "--") : List.of());
-        command.addAll(List.of(binaries.resolve(program).toString(), "-D", folder.resolve("data").toString()));
+        command.addAll(List.of(
+                binaries.resolve(program).toString(),
+                "-D",
+                folder.resolve("data").toString()));
         command.addAll(List.of(arguments));
         Path log = folder.resolve(program + ".log");
         Process process = new ProcessBuilder(command)
