@@ -86,7 +86,7 @@ final class GroupCommand {
             },
             footer = {"  braid group seek search --to 2h", "  braid group seek search --to latest --force"})
     static final class Seek extends ClientCommand {
-        record Result(boolean applied, GroupView before, GroupView after) {}
+        record Moved(boolean applied, GroupView before, GroupView after) {}
 
         @Parameters(paramLabel = "GROUP", description = "The group's name.")
         String name = "";
@@ -119,7 +119,7 @@ final class GroupCommand {
             String verdict =
                     force ? "Moved group '" + name + "'." : "Nothing has changed. Add --force to move the group.";
             output().print(
-                            new Result(force, before, after),
+                            new Moved(force, before, after),
                             Output.table(List.of("STREAM", "LAG BEFORE", "LAG AFTER", ""), rows) + "\n" + verdict);
         }
     }
@@ -132,7 +132,7 @@ final class GroupCommand {
             },
             footer = "  braid group drop search --force")
     static final class Drop extends ClientCommand {
-        record Result(boolean applied, GroupView group) {}
+        record Dropped(boolean applied, GroupView group) {}
 
         @Parameters(paramLabel = "GROUP", description = "The group's name.")
         String name = "";
@@ -145,7 +145,7 @@ final class GroupCommand {
             Groups groups = client.groups();
             GroupView group = GroupView.of((force ? groups.drop(name) : groups.previewDrop(name)).join());
             String verdict = force ? "Dropped it." : "Nothing has changed. Add --force to drop it and its checkpoints.";
-            output().print(new Result(force, group), headline(group) + "\n" + verdict);
+            output().print(new Dropped(force, group), headline(group) + "\n" + verdict);
         }
     }
 
