@@ -92,14 +92,7 @@ final class Flows {
     }
 
     void onPage(Flow flow) {
-        List<Flow> siblings = byTopic.getOrDefault(flow.topic, List.of());
-        if (siblings.size() > 1) {
-            for (Flow other : List.copyOf(siblings)) {
-                if (other != flow && all.contains(other) && all.contains(flow)) {
-                    join(flow, other);
-                }
-            }
-        }
+        joinSiblings(flow);
         if (flow.topic.relayed()) {
             // A worker takes many streams on one connection; waiting for the others makes it one write a tick.
             due.add(flow);
@@ -161,6 +154,17 @@ final class Flows {
         flow.open();
     }
 
+    private void joinSiblings(Flow flow) {
+        List<Flow> siblings = byTopic.getOrDefault(flow.topic, List.of());
+        if (siblings.size() > 1) {
+            for (Flow other : List.copyOf(siblings)) {
+                if (other != flow && all.contains(other) && all.contains(flow)) {
+                    join(flow, other);
+                }
+            }
+        }
+    }
+
     /** Moves to the flow that is further on whoever it can serve. */
     private static void join(Flow one, Flow other) {
         Flow ahead = other.ring.head().isBefore(one.ring.head()) ? one : other;
@@ -195,6 +199,7 @@ final class Flows {
         long turnBegan = now() - TURN_MICROS;
         long waiting = queued.stream().filter(Subscriber::canSend).count();
         for (Flow flow : List.copyOf(all)) {
+            joinSiblings(flow); // On a quiet stream no next page will do it, and each flow holds a place.
             flow.trim();
             if (flow.isStalledSince(turnBegan) || (flow.openedAt < turnBegan && isTrailing(flow) && waiting-- > 0)) {
                 flow.subscribers().forEach(Subscriber::fallOff);

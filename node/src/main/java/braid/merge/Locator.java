@@ -71,7 +71,9 @@ public final class Locator {
         };
     }
 
-    /** Takes the highest stamp of all the shards, then closes them all there, so that later writes come above it. */
+    /** Takes the highest stamp of all the shards, then closes them all just past it. So later writes come above it, and
+     * the streams that are being read already can move past the new reader's start, and take it in.
+     */
     private CompletableFuture<Long> latest(Feed feed, List<Integer> streams, Set<Integer> owners) {
         Set<Integer> shards = new TreeSet<>(owners);
         shards.addAll(
@@ -81,7 +83,7 @@ public final class Locator {
                                 .map(stream -> View.of(feed, stream).homeIn(feed))
                                 .toList());
         return highest(shards, shard -> new Close(shard, Stamps.NONE))
-                .thenCompose(stamp -> highest(shards, shard -> new Close(shard, stamp))
+                .thenCompose(stamp -> highest(shards, shard -> new Close(shard, stamp + 1))
                         .thenCompose(closed -> Futures.all(streams.stream()
                                 .filter(stream -> stream >= 0)
                                 .map(stream -> requireNoUnknownMove(feed, stream))

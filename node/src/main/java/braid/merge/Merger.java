@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 public final class Merger implements PageSource {
     private static final int STRAND_BYTES_IN_ALL = 2 << 20;
     private static final int MIN_STRAND_BYTES = 64 << 10;
-    private static final long HEARTBEAT_MICROS = 1_000_000;
+    static final long HEARTBEAT_MICROS = 1_000_000;
 
     private final Mergers mergers;
     private final NodeContext context;

@@ -27,6 +27,8 @@ public final class Mergers {
                         News.class,
                         (link, news) -> inlets.with(link, news.id(), Strand.class, strand -> strand.onNews(news)));
         context.catalog().onChange(() -> List.copyOf(running).forEach(Merger::onCatalogChanged));
+        // Progress that was not worth a page when it came must not wait for news that may never come.
+        context.loop().every(Merger.HEARTBEAT_MICROS, () -> running.forEach(Merger::advanceSoon));
         context.counters().add("mergers", running::size);
         context.counters().add("merged_pages_total", () -> pages);
         context.counters().add("merged_changes_total", () -> changes);

@@ -34,7 +34,7 @@ public final class Leaders {
     /** Returns the most likely leader among the reachable replicas, or {@link #UNKNOWN}. */
     public int of(int shard) {
         List<Integer> replicas = catalog.replicasOf(shard);
-        int first = Math.max(0, replicas.indexOf(guesses.get(shard)));
+        int first = Math.max(0, replicas.indexOf(guesses.getOrDefault(shard, UNKNOWN)));
         for (int i = 0; i < replicas.size(); i++) {
             int node = replicas.get((first + i) % replicas.size());
             if (peers.isReachable(node)) {
