@@ -1,5 +1,7 @@
 package braid.simulation;
 
+import static java.util.Objects.requireNonNull;
+
 import braid.replication.ReplicationProtocol.PeerMessage;
 import braid.testing.SimDisk;
 import braid.testing.SimHost;
@@ -7,7 +9,9 @@ import braid.testing.SimNetwork;
 import braid.testing.World;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -48,9 +52,13 @@ final class Faults {
     private final List<SimHost> clients;
     private final Consumer<String> log;
     private final List<Kind> kinds = new ArrayList<>();
-    private final List<SimDisk.Image> backups = new ArrayList<>();
+    private final Map<String, List<SimDisk.Image>> backups = new HashMap<>();
+    private final int longestLog2;
     private final List<Runnable> remedies = new ArrayList<>();
-    private final SimNode unlucky;
+    private SimNode unlucky;
+    /** A flipped bit may lie unnoticed for long, so after one no other disk may lose data. */
+    private boolean damageMayBeHidden;
+
     private int count;
 
     Faults(SimCluster cluster, List<SimHost> clients, Consumer<String> log) {
@@ -65,7 +73,8 @@ final class Faults {
         for (int i = random.nextInt(2, 10); i > 0; i--) {
             kinds.add(cluster.pick(List.of(Kind.values())));
         }
-        backups.add(unlucky.host.disk().copy());
+        longestLog2 = random.nextInt(18, 24);
+        takeBackups();
     }
 
     int count() {
@@ -75,10 +84,10 @@ final class Faults {
     void strike() {
         Kind kind = cluster.pick(kinds);
         SimNode node = victim(kind);
-        long micros = random.nextLong(1, 1L << random.nextInt(17, 23));
+        long micros = random.nextLong(1, 1L << random.nextInt(longestLog2 - 5, longestLog2));
         log.accept("%s: %s for %d ms".formatted(kind, node.name(), micros / 1000));
         count++;
-        backups.add(unlucky.host.disk().copy());
+        takeBackups();
         Runnable remedy = begin(kind, node);
         remedies.add(remedy);
         world.schedule(micros, () -> {
@@ -96,13 +105,23 @@ final class Faults {
     }
 
     private SimNode victim(Kind kind) {
-        if (kind == Kind.EMPTY_DISK || kind == Kind.OLD_DISK || kind == Kind.FLIPPED_BIT) {
-            return unlucky;
-        }
         SimNode anyone = cluster.pick(cluster.nodes);
-        return random.nextBoolean()
+        SimNode victim = random.nextBoolean()
                 ? anyone
                 : cluster.leaderOf(random.nextInt(-1, cluster.plan.shards())).orElse(anyone);
+        if (kind != Kind.EMPTY_DISK && kind != Kind.OLD_DISK && kind != Kind.FLIPPED_BIT) {
+            return victim;
+        }
+        if (!damageMayBeHidden && unlucky.isRunning() && cluster.isHealthy()) {
+            unlucky = victim;
+        }
+        damageMayBeHidden |= kind == Kind.FLIPPED_BIT;
+        return unlucky;
+    }
+
+    private void takeBackups() {
+        cluster.nodes.forEach(node -> backups.computeIfAbsent(node.name(), name -> new ArrayList<>())
+                .add(node.host.disk().copy()));
     }
 
     /** Begins a fault, and returns what ends it. */
@@ -135,7 +154,8 @@ final class Faults {
             case FULL_DISK -> until(() -> disk.fill(random.nextInt(4096)), disk::makeRoom);
             case FAILED_SYNC -> until(disk::failNextSync, node::restart);
             case EMPTY_DISK -> until(() -> replaceDisk(null), node::startIfDown);
-            case OLD_DISK -> until(() -> replaceDisk(cluster.pick(backups)), node::startIfDown);
+            case OLD_DISK ->
+                until(() -> replaceDisk(cluster.pick(requireNonNull(backups.get(node.name())))), node::startIfDown);
             case FLIPPED_BIT ->
                 until(
                         () -> log.accept("  in " + disk.flipRandomBit("")),

@@ -13,6 +13,7 @@ import braid.model.Feed;
 import braid.model.PartitionIds;
 import braid.model.Position;
 import braid.model.Table;
+import braid.replication.ReplicaStatus;
 import braid.shard.Shard;
 import braid.simulation.check.History;
 import braid.simulation.check.Write;
@@ -214,7 +215,8 @@ final class SimCluster {
                 text.append("\n    ")
                         .append(node.name())
                         .append(' ')
-                        .append(node.node().shards().replicas().status(shard));
+                        .append(describe(
+                                requireNonNull(node.node().shards().replicas().status(shard))));
             }
         }
         return text.toString();
@@ -230,6 +232,22 @@ final class SimCluster {
 
     static Shard shardOn(SimNode node, int shard) {
         return requireNonNull(node.node().shards().get(shard));
+    }
+
+    private static String describe(ReplicaStatus status) {
+        return "shard %d: %s of %d in term %d, %s, %s, voters %s, learners %s, committed %d of %d, waiting for %s"
+                .formatted(
+                        status.shard(),
+                        status.role(),
+                        status.leader(),
+                        status.term(),
+                        status.trusted() ? "trusted" : "untrusted",
+                        status.inTouch() ? "in touch" : "out of touch",
+                        status.members().voters(),
+                        status.members().learners(),
+                        status.commitIndex(),
+                        status.lastIndex(),
+                        status.waitingFor());
     }
 
     private boolean isCaughtUp(SimNode node, int shard) {

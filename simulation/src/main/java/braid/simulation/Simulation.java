@@ -52,6 +52,8 @@ public final class Simulation {
 
     private Result run() {
         log.accept(cluster.plan.toString());
+        world.network().setLatency(50, pick(400, 400, 3_000, 20_000));
+        cluster.nodes.forEach(node -> node.host.disk().setSyncTime(Duration.ofMillis(pick(1, 1, 1, 5, 40))));
         List<Table> tables = List.of(
                 cluster.createTable("orders", pick(1, 7, 60, 3_000), ""),
                 cluster.createTable("stock", pick(3, 50), "/"));
@@ -66,8 +68,12 @@ public final class Simulation {
         Faults faults = new Faults(cluster, clients, log);
 
         long stormMicros = random.nextLong(2_000_000, 9_000_000);
-        traffic.schedule(WRITES, stormMicros);
-        scatter(MIN_FAULTS + random.nextInt(10), stormMicros, faults::strike);
+        List<Long> bursts = traffic.schedule(WRITES, stormMicros);
+        for (int i = MIN_FAULTS + random.nextInt(pick(5, 15, 50)); i > 0; i--) {
+            // A write is in flight for only a moment, which is when a fault does most harm.
+            long aim = cluster.pick(bursts) + random.nextLong(pick(2_000, 10_000, 300_000));
+            world.schedule(Math.min(aim, stormMicros), faults::strike);
+        }
         Operator operator = new Operator(cluster, changes, log);
         scatter(pick(0, 1, 3, 6), stormMicros, operator::reshape);
         scatter(pick(0, 0, 0, 1, 2), stormMicros, operator::changeNodes);

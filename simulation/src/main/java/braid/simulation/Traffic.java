@@ -30,14 +30,18 @@ final class Traffic {
         }
     }
 
-    /** Spreads bursts at random over some time, with at least so many writes in all. */
-    void schedule(int writes, long overMicros) {
+    /** Spreads bursts at random over some time, with at least so many writes in all, and returns when they come. */
+    List<Long> schedule(int writes, long overMicros) {
+        List<Long> delays = new ArrayList<>();
         int largest = cluster.pick(List.of(12, 30, 100));
         for (int planned = 0; planned < writes; ) {
             int size = random.nextInt(1, largest);
             planned += size;
-            cluster.world.schedule(random.nextLong(overMicros), () -> burst(size));
+            long delay = random.nextLong(overMicros);
+            delays.add(delay);
+            cluster.world.schedule(delay, () -> burst(size));
         }
+        return delays;
     }
 
     int sent() {
