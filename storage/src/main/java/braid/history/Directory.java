@@ -11,10 +11,11 @@ import java.util.List;
  * The readiness set of one sealed window: which partitions it holds, where each one's last change is in the stream,
  * and in which block its runs lie.
  *
+ * @param shard named because shards often share stamps, so that another's window could otherwise pass for this one's
  * @param after the stamp of the last change before the window
  * @param through the stamp of its last change
  */
-record Directory(long after, long through, List<Block> blocks) {
+record Directory(int shard, long after, long through, List<Block> blocks) {
     /** The runs of one or more neighbouring partitions, compressed together. */
     record Block(int storedBytes, int checksum, List<Entry> entries) {
         int rawBytes() {
@@ -31,6 +32,7 @@ record Directory(long after, long through, List<Block> blocks) {
 
     static Directory decode(Bytes bytes) {
         ByteReader in = bytes.reader();
+        int shard = (int) in.readSigned();
         long after = in.readVarint();
         long through = in.readVarint();
         List<Block> blocks = new ArrayList<>();
@@ -45,11 +47,12 @@ record Directory(long after, long through, List<Block> blocks) {
             }
             blocks.add(block);
         }
-        return new Directory(after, through, blocks);
+        return new Directory(shard, after, through, blocks);
     }
 
     Bytes encode() {
         ByteWriter out = new ByteWriter(4096);
+        out.writeSigned(shard);
         out.writeVarint(after);
         out.writeVarint(through);
         long partition = 0;

@@ -115,7 +115,7 @@ final class HistoryFile implements Closeable {
         Bytes frame = frame(offset);
         Directory directory = Directory.decode(frame);
         Window window = new Window(directory, offset, offset + Frames.OVERHEAD + frame.length());
-        expect(directory.after() == after, "a window is out of place");
+        expect(directory.shard() == shard && directory.after() == after, "a window is out of place");
         expect(window.endOffset() <= size, "a window is cut short");
         return window;
     }

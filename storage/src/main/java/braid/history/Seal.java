@@ -28,7 +28,7 @@ record Seal(Manifest before, List<Run> runs, Manifest after, long nowMillis, Com
                 writer.write(
                         start, 0, HistoryFile.encodeHeader(new HistoryFile.Header(shard, start, before.encodedTips())));
             }
-            writer.write(start, ++windows, WindowEncoder.encode(before.through(), runs));
+            writer.write(start, ++windows, WindowEncoder.encode(shard, before.through(), runs));
             StoredFile file = writer.sync(start, windows == 1);
             if (!endsFile()) {
                 return file;

@@ -28,7 +28,7 @@ final class WindowEncoder {
     }
 
     /** Encodes runs, given in stream order, that follow the stamp {@code after}. */
-    static Bytes encode(long after, List<Run> runs) {
+    static Bytes encode(int shard, long after, List<Run> runs) {
         Long2ObjectHashMap<List<Run>> byPartition = new Long2ObjectHashMap<>();
         for (Run run : runs) {
             byPartition
@@ -41,7 +41,7 @@ final class WindowEncoder {
         for (long partition : partitions) {
             encoder.add(partition, byPartition.get(partition));
         }
-        return encoder.finish(runs.get(runs.size() - 1).stamp());
+        return encoder.finish(shard, runs.get(runs.size() - 1).stamp());
     }
 
     private void add(long partition, List<Run> log) {
@@ -77,9 +77,9 @@ final class WindowEncoder {
         raw.clear();
     }
 
-    private Bytes finish(long through) {
+    private Bytes finish(int shard, long through) {
         endBlock();
-        Directory directory = new Directory(after, through, blocks);
+        Directory directory = new Directory(shard, after, through, blocks);
         Bytes encoded = directory.encode();
         ByteWriter out = new ByteWriter(Frames.OVERHEAD + encoded.length() + directory.blockBytes());
         Frames.write(out, encoded);

@@ -105,6 +105,23 @@ class DamageTest {
     }
 
     @Test
+    void anotherShardsFileWithTheSameStampsIsNotTakenForThisOnes() throws IOException {
+        start(1, 2);
+        PartitionLogs other = victim.storage.open(TestingShard.ID + 1, null);
+        for (long stamp : new long[] {1, 3}) {
+            other.append(stamp, 9, 1, Bytes.utf8("foreign"));
+            victim.world.await(other.seal(stamp, false));
+        }
+        victim.disk().rename(victim.files().get(1), victim.files().get(0));
+        victim.disk().syncFolder();
+        victim.restart();
+        readRightOrBeRefused();
+
+        victim.copyFile(sound, victim.logs.history().durable(), 0);
+        victim.assertServesAllAfter(Position.START);
+    }
+
+    @Test
     void aReplicaContinuesFromAnothersStateAndWakesItsReaders() {
         start(1, 3);
         sound.writeWindows(4, 1, 9);
