@@ -77,14 +77,7 @@ public final class GroupWorker implements Source {
         inHand = null;
         // Asked first, since an answer that renews the lease may also bring chores. Own cursors are fenced by epoch.
         boolean mayRead = options.store != null || membership.hasLease();
-        for (Holdings.Chore chore = holdings.nextChore(); chore != null; chore = holdings.nextChore()) {
-            if (chore.open()) {
-                open(chore.holding());
-            } else {
-                release(chore.holding());
-            }
-            reportSoon();
-        }
+        doChores();
         if (!mayRead) {
             intake.inbox.sleep();
             return null;
@@ -170,6 +163,25 @@ public final class GroupWorker implements Source {
                     }
                 })
                 .thenApply(joined -> this);
+    }
+
+    private void doChores() {
+        Holdings.Chore chore = holdings.nextChore();
+        if (chore == null) {
+            return;
+        }
+        try {
+            for (; chore != null; chore = holdings.nextChore()) {
+                if (chore.open()) {
+                    open(chore.holding());
+                } else {
+                    release(chore.holding());
+                }
+            }
+        } finally {
+            intake.connect();
+            reportSoon();
+        }
     }
 
     private void open(Holding holding) {

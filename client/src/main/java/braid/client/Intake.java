@@ -9,13 +9,16 @@ import braid.model.Feed;
 import braid.model.View;
 import braid.protocol.ReadProtocol.FindRelays;
 import braid.protocol.ReadProtocol.Relay;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 
 /**
- * The subscriptions that fill one consumer's inbox, within one budget of bytes. Made and owned by the loop; {@link
- * #open} and {@link #drop} are for any thread.
+ * The subscriptions that fill one consumer's inbox, within one budget of bytes. Made and owned by the loop, but
+ * any thread may open, connect, drop and close.
  */
 final class Intake {
     static final long NEVER = Long.MAX_VALUE;
@@ -37,7 +40,6 @@ final class Intake {
     private final Set<Subscription> subscriptions = new LinkedHashSet<>();
     private final Loop.Timer reviewer;
     private Runnable onAllComplete = () -> {};
-    private boolean placing;
     private boolean failed;
 
     Intake(LoopGate gate, Switchboard switchboard, Feed feed, ReadOptions options, long lastStamp) {
@@ -59,13 +61,18 @@ final class Intake {
         onAllComplete = callback;
     }
 
-    /** Starts to read the stream of a cursor. */
+    /** Adds the stream of a cursor. Reading begins with {@link #connect()}. */
     Subscription open(Cursor after, long epoch) {
         checkFeedOf(after, feed);
         View view = new View(feed.id(), feed.identity(), after.stream(), firstLayout);
         Subscription subscription = new Subscription(this, switchboard, view, after, epoch);
-        gate.execute(() -> add(subscription));
+        gate.execute(() -> subscriptions.add(subscription));
         return subscription;
+    }
+
+    /** Finds a node for the streams that have been opened, all together so that they share a connection. */
+    void connect() {
+        gate.execute(this::place);
     }
 
     /** Stops reading a stream. None of its batches is taken after this call. */
@@ -114,19 +121,10 @@ final class Intake {
         }
     }
 
-    private void add(Subscription subscription) {
-        if (failed) {
+    private void place() {
+        if (failed || subscriptions.isEmpty()) {
             return;
         }
-        subscriptions.add(subscription);
-        if (!placing) {
-            placing = true;
-            gate.execute(this::place); // After the other streams that are being opened.
-        }
-    }
-
-    private void place() {
-        placing = false;
         List<Subscription> current = List.copyOf(subscriptions);
         if (!via.isEmpty()) {
             current.forEach(subscription -> subscription.follow(via, true));
@@ -143,12 +141,19 @@ final class Intake {
     }
 
     private void follow(Relay relay, List<Subscription> candidates) {
-        switchboard.nodes.learn(relay.addresses());
-        List<String> addresses = relay.addresses().isEmpty() ? switchboard.nodes.known() : relay.addresses();
-        for (Subscription subscription : candidates) {
-            if (relay.streams().contains(subscription.stream())) {
-                subscription.follow(addresses, false);
-            }
-        }
+        Nodes nodes = switchboard.nodes;
+        nodes.learn(relay.addresses());
+        List<String> addresses = new ArrayList<>(relay.addresses().isEmpty() ? nodes.known() : relay.addresses());
+        Set<Integer> streams = new HashSet<>(relay.streams());
+        List<Subscription> together = candidates.stream()
+                .filter(each -> streams.contains(each.stream()))
+                .toList();
+        // New streams join the old ones, if those are on a node that is still good.
+        together.stream()
+                .map(each -> addresses.indexOf(each.firstChoice()))
+                .filter(index -> index >= 0)
+                .findFirst()
+                .ifPresent(index -> Collections.swap(addresses, 0, index));
+        together.forEach(subscription -> subscription.follow(addresses, false));
     }
 }

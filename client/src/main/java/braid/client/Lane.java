@@ -82,6 +82,7 @@ final class Lane {
 
     void add(PendingWrite write) {
         if (isIdle()) {
+            route.avoidLostNode();
             waitingSince = loop.nowMicros();
             if (waitingSince - savedAt > IDLE_MICROS) {
                 opened = null;
@@ -154,7 +155,9 @@ final class Lane {
         if (lost != link) {
             return;
         }
-        if (why.isRetryable()) {
+        if (isIdle()) {
+            link = null;
+        } else if (why.isRetryable()) {
             waitingSince = loop.nowMicros();
             startOver(route.moveOn(why));
         } else {

@@ -1,6 +1,7 @@
 package braid.client;
 
 import braid.host.Loop;
+import braid.host.real.NettyLoop;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -16,12 +17,10 @@ import org.jspecify.annotations.Nullable;
 final class LoopGate {
     private final Loop loop;
     private final Set<CompletableFuture<?>> unanswered = new LinkedHashSet<>();
-    private volatile @Nullable Thread loopThread;
     private @Nullable BraidException closed;
 
     LoopGate(Loop loop) {
         this.loop = loop;
-        loop.execute(() -> loopThread = Thread.currentThread());
     }
 
     /** Runs a task on the loop, unless the client has closed. */
@@ -46,9 +45,9 @@ final class LoopGate {
         return result;
     }
 
-    /** Returns false on the loop, where waiting would stop the very work that is waited for. */
+    /** Returns false on the loop and in a simulation, where waiting would stop the very work that is waited for. */
     boolean mayBlock() {
-        return Thread.currentThread() != loopThread;
+        return loop instanceof NettyLoop real && !real.isCurrentThread();
     }
 
     void checkMayBlock() {

@@ -92,7 +92,9 @@ final class Membership {
         if (!joined || nodes.isClosed()) {
             return;
         }
-        Purpose purpose = leaving ? Purpose.LEAVE : commits.isEmpty() ? Purpose.LISTEN : Purpose.COMMIT;
+        boolean leaseRunsOut = leaseEnd < loop.nowMicros() + member.sessionMillis() * 1000L / 2;
+        Purpose purpose =
+                leaving ? Purpose.LEAVE : commits.isEmpty() && !leaseRunsOut ? Purpose.LISTEN : Purpose.COMMIT;
         Sync sync =
                 new Sync(options.group, member.id(), purpose, revision, holdings.streamsKnown(), holdings.reports());
         // The reports say nothing of a stream that is known to be gone.

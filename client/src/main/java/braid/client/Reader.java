@@ -28,6 +28,7 @@ public final class Reader implements Source {
         this.start = start;
         intake.onAllComplete(intake.inbox::complete);
         start.forEach(cursor -> streams.put(cursor.stream(), intake.open(cursor, 0)));
+        intake.connect();
     }
 
     @Override
@@ -79,6 +80,7 @@ public final class Reader implements Source {
             ReadOptions.require(present == null, "The reader has stream " + stream + " already.");
             return intake.open(after, 0);
         });
+        intake.connect();
     }
 
     /** Stops reading a stream, such as a retired one. Any thread may call. */

@@ -26,9 +26,7 @@ final class Route {
         this.pinned = pinned;
         this.preferred = preferred;
         this.address = preferred.get(0);
-        if (nodes.isShunned(address)) {
-            moveOn();
-        }
+        avoidLostNode();
     }
 
     /** Returns a route through these nodes, or when they fail through any other. */
@@ -43,6 +41,17 @@ final class Route {
     /** Changes where {@link #tryReturn()} leads. */
     void prefer(List<String> addresses) {
         preferred = addresses;
+    }
+
+    String firstChoice() {
+        return preferred.get(0);
+    }
+
+    /** Moves on if others have found the node gone. */
+    void avoidLostNode() {
+        if (nodes.isShunned(address)) {
+            moveOn();
+        }
     }
 
     Link link() {
@@ -82,7 +91,7 @@ final class Route {
 
     /** Goes back to the first choice if the detour has lasted a while and that node answers; returns whether it did. */
     boolean tryReturn() {
-        String first = preferred.get(0);
+        String first = firstChoice();
         if (address.equals(first) || nodes.loop.nowMicros() - movedAt < DETOUR_MICROS || !nodes.probe(first)) {
             return false;
         }

@@ -52,6 +52,11 @@ final class Subscription {
         return stopped;
     }
 
+    @Nullable
+    String firstChoice() {
+        return route == null ? null : route.firstChoice();
+    }
+
     /** Says where the stream is best read. The first call starts the subscription. */
     void follow(List<String> addresses, boolean pinned) {
         if (route != null) {

@@ -67,9 +67,11 @@ public final class PostgresCopy {
                 .ownCursors(cursors)
                 .sessionTimeout(SESSION);
         try (GroupWorker worker = braid.join(options)) {
+            // A prefix feed's cursor also moves past other keys' changes, and would expire with them.
+            boolean savesEmptyBatches = !worker.feed().prefixes().isEmpty();
             while (true) {
                 Batch batch = worker.poll(Duration.ofSeconds(1));
-                if (batch != null && !batch.isEmpty() && save(batch, cursors, database)) {
+                if (batch != null && (savesEmptyBatches || !batch.isEmpty()) && save(batch, cursors, database)) {
                     worker.done(batch.cursor());
                 }
             }

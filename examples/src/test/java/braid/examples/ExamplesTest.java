@@ -145,7 +145,7 @@ class ExamplesTest {
     private void startPostgres(Path folder) throws Exception {
         var binaries = Postgres.findBinaries();
         assumeTrue(
-                binaries.isPresent() || System.getenv("CI") != null,
+                binaries.isPresent() || System.getenv("BRAID_REQUIRE_TOOLS") != null,
                 "Install Debian's package postgresql to run this.");
         postgres = Postgres.start(binaries.orElseThrow(), folder);
     }

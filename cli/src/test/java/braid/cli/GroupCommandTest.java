@@ -1,0 +1,59 @@
+package braid.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.client.BraidClient;
+import braid.client.GroupOptions;
+import braid.client.GroupWorker;
+import braid.client.Start;
+import braid.local.ClusterPlan;
+import braid.local.LocalCluster;
+import braid.model.ErrorCode;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class GroupCommandTest {
+    @Test
+    void anOperatorShowsSeeksAndDropsAGroup(@TempDir Path folder) {
+        try (LocalCluster cluster = LocalCluster.up(folder, ClusterPlan.of(1));
+                BraidClient client = BraidClient.connect(cluster.servers())) {
+            Shell shell = new Shell(cluster.servers());
+            client.admin().createTable("orders", 16).join();
+            shell.run("put", "orders", "before", "1").succeeded();
+            assertThat(shell.run("group", "list").succeeded()).contains("no groups");
+
+            GroupWorker worker = client.join(GroupOptions.of("search", "orders")
+                    .startingAt(Start.latest())
+                    .workerName("indexer"));
+            shell.run("put", "orders", "after", "2").succeeded();
+            assertThat(shell.run("group", "list").succeeded()).containsPattern("search +orders +checkpoints +1");
+            assertThat(shell.run("group", "show", "search").succeeded())
+                    .contains("Lag: 1 changes")
+                    .contains("indexer");
+            shell.run("group", "seek", "search", "--to", "earliest")
+                    .failedWith(ErrorCode.CONFLICT, "active", "indexer");
+            shell.run("group", "drop", "search", "--force").failedWith(ErrorCode.CONFLICT, "active");
+            worker.close();
+
+            assertThat(shell.run("group", "seek", "search", "--to", "earliest").succeeded())
+                    .containsPattern("all +1 +2")
+                    .contains("--force");
+            assertThat(lag(shell)).isEqualTo(1);
+            shell.run("group", "seek", "search", "--to", "earliest", "--force").succeeded();
+            assertThat(shell.run("group", "drop", "search").succeeded()).contains("--force");
+            assertThat(lag(shell)).isEqualTo(2);
+
+            shell.run("group", "drop", "search", "--force").succeeded();
+            shell.run("group", "show", "search").failedWith(ErrorCode.NOT_FOUND, "search");
+        }
+    }
+
+    private static long lag(Shell shell) {
+        return shell.run("group", "show", "search", "--json")
+                .jsonLines()
+                .get(0)
+                .get("lag_changes")
+                .asLong();
+    }
+}
