@@ -127,7 +127,11 @@ public final class BraidTarget implements Target {
         NettyLoop loop = loops.of(assignment);
         Feed feed = ownFeeds.getOrDefault(assignment.set().name(), mainFeed);
         WorkerClient worker = new WorkerClient(connect(loop), loop, feed, logs, assignment, receiver);
-        worker.read();
+        if (access.groups || (workload.reshuffles() && assignment.set().feed().isMain())) {
+            worker.join(access.namePrefix + "team-" + assignment.team());
+        } else {
+            worker.read();
+        }
         return worker;
     }
 

@@ -12,6 +12,7 @@ final class ScannedBatch implements Batch {
     private final braid.client.Batch batch;
     private final PartitionLogs logs;
     private final Scan scan;
+    private boolean begun;
     private boolean ended;
 
     ScannedBatch(braid.client.Batch batch, PartitionLogs logs) {
@@ -27,6 +28,7 @@ final class ScannedBatch implements Batch {
 
     @Override
     public boolean next(Delivery window) {
+        begun = true;
         if (!scan.next()) {
             ended = true;
             return false;
@@ -48,6 +50,10 @@ final class ScannedBatch implements Batch {
     @Override
     public byte[] cursor() {
         return position().toBytes();
+    }
+
+    boolean hasBegun() {
+        return begun;
     }
 
     Cursor position() {

@@ -5,6 +5,8 @@ import braid.bench.system.Receiver;
 import braid.bench.system.Target;
 import braid.client.Batch;
 import braid.client.BraidClient;
+import braid.client.GroupOptions;
+import braid.client.GroupWorker;
 import braid.client.ReadOptions;
 import braid.client.Source;
 import braid.client.Start;
@@ -14,7 +16,9 @@ import braid.model.BraidException;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
 import braid.model.Feed;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +34,7 @@ final class WorkerClient implements Target.Reading {
     private final PartitionLogs logs;
     private final Assignment assignment;
     private final Receiver receiver;
+    private final Map<Integer, byte[]> cursors;
     private @Nullable ScannedBatch unfinished;
     private volatile boolean closed;
 
@@ -41,6 +46,7 @@ final class WorkerClient implements Target.Reading {
         this.logs = logs;
         this.assignment = assignment;
         this.receiver = receiver;
+        this.cursors = new HashMap<>(assignment.cursors());
     }
 
     /** Reads the worker's streams of a feed whose layout never changes. */
@@ -50,18 +56,31 @@ final class WorkerClient implements Target.Reading {
                 .boxed()
                 .toList();
         if (!streams.isEmpty()) {
-            List<Cursor> cursors = assignment.cursors().values().stream()
-                    .map(Cursor::fromBytes)
-                    .toList();
+            List<Cursor> saved =
+                    cursors.values().stream().map(Cursor::fromBytes).toList();
             ReadOptions options = ReadOptions.feed(feed.name()).streams(streams);
-            follow(client.openReader(options.from(Start.after(cursors).orElse(BEGINNING))), this::read);
+            follow(client.openReader(options.from(Start.after(saved).orElse(BEGINNING))), this::read);
         }
+    }
+
+    /** Reads as a worker of a group, which holds each stream at a hand-off until the team has processed its givers. */
+    void join(String group) {
+        GroupOptions options = GroupOptions.of(group, feed.name())
+                .startingAt(BEGINNING)
+                .share(assignment.worker(), assignment.set().workers())
+                .ownCursors((stream, epoch) -> savedCursor(stream));
+        follow(client.joinAsync(options), () -> join(group));
     }
 
     @Override
     public void close() {
         closed = true;
         client.abort();
+    }
+
+    private @Nullable Cursor savedCursor(int stream) {
+        byte[] saved = cursors.get(stream);
+        return saved == null ? null : Cursor.fromBytes(saved);
     }
 
     private void follow(CompletableFuture<? extends Source> opening, Runnable retry) {
@@ -82,6 +101,9 @@ final class WorkerClient implements Target.Reading {
                     return;
                 }
                 unfinished = receiver.take(batch) ? null : batch;
+                if (source instanceof GroupWorker worker && batch.hasBegun()) {
+                    report(worker, batch.position());
+                }
                 if (unfinished != null) {
                     loop.schedule(Receiver.RETRY_MILLIS * 1000L, () -> drain(source));
                     return;
@@ -91,6 +113,17 @@ final class WorkerClient implements Target.Reading {
             onRefusal(refusal);
         } catch (RuntimeException damage) { // The loop's other clients should go on.
             receiver.onFailed(damage);
+        }
+    }
+
+    private void report(GroupWorker worker, Cursor saved) {
+        cursors.put(saved.stream(), saved.toBytes());
+        try {
+            worker.done(saved);
+        } catch (BraidException refusal) {
+            if (refusal.code() != ErrorCode.FENCED) { // A fenced worker rejoins, and resumes from what it has saved.
+                throw refusal;
+            }
         }
     }
 

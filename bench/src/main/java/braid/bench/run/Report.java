@@ -19,11 +19,11 @@ public record Report(ObjectNode json) {
         for (JsonNode event : json.path("events")) {
             lines.add(String.format(
                     Locale.ROOT,
-                    "event %s%s at %.1f s, finished at %s s",
+                    "event %s%s at %.1f s, finished at %s",
                     event.path("do").asText(),
                     event.path("nodes").isEmpty() ? "" : " " + event.path("nodes"),
                     event.path("at_s").asDouble(),
-                    event.path("finished_s").asText("no")));
+                    event.path("finished_s").asText("no time")));
         }
         lines.add(String.format(
                 Locale.ROOT,

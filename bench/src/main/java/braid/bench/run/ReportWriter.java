@@ -161,7 +161,7 @@ final class ReportWriter {
 
     private void writeEvent(Events.Outcome outcome, ObjectNode out, boolean ranToEnd) {
         Double finished = outcome.finished();
-        out.put("do", outcome.event().name()).put("at_s", outcome.event().at());
+        out.put("do", outcome.event().name()).put("at_s", round(outcome.event().at()));
         outcome.nodes().forEach(out.putArray("nodes")::add);
         out.put("finished_s", finished == null ? null : round(finished)).put("refusals", outcome.refusals());
         if (outcome.refusals() > 0) {
@@ -169,7 +169,7 @@ final class ReportWriter {
         }
         if (finished == null && ranToEnd) {
             violations.add("The event %s at %s s never finished. %s"
-                    .formatted(outcome.event().name(), outcome.event().at(), outcome.lastRefusal())
+                    .formatted(outcome.event().name(), round(outcome.event().at()), outcome.lastRefusal())
                     .strip());
         }
     }
