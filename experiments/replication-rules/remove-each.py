@@ -24,12 +24,13 @@ RULES = [
     ("voting earns no trust", "Election", "castVote(canvass.last());", "castVote(canvass.last()); self.becomeTrusted();"),
     ("two empty voters wait", "Ballot", "blankVoters().size() < Math.min(2, votes.size())", "true"),
     ("no candidate creates a replica", "Absences", "} else if (body instanceof Parcel.Append) {",
-     "} else if (body instanceof Parcel.Canvass) { create(shard, new HardState(0, true, false,"
+     "} else if (body instanceof Parcel.Canvass) { create(shard, HardState.blank(0, false,"
      " braid.raft.Members.of(java.util.List.of(from, node.self())))); } else if (body instanceof Parcel.Append) {"),
     ("keep a tombstone", "Absences", "Tombstone last = tombstones.remove(shard);",
      "tombstones.remove(shard); Tombstone last = null;"),
     ("a term more if some are silent", "TermInquiry", "OptionalLong.of(highestTerm + 1)", "OptionalLong.of(highestTerm)"),
     ("both of two voters know the third", "Leadership", "before.voters().size() == 2", "false"),
+    ("the third of three is a witness", "Election", "self.witnesses()", "List.of()"),
     ("no vote for outdated members", "Election", "self.isTrusted() || leastLog.test(last)", "true"),
 ]
 
@@ -45,8 +46,8 @@ def failures_without(rule):
             sys.exit(f"{name}: found the code {count} times in {owner}")
         file.write_text(changed)
         output = subprocess.run(
-            ["mvn", "-q", "-B", "-Dquick", "test", "-pl", "replication", "-am", "-Dsurefire.failIfNoSpecifiedTests=false",
-             "-Dtest=ReturningReplicaTest,ReplicationFuzzTest", "-DargLine=-XX:ActiveProcessorCount=2"],
+            ["nice", "mvn", "-q", "-B", "-Dquick", "test", "-pl", "replication", "-am", "-Dsurefire.failIfNoSpecifiedTests=false",
+             "-Dtest=ReturningReplicaTest,ReplicationFuzzTest", *sys.argv[1:], "-DargLine=-XX:ActiveProcessorCount=2"],
             cwd=copy, capture_output=True, text=True).stdout
     if "COMPILATION ERROR" in output:
         sys.exit(f"{name}: does not compile\n{output}")

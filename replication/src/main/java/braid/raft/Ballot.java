@@ -4,6 +4,7 @@ import braid.raft.Parcel.Vote;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** The votes of one round, and the two ways to win it. */
 final class Ballot {
@@ -12,15 +13,23 @@ final class Ballot {
 
     private final int candidate;
     private final Members members;
+    private final List<Integer> everyone;
     private final Map<Integer, Cast> votes = new TreeMap<>();
 
-    Ballot(int candidate, Members members) {
+    Ballot(int candidate, Members members, List<Integer> witnesses) {
+        this.everyone =
+                Stream.concat(members.voters().stream(), witnesses.stream()).toList();
         this.candidate = candidate;
         this.members = members;
     }
 
+    /** Returns all whose votes a unanimous win takes. */
+    List<Integer> everyone() {
+        return everyone;
+    }
+
     void add(int node, long incarnation, Vote vote) {
-        if (members.isVoter(node)) {
+        if (everyone.contains(node)) {
             votes.put(node, new Cast(incarnation, vote));
         }
     }
@@ -35,9 +44,8 @@ final class Ballot {
 
     /** Returns the voters that have not voted, or if all have, those whose empty disks stand in the way. */
     List<Integer> waitingFor() {
-        List<Integer> silent = members.voters().stream()
-                .filter(voter -> !votes.containsKey(voter))
-                .toList();
+        List<Integer> silent =
+                everyone.stream().filter(voter -> !votes.containsKey(voter)).toList();
         return silent.isEmpty() ? blankVoters() : silent;
     }
 
@@ -46,7 +54,7 @@ final class Ballot {
      * votes for no log that lacks it. Two blank voters are proof that this cannot be counted on.
      */
     private boolean isWonUnanimously() {
-        return votes.size() == members.voters().size()
+        return votes.size() == everyone.size()
                 && (blankVoters().size() < Math.min(2, votes.size())
                         || votes.values().stream().allMatch(cast -> cast.vote.mayFound()));
     }

@@ -71,7 +71,10 @@ final class Election {
         if (canvass.binding() ? votedTerm == self.term() : loyal) {
             return;
         }
-        if (self.log.last().isAfter(canvass.last()) || !couldLead(canvass.last())) {
+        boolean knowsMore = canvass.asWitness()
+                ? self.log.last().term() > canvass.last().term()
+                : self.log.last().isAfter(canvass.last());
+        if (knowsMore || !couldLead(canvass.last())) {
             if (!loyal && role() == Role.FOLLOWER) {
                 startTrial(); // The asker has lost the leader too, and this log is the better one.
             }
@@ -136,11 +139,14 @@ final class Election {
     }
 
     private Ballot canvass(boolean isBinding) {
-        Ballot ballot = new Ballot(self.node, self.members());
+        Ballot ballot = new Ballot(self.node, self.members(), self.witnesses());
         ballot.add(self.node, self.incarnation, vote(isBinding));
-        for (int voter : self.members().voters()) {
+        for (int voter : ballot.everyone()) {
             if (voter != self.node && self.reaches(voter)) {
-                self.send(voter, Parcel.ANYONE, new Canvass(isBinding, self.log.last()));
+                self.send(
+                        voter,
+                        Parcel.ANYONE,
+                        new Canvass(isBinding, self.log.last(), !self.members().isVoter(voter)));
             }
         }
         return ballot;

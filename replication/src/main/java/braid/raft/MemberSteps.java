@@ -25,16 +25,16 @@ final class MemberSteps {
         List<Integer> leaving = now.voters().stream()
                 .filter(node -> node != leader && !wanted.contains(node))
                 .toList();
-        List<Integer> dead = leaving.stream().filter(node -> !usable.test(node)).toList();
         Members next = now;
-        if (!dead.isEmpty()
-                && (joining.isEmpty() || (!ready.isEmpty() && now.voters().size() > 2))) {
-            // Before its successor votes, since a voter that restarts must hear from all the others.
-            next = new Members(without(now.voters(), dead.get(0)), joining);
-        } else if (!ready.isEmpty()) {
+        if (!ready.isEmpty()) {
             next = new Members(with(now.voters(), ready.get(0)), without(joining, ready.get(0)));
         } else if (joining.isEmpty() && !leaving.isEmpty()) {
-            next = Members.of(without(now.voters(), leaving.get(0)));
+            int first = leaving.stream()
+                    .filter(node -> !usable.test(node))
+                    .findFirst()
+                    .orElse(leaving.get(0));
+            // The third of three stays for one more step, as a witness for elections.
+            next = new Members(without(now.voters(), first), now.voters().size() == 3 ? List.of(first) : List.of());
         } else if (joining.isEmpty() && wanted.contains(leader)) {
             next = Members.of(wanted); // Only the order can differ.
         }

@@ -24,9 +24,13 @@ public record Parcel(int shard, long term, long from, long to, Body body) {
     @Tag(2)
     public record Answer(Members members, LogPosition last, long commit, boolean trusted) implements Body {}
 
-    /** Asks for a vote in the sender's term if binding, and otherwise whether it would get one in the next. */
+    /**
+     * Asks for a vote in the sender's term if binding, and otherwise whether it would get one in the next.
+     *
+     * @param asWitness whether the receiver is no voter, and is asked only if it has entries of a later term
+     */
     @Tag(3)
-    public record Canvass(boolean binding, LogPosition last) implements Body {}
+    public record Canvass(boolean binding, LogPosition last, boolean asWitness) implements Body {}
 
     /**
      * Grants a {@link Canvass}. A refusal is not sent.

@@ -90,7 +90,7 @@ public final class Raft {
             if (body instanceof Answer answer) {
                 inquiry.onAnswer(node, parcel.term(), answer);
                 concludeInquiry();
-            } else if (fromLeader) {
+            } else if (fromLeader || body instanceof Canvass) {
                 inquiry.ask(node);
             }
         } else if (parcel.term() < term()) {
@@ -247,7 +247,8 @@ public final class Raft {
     /** Ends this replica for good. */
     public Tombstone remove() {
         stepDown();
-        return new Tombstone(term(), new Answer(members(), log.last(), self.commit(), false));
+        Answer last = self.answer();
+        return new Tombstone(term(), new Answer(last.members(), last.last(), last.commit(), false));
     }
 
     // Questions
@@ -368,7 +369,7 @@ public final class Raft {
     }
 
     private void onInquiry(int node, Parcel parcel) {
-        self.send(node, parcel.from(), new Answer(members(), log.last(), self.commit(), isTrusted()));
+        self.send(node, parcel.from(), self.answer());
         if (inquiry != null) {
             inquiry.ask(node);
         } else if (leadership != null) {

@@ -2,6 +2,7 @@ package braid.raft;
 
 import static braid.model.Invariants.check;
 
+import braid.raft.Parcel.Answer;
 import braid.raft.Parcel.Body;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,7 +54,7 @@ final class Self {
     }
 
     void enterTerm(long term) {
-        promise(new HardState(term, state.blank(), state.neverLed(), state.firstMembers()));
+        promise(state.with(term, state.blank(), state.neverLed()));
     }
 
     boolean isTrusted() {
@@ -67,13 +68,13 @@ final class Self {
 
     void ceaseToBeBlank() {
         if (state.blank()) {
-            promise(new HardState(term(), false, state.neverLed(), state.firstMembers()));
+            promise(state.with(term(), false, state.neverLed()));
         }
     }
 
     void onKnownToHaveBeenLed() {
         if (state.neverLed()) {
-            state = new HardState(term(), state.blank(), false, state.firstMembers());
+            state = state.with(term(), state.blank(), false);
             environment.writeState(state);
         }
     }
@@ -92,6 +93,27 @@ final class Self {
 
     Members members() {
         return log.members();
+    }
+
+    /** Tells of this log, or of a removed predecessor's while that went further, so that a removal forgets nothing. */
+    Answer answer() {
+        Tombstone before = state.predecessor();
+        return !trusted && before != null && before.answer().last().isAfter(log.last())
+                ? new Answer(before.answer().members(), before.answer().last(), commit, false)
+                : new Answer(members(), log.last(), commit, trusted);
+    }
+
+    /**
+     * Returns the third voter, if the last change left only two and is not known to be committed. It and one of the two
+     * may have gone on without the change, and if that one then lost its disk, only the third would know.
+     */
+    List<Integer> witnesses() {
+        long change = log.membersIndex();
+        return members().voters().size() != 2 || change <= Math.max(1, commit)
+                ? List.of()
+                : log.membersAt(change - 1).voters().stream()
+                        .filter(voter -> !members().isVoter(voter))
+                        .toList();
     }
 
     boolean reaches(int other) {

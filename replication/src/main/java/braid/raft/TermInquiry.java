@@ -84,17 +84,23 @@ final class TermInquiry {
 
     /**
      * Returns a test that every rightful leader's log passes, for this replica to use until its own log can be trusted.
-     * The log reaches all that anyone has seen committed. And it is not older than that of a voter who says that this
-     * replica is none: a candidate that still takes it for one would be living in the past.
+     * The log reaches all that anyone has seen committed. A candidate that takes a blank replica for a voter may be
+     * living in the past, so its log is also not older than that of this replica's predecessor, nor than that of a voter
+     * who says that this replica is none.
      */
     Predicate<LogPosition> leastLog() {
         long commit = highestCommit;
+        LogPosition own = self.answer().last();
+        boolean predecessorKnewMore = own.isAfter(self.log.last());
         List<LogPosition> withoutSelf = answers.entrySet().stream()
+                .filter(each -> self.state().blank())
                 .filter(each -> each.getValue().members().isVoter(each.getKey()))
                 .filter(each -> !each.getValue().members().isVoter(self.node))
                 .map(each -> each.getValue().last())
                 .toList();
-        return last -> last.index() >= commit && withoutSelf.stream().noneMatch(other -> other.isAfter(last));
+        return last -> last.index() >= commit
+                && !(predecessorKnewMore && own.isAfter(last))
+                && withoutSelf.stream().noneMatch(other -> other.isAfter(last));
     }
 
     Iterable<Integer> asked() {

@@ -50,15 +50,13 @@ final class Absences {
         node.wake().run();
     }
 
-    /** Starts an empty replica. One that follows a removed replica knows that the shard has had a leader. */
     void create(int shard, HardState state) {
         if (burying.contains(shard)) {
             waitingToStart.putIfAbsent(shard, state);
             return;
         }
         Tombstone last = tombstones.remove(shard);
-        long term = Math.max(state.term(), last == null ? 0 : last.term());
-        start.accept(shard, new HardState(term, true, state.neverLed() && term == 0, state.firstMembers()));
+        start.accept(shard, last == null ? state : state.after(last));
     }
 
     void cancelCreation(int shard) {
@@ -78,7 +76,7 @@ final class Absences {
         } else if (body instanceof Parcel.Append) {
             reply(from, parcel, Math.max(term, parcel.term()), new Parcel.Absent());
         } else if (body instanceof Parcel.Invite invite && parcel.to() == incarnation) {
-            create(shard, new HardState(parcel.term(), true, false, invite.members()));
+            create(shard, HardState.blank(parcel.term(), false, invite.members()));
         }
     }
 

@@ -110,7 +110,7 @@ public final class Replicas {
     public void ensure(int shard, Members members, boolean neverLed) {
         HostedReplica replica = byShard.get(shard);
         if (replica == null) {
-            absences.create(shard, new HardState(0, true, neverLed, members));
+            absences.create(shard, HardState.blank(0, neverLed, members));
         } else if (!neverLed) {
             replica.touch().onKnownToHaveBeenLed();
         }
@@ -278,7 +278,7 @@ public final class Replicas {
             } else if (replica.raft().isSupersededBy(parcel)) {
                 LOG.warn("Discarding shard {}: it was recovered by force without this node", parcel.shard());
                 remove(parcel.shard());
-                absences.create(parcel.shard(), new HardState(parcel.term(), true, false, replica.members()));
+                absences.create(parcel.shard(), HardState.blank(parcel.term(), false, replica.members()));
             } else {
                 if (parcel.body() instanceof Parcel.Append append
                         && !append.entries().isEmpty()) {

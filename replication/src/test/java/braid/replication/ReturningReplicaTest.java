@@ -90,11 +90,11 @@ class ReturningReplicaTest {
         cluster.await(() -> cluster.status(B).term() == term);
         List<Wires.Sent> votes = cluster.wires.trap(sent -> sent.isBetween(B, A) && sent.has(Vote.class));
 
-        cluster.wires.slipIn(A, B, new Parcel(0, term, 1, Parcel.ANYONE, new Canvass(true, sharedLog)));
+        cluster.wires.slipIn(A, B, new Parcel(0, term, 1, Parcel.ANYONE, new Canvass(true, sharedLog, false)));
         cluster.run(20);
         assertThat(votes).isEmpty();
 
-        cluster.wires.slipIn(A, B, new Parcel(0, term + 1, 1, Parcel.ANYONE, new Canvass(true, sharedLog)));
+        cluster.wires.slipIn(A, B, new Parcel(0, term + 1, 1, Parcel.ANYONE, new Canvass(true, sharedLog, false)));
         cluster.run(20);
         assertThat(votes).hasSize(1);
     }
@@ -227,7 +227,8 @@ class ReturningReplicaTest {
         cluster.run(100);
         List<Wires.Sent> votes = cluster.wires.trap(sent -> sent.from() == C && sent.has(Vote.class));
 
-        cluster.wires.slipIn(B, C, new Parcel(0, 9, 1, Parcel.ANYONE, new Canvass(true, new LogPosition(9, 99))));
+        cluster.wires.slipIn(
+                B, C, new Parcel(0, 9, 1, Parcel.ANYONE, new Canvass(true, new LogPosition(9, 99), false)));
         cluster.run(1_000);
 
         assertThat(votes).isEmpty();
@@ -288,6 +289,28 @@ class ReturningReplicaTest {
 
         assertThat(cluster.status(D).members().voters()).containsExactly(A, B, D);
         assertThat(cluster.history(0).members().voters()).containsExactly(A, B);
+    }
+
+    @Test
+    void twoVotersLeftOfThreeAskTheThirdUntilTheyKnowThatItHasLeft() {
+        SimDisk.Image oldDisk = diskOf(B);
+        cluster.isolate(A);
+        cluster.replicas(A).changeMembers(0, List.of(A, B));
+        cluster.await(() -> cluster.ledger(B).leads() || cluster.ledger(C).leads());
+        cluster.write("order");
+
+        // C restarts, so that it no longer knows what is committed.
+        cluster.crash(B);
+        cluster.crash(C);
+        cluster.start(C);
+        cluster.wires.heal();
+        cluster.wires.sift(C, A, body -> body instanceof Canvass);
+        cluster.wires.sift(C, B, body -> body instanceof Canvass);
+        cluster.restartOn(B, oldDisk);
+        cluster.run(3_000);
+
+        assertThat(cluster.status(A).role()).isNotEqualTo(Role.LEADER);
+        healAndExpect("order");
     }
 
     @Test
