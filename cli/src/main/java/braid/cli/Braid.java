@@ -34,6 +34,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
             // One command a line, in the order of the help.
             ClusterCommand.class,
             NodeCommand.class,
+            TableCommand.class,
+            FeedCommand.class,
             PutCommand.class,
             DeleteCommand.class,
             TailCommand.class,

@@ -19,10 +19,12 @@ import picocli.CommandLine.Parameters;
         footer = {"  braid cluster up", "  braid cluster kill 1", "  braid cluster start 1", "  braid cluster down"},
         subcommands = {
             ClusterCommand.Up.class,
+            StatusCommand.class,
             ClusterCommand.Kill.class,
             ClusterCommand.Start.class,
             ClusterCommand.Add.class,
             ClusterCommand.Down.class,
+            RecoverCommand.class,
         })
 final class ClusterCommand {
     private record NodeRow(

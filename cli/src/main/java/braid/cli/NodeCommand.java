@@ -12,6 +12,9 @@ import picocli.CommandLine.Option;
         footer = "  braid node run --config /etc/braid/braid.conf",
         subcommands = {
             NodeCommand.Run.class,
+            RetireCommand.SafeToStop.class,
+            RetireCommand.Drain.class,
+            RetireCommand.Remove.class,
         })
 final class NodeCommand {
     @Command(

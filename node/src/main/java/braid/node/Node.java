@@ -43,6 +43,7 @@ import java.util.concurrent.CompletableFuture;
 public final class Node {
     private final NodeContext context;
     private final Shards shards;
+    private final Control control;
 
     private Node(Host host, NodeConfig config) throws IOException {
         Loop loop = host.loop();
@@ -67,7 +68,7 @@ public final class Node {
         new Subscriptions(context, outlets, inlets, new Mergers(context, inlets)).start();
         upkeep.start(shards);
         Groups.start(context, shards);
-        Control.start(context, shards, catalog);
+        control = Control.start(context, shards, catalog);
 
         Counters counters = context.counters();
         counters.add("links", links::count);
@@ -88,6 +89,10 @@ public final class Node {
 
     public NodeContext context() {
         return context;
+    }
+
+    public Control control() {
+        return control;
     }
 
     public Shards shards() {

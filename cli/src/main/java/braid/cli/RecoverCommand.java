@@ -1,0 +1,67 @@
+package braid.cli;
+
+import braid.client.BraidClient;
+import braid.model.Stamps;
+import braid.protocol.AdminProtocol.Recovered;
+import braid.protocol.AdminProtocol.Stalled;
+import braid.server.Values;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "recover",
+        description = {
+            "Force a shard that has lost its majority for good back to life, from its best surviving replica.",
+            "Acknowledged changes may be lost. Without --force it only shows the risk."
+        },
+        footer = {"  braid cluster recover 7", "  braid cluster recover 7 --force", "  braid cluster recover catalog"})
+final class RecoverCommand extends ClientCommand {
+    private static final int CATALOG = -1;
+
+    private record Result(
+            int shard, boolean applied, int survivor, String keptUntil, List<Integer> missing, List<Stalled> streams) {}
+
+    @Parameters(paramLabel = "SHARD", description = "The shard's number, or 'catalog'.")
+    String name = "";
+
+    @Option(names = "--force", description = "Do it. First make sure that the missing nodes are really stopped.")
+    boolean force;
+
+    @Override
+    void run(BraidClient client) {
+        int shard = name.equals("catalog")
+                ? CATALOG
+                : Values.between(0, Integer.MAX_VALUE).apply(name);
+        Recovered recovered = client.await(
+                force ? client.admin().recover(shard) : client.admin().previewRecovery(shard));
+        String keptUntil = Stamps.toInstant(recovered.stamp()).toString();
+        StringBuilder text = new StringBuilder("%s %s from node %d, whose log ends at %s.\n"
+                .formatted(
+                        force ? "Recovered" : "This would recover",
+                        Words.shards(List.of(shard)),
+                        recovered.survivor(),
+                        keptUntil));
+        text.append("Whatever was saved later, only on nodes %s, %s lost.\n"
+                .formatted(Words.ranges(recovered.missing()), force ? "is" : "would be"));
+        if (!recovered.streams().isEmpty()) {
+            text.append("Readers of these streams get CURSOR_UNSAFE if they have read past that time: ")
+                    .append(Words.streams(recovered.streams()))
+                    .append('\n');
+        }
+        if (!force) {
+            text.append("Nothing was changed. If one of those nodes can come back with its disk, start it instead.")
+                    .append(" Otherwise add --force.");
+        }
+        output().print(
+                        new Result(
+                                shard,
+                                force,
+                                recovered.survivor(),
+                                keptUntil,
+                                recovered.missing(),
+                                recovered.streams()),
+                        text.toString());
+    }
+}

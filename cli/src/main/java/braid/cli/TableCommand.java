@@ -1,0 +1,98 @@
+package braid.cli;
+
+import braid.client.BraidClient;
+import braid.json.TableView;
+import braid.model.Feed;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "table",
+        description = "Create and look at tables. Each can be read as a feed of its own name.",
+        footer = {"  braid table create orders --partitions 30000", "  braid table list"},
+        subcommands = {TableCommand.Create.class, TableCommand.ListAll.class, TableCommand.Show.class})
+final class TableCommand {
+    private static String text(List<TableView> tables) {
+        return Output.table(
+                List.of("TABLE", "PARTITIONS", "PARTITIONED BY", "STREAMS"),
+                tables.stream()
+                        .map(table -> List.of(table.name(), table.partitions(), table.partitionBy(), table.streams()))
+                        .toList());
+    }
+
+    @Command(
+            name = "create",
+            description = {"Create a table.", "Idle partitions cost nothing, and their number cannot change later."},
+            footer = {
+                "  braid table create orders --partitions 30000",
+                "  braid table create stock --partitions 10000 --partition-by prefix:/"
+            })
+    static final class Create extends ClientCommand {
+        private static final int DEFAULT_PARTITIONS = 1024;
+
+        @Parameters(paramLabel = "TABLE", description = "Its name: letters, digits, '_', '.' and '-'.")
+        String name = "";
+
+        @Option(names = "--partitions", paramLabel = "N", description = "How many. Default: 1024.")
+        int partitions = DEFAULT_PARTITIONS;
+
+        @Option(
+                names = "--partition-by",
+                paramLabel = "key|prefix:DELIMITER",
+                description = "What picks a key's partition: all of it, or its start up to a delimiter. Default: key.")
+        String partitionBy = TableView.BY_KEY;
+
+        @Mixin
+        FeedCommand.Streams streams = new FeedCommand.Streams();
+
+        @Override
+        void run(BraidClient client) {
+            TableView table = TableView.of(client.await(
+                    client.admin().createTable(name, partitions, TableView.delimiterOf(partitionBy), streams.count())));
+            output().print(
+                            table,
+                            "Created table %s with %s. Its own feed has %s."
+                                    .formatted(
+                                            name,
+                                            Words.count(partitions, "partition"),
+                                            Words.count(table.streams(), "stream")));
+        }
+    }
+
+    @Command(name = "list", description = "List the tables.", footer = "  braid table list --json")
+    static final class ListAll extends ClientCommand {
+        private record Tables(List<TableView> tables) {}
+
+        @Override
+        void run(BraidClient client) {
+            List<TableView> tables = client.await(client.admin().list()).stream()
+                    .filter(Feed::isTable)
+                    .map(TableView::of)
+                    .toList();
+            output().print(
+                            new Tables(tables),
+                            tables.isEmpty() ? "There are no tables. See 'braid table create --help'." : text(tables));
+        }
+    }
+
+    @Command(
+            name = "show",
+            description = "Show a table. 'braid feed show' shows its streams.",
+            footer = "  braid table show orders")
+    static final class Show extends ClientCommand {
+        @Parameters(paramLabel = "TABLE", description = "Its name.")
+        String name = "";
+
+        @Override
+        void run(BraidClient client) {
+            Feed feed = client.await(client.describe(name));
+            if (!feed.isTable()) {
+                throw invalid("'" + name + "' is a feed, not a table. See 'braid feed show " + name + "'.");
+            }
+            output().print(TableView.of(feed), text(List.of(TableView.of(feed))));
+        }
+    }
+}

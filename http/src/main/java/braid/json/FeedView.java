@@ -1,0 +1,55 @@
+package braid.json;
+
+import braid.model.Feed;
+import braid.model.PartitionIds;
+import braid.model.PartitionSet;
+import braid.model.Table;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/** A feed; {@code layout} is the version of its present layout. */
+public record FeedView(String name, List<String> tables, List<String> prefixes, int streams, long layout) {
+    /** A feed with what each of its streams has now. */
+    public record Detail(@JsonUnwrapped FeedView feed, List<StreamView> streamLayout) {
+        public static Detail of(Feed feed) {
+            return new Detail(
+                    FeedView.of(feed),
+                    IntStream.range(0, feed.streams())
+                            .mapToObj(stream -> StreamView.of(feed, stream))
+                            .toList());
+        }
+    }
+
+    /** One stream; {@code ranges} has its partitions by table, as in {@code 0-99,400}. */
+    public record StreamView(int stream, long partitions, List<Integer> shards, Map<String, String> ranges) {
+        static StreamView of(Feed feed, int stream) {
+            SortedMap<Integer, PartitionSet> byShard = feed.partitionsOf(stream, feed.layout());
+            long[] bounds = PartitionSet.union(byShard.values()).bounds();
+            Map<String, String> ranges = new TreeMap<>();
+            long partitions = 0;
+            for (int i = 0; i < bounds.length; i += 2) {
+                int first = PartitionIds.partition(bounds[i]);
+                int last = PartitionIds.partition(bounds[i + 1] - 1);
+                ranges.merge(
+                        feed.table(PartitionIds.table(bounds[i])).name(),
+                        first == last ? String.valueOf(first) : first + "-" + last,
+                        (earlier, later) -> earlier + "," + later);
+                partitions += last - first + 1;
+            }
+            return new StreamView(stream, partitions, List.copyOf(byShard.keySet()), ranges);
+        }
+    }
+
+    public static FeedView of(Feed feed) {
+        return new FeedView(
+                feed.name(),
+                feed.tables().stream().map(Table::name).toList(),
+                feed.prefixes(),
+                feed.streams(),
+                feed.layout().version());
+    }
+}
