@@ -238,6 +238,9 @@ public final class CatalogCopy implements Catalog {
 
     private void index(Fact fact) {
         String key = fact.key();
+        if (fact.isRemoved() && !key.startsWith(Schema.FEED.prefix())) {
+            return;
+        }
         if (key.startsWith(Schema.MEMBER.prefix())) {
             Member member = Records.decode(Member.class, fact.value());
             members.compute(member.node(), (node, old) -> member.duty() == Duty.REMOVED ? null : member);

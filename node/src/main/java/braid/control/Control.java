@@ -29,16 +29,20 @@ public final class Control {
         this.catalog = catalog;
         editor = new Editor(context, shards, catalog);
         surveyor = new Surveyor(context, shards, catalog);
-        handover = new Handover(context, shards.replicas());
+        handover = new Handover(context, shards.replicas(), catalog);
         Spreader spreader = new Spreader(context, shards, catalog, editor);
         Joiner joiner = new Joiner(context, shards, catalog, spreader);
-        Keeper keeper = new Keeper(context, shards.replicas(), catalog, joiner, handover);
+        Keeper keeper = new Keeper(context, shards, catalog, joiner, handover);
 
         spreader.start();
         joiner.start(keeper::startReplicas);
         keeper.start();
+        new Lookout(context, shards.replicas(), catalog).start();
+        new Rescuer(context, shards, catalog, editor, surveyor, spreader).start();
         new Registrar(context, shards, catalog, editor, surveyor).start(spreader);
         new Definitions(context, catalog, editor).start();
+        new Mover(context, catalog, editor).start();
+        new Steward(context, catalog, editor, surveyor).start(shards);
         context.dispatcher().serve(GetStatus.class, (link, get) -> status());
         context.dispatcher().serve(CheckReady.class, (link, ready) -> status().thenApply(Control::requireHealthy));
         context.counters().add("catalog_bytes", catalog::bytes);

@@ -3,6 +3,7 @@ package braid.control;
 import braid.catalog.Catalog;
 import braid.catalog.Fact;
 import braid.catalog.Schema.Card;
+import braid.catalog.Schema.Forced;
 import braid.link.LinkProtocol.Done;
 import braid.link.Request;
 import braid.peer.ToShard;
@@ -73,5 +74,8 @@ public final class ControlProtocol implements Vocabulary.Protocol {
 
     /** Tells the survivor of a forced recovery to carry it out. */
     @Tag(171)
-    record Force(int shard, long lastStamp, List<Integer> voters) implements Request<Done> {}
+    record Force(Forced forced, List<Integer> voters, int newestCopy) implements Request<Done> {}
+
+    @Tag(172)
+    record RecordRecovery(Force force) implements ToCatalog<Done> {}
 }

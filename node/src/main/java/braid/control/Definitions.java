@@ -23,6 +23,7 @@ import braid.protocol.AdminProtocol.Feeds;
 import braid.protocol.AdminProtocol.GetTicket;
 import braid.protocol.AdminProtocol.ListFeeds;
 import braid.protocol.AdminProtocol.Ticket;
+import braid.reshape.Layouts;
 import braid.wire.Bytes;
 import java.util.HashSet;
 import java.util.List;
@@ -40,8 +41,11 @@ final class Definitions {
     private static final int MAX_FEED_TABLES = 1024;
     private static final int MAX_PREFIXES = 1024;
 
-    /** The whole catalog must fit in a message, with room to spare for the changes that keep it alive. */
-    private static final long MAX_CATALOG_BYTES = Limits.FRAME_BYTES / 2;
+    /** A shard's checkpoint has a few bytes for each partition ever written, and must fit in one record. */
+    private static final long MAX_PARTITIONS_OF_A_SHARD = 500_000;
+
+    /** The catalog must fit in a shard's registers, with room to spare for the changes that keep it alive. */
+    private static final long MAX_CATALOG_BYTES = 4 << 20;
 
     private static final Kind<LastIds> LAST_IDS = new Kind<>("ids/", LastIds.class);
 
@@ -124,6 +128,17 @@ final class Definitions {
                 request.delimiter().length() <= MAX_DELIMITER_CHARS,
                 "The delimiter that ends a key's prefix has at most %d characters.",
                 MAX_DELIMITER_CHARS);
+        long partitions = request.partitions()
+                + catalog.feeds().stream()
+                        .filter(Feed::isTable)
+                        .mapToLong(feed -> feed.tables().get(0).partitions())
+                        .sum();
+        if (partitions > MAX_PARTITIONS_OF_A_SHARD * catalog.shards()) {
+            throw new BraidException(
+                    ErrorCode.TOO_LARGE,
+                    "The tables would have %d partitions in all, and %d shards hold %d. Take fewer, or a cluster with more shards."
+                            .formatted(partitions, catalog.shards(), MAX_PARTITIONS_OF_A_SHARD * catalog.shards()));
+        }
         LastIds last = lastIds();
         if (last.table >= Limits.TABLES) {
             throw new BraidException(ErrorCode.TOO_LARGE, "A cluster can have " + Limits.TABLES + " tables.");
@@ -158,7 +173,7 @@ final class Definitions {
         int streams = wantedStreams != 0
                 ? wantedStreams
                 : (int) Math.max(1, Math.min(Math.min(catalog.shards() / Cells.COPIES, Limits.STREAMS), partitions));
-        checkStreams(streams);
+        Layouts.checkCount(streams);
         return Feed.create(id, context.loop().random().nextLong(), name, tables, prefixes, streams);
     }
 
@@ -199,14 +214,6 @@ final class Definitions {
 
     private LastIds lastIds() {
         return Objects.requireNonNullElse(catalog.get(LAST_IDS, ""), LastIds.NONE);
-    }
-
-    static void checkStreams(int streams) {
-        require(
-                streams >= 1 && streams <= Limits.STREAMS,
-                "A feed has 1 to %d streams, not %d.",
-                Limits.STREAMS,
-                streams);
     }
 
     static void checkRoom(CatalogCopy catalog) {

@@ -3,17 +3,19 @@ package braid.control;
 import braid.catalog.Kind;
 import braid.catalog.Schema;
 import braid.catalog.Schema.Charter;
+import braid.catalog.Schema.Forced;
 import braid.catalog.Schema.Holding;
 import braid.catalog.Schema.Member;
 import braid.shard.Registers;
 import braid.wire.Bytes;
 import braid.wire.Records;
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /** The records that one change of the catalog sets and removes, all or none. */
 public final class Draft {
-    private final List<Registers.Put> puts = new ArrayList<>();
+    private final Map<String, Registers.Put> puts = new LinkedHashMap<>();
 
     Draft() {}
 
@@ -37,11 +39,18 @@ public final class Draft {
         put(Schema.CHARTER, "", charter);
     }
 
+    void put(Forced forced, int number) {
+        put(
+                Schema.RECOVERY,
+                number,
+                new Forced(number, forced.recovery(), forced.survivor(), forced.missing(), forced.ticket()));
+    }
+
     void set(String key, Bytes value) {
-        puts.add(new Registers.Put(key, Registers.Put.ANY, value));
+        puts.put(key, new Registers.Put(key, Registers.Put.ANY, value));
     }
 
     List<Registers.Put> puts() {
-        return puts;
+        return List.copyOf(puts.values());
     }
 }

@@ -20,6 +20,7 @@ import braid.shard.Shard;
 import braid.shard.Shards;
 import braid.wire.Message;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -39,6 +40,7 @@ public final class Editor {
     private final Shards shards;
     private final CatalogCopy catalog;
     private final ArrayDeque<Runnable> waiting = new ArrayDeque<>();
+    private final List<Supplier<CompletableFuture<?>>> leadingJobs = new ArrayList<>();
     private boolean busy;
 
     Editor(NodeContext context, Shards shards, CatalogCopy catalog) {
@@ -49,6 +51,9 @@ public final class Editor {
             @Override
             public void onLeadership(Shard shard, boolean leading) {
                 copyFrom(shard);
+                if (leading && shard.id() == Catalog.SHARD) {
+                    leadingJobs.forEach(Editor.this::attempt);
+                }
             }
 
             @Override
@@ -80,26 +85,7 @@ public final class Editor {
      * with its result once this node's copy has it. After {@code NOT_LEADER} it may or may not have been made.
      */
     public <R> CompletableFuture<R> decide(Function<Draft, R> change) {
-        if (waiting.size() >= MAX_WAITING) {
-            return Futures.refused(ErrorCode.OVERLOADED, "The catalog has " + MAX_WAITING + " changes waiting.");
-        }
-        CompletableFuture<R> result = new CompletableFuture<>();
-        waiting.add(() -> Futures.whenDone(
-                context.loop(),
-                completedFuture(change).thenCompose(this::commit),
-                value -> {
-                    context.loop().execute(this::runNext);
-                    result.complete(value);
-                },
-                refusal -> {
-                    context.loop().execute(this::runNext);
-                    result.completeExceptionally(refusal);
-                }));
-        if (!busy) {
-            busy = true;
-            context.loop().execute(this::runNext);
-        }
-        return result;
+        return inTurn(shard -> commit(shard, change));
     }
 
     /** Does the same as {@link #decide} for a change with no result. */
@@ -116,6 +102,21 @@ public final class Editor {
         return shard != null && shard.replica().isLeader() && shard.replica().isInTouch();
     }
 
+    /** Sees to it that the changes asked for after this call get higher stamps. */
+    void raiseStamps(long stamp) {
+        var unused = inTurn(shard -> shard.close(stamp)); // If it fails, so do they.
+    }
+
+    /** Runs a job each time this node comes to lead. */
+    void onLeading(Supplier<CompletableFuture<?>> job) {
+        leadingJobs.add(job);
+    }
+
+    /** Runs a job for which nobody waits, and which will be tried again if it is refused. */
+    void attempt(Supplier<CompletableFuture<?>> job) {
+        Futures.whenDone(context.loop(), job.get(), done -> {}, refusal -> {});
+    }
+
     /** Runs a job again and again while this node leads, with a pause after each run. A refusal waits for the next. */
     void whileLeading(long pauseMicros, Supplier<CompletableFuture<?>> job) {
         Runnable again = () -> context.loop().schedule(pauseMicros, () -> whileLeading(pauseMicros, job));
@@ -124,6 +125,29 @@ public final class Editor {
         } else {
             again.run();
         }
+    }
+
+    private <R> CompletableFuture<R> inTurn(Function<Shard, CompletableFuture<R>> step) {
+        if (waiting.size() >= MAX_WAITING) {
+            return Futures.refused(ErrorCode.OVERLOADED, "The catalog has " + MAX_WAITING + " changes waiting.");
+        }
+        CompletableFuture<R> result = new CompletableFuture<>();
+        waiting.add(() -> Futures.whenDone(
+                context.loop(),
+                completedFuture(Catalog.SHARD).thenApply(shards::led).thenCompose(step),
+                value -> {
+                    context.loop().execute(this::runNext);
+                    result.complete(value);
+                },
+                refusal -> {
+                    context.loop().execute(this::runNext);
+                    result.completeExceptionally(refusal);
+                }));
+        if (!busy) {
+            busy = true;
+            context.loop().execute(this::runNext);
+        }
+        return result;
     }
 
     private void runNext() {
@@ -135,8 +159,7 @@ public final class Editor {
     }
 
     /** Even an answer that changes nothing waits for an entry, or a deposed leader could give it from old facts. */
-    private <R> CompletableFuture<R> commit(Function<Draft, R> change) {
-        Shard shard = shards.led(Catalog.SHARD);
+    private <R> CompletableFuture<R> commit(Shard shard, Function<Draft, R> change) {
         Draft draft = new Draft();
         try {
             R result = change.apply(draft);

@@ -2,7 +2,8 @@ package braid.control;
 
 import static java.util.Objects.requireNonNull;
 
-import braid.catalog.Catalog;
+import braid.catalog.CatalogCopy;
+import braid.catalog.Schema.Holding;
 import braid.control.ControlProtocol.Leaving;
 import braid.peer.NodeContext;
 import braid.replication.ReplicaStatus;
@@ -26,15 +27,15 @@ final class Handover {
 
     private final NodeContext context;
     private final Replicas replicas;
-    private final Catalog catalog;
+    private final CatalogCopy catalog;
     private final Map<Integer, Integer> ticksFit = new HashMap<>();
     private final Map<Integer, Long> leavingUntil = new HashMap<>();
     private boolean leaving;
 
-    Handover(NodeContext context, Replicas replicas) {
+    Handover(NodeContext context, Replicas replicas, CatalogCopy catalog) {
         this.context = context;
         this.replicas = replicas;
-        this.catalog = context.catalog();
+        this.catalog = catalog;
         context.dispatcher().on(Leaving.class, (link, message) -> {
             leavingUntil.put(link.node(), context.loop().nowMicros() + LEAVING_MICROS);
             link.onClosed(reason -> leavingUntil.remove(link.node()));
@@ -44,14 +45,14 @@ final class Handover {
     /** Called every tick for each replica. */
     void prefer(ReplicaStatus replica) {
         int shard = replica.shard();
-        List<Integer> nodes = catalog.replicasOf(shard);
+        Holding holding = catalog.holding(shard);
         if (leaving) {
             passOn(replica);
-        } else if (nodes.isEmpty() || !isFit(replica, nodes.get(0))) {
+        } else if (holding == null || !isFit(replica, holding.wanted().get(0))) {
             ticksFit.remove(shard);
         } else if (ticksFit.merge(shard, 1, Integer::sum) >= STEADY_TICKS) {
             ticksFit.remove(shard);
-            replicas.transferLeadership(shard, nodes.get(0));
+            replicas.transferLeadership(shard, holding.wanted().get(0));
         }
     }
 

@@ -8,11 +8,13 @@ import braid.catalog.CatalogCopy;
 import braid.catalog.Schema.Holding;
 import braid.control.ControlProtocol.Arrived;
 import braid.link.Futures;
+import braid.model.Stamps;
 import braid.peer.NodeContext;
 import braid.raft.Members;
 import braid.raft.Role;
 import braid.replication.ReplicaStatus;
 import braid.replication.Replicas;
+import braid.shard.Shards;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -31,15 +33,17 @@ final class Keeper {
     private static final long TICK_MICROS = 250_000;
 
     private final NodeContext context;
+    private final Shards shards;
     private final Replicas replicas;
     private final CatalogCopy catalog;
     private final Joiner joiner;
     private final Handover handover;
     private boolean confirming;
 
-    Keeper(NodeContext context, Replicas replicas, CatalogCopy catalog, Joiner joiner, Handover handover) {
+    Keeper(NodeContext context, Shards shards, CatalogCopy catalog, Joiner joiner, Handover handover) {
         this.context = context;
-        this.replicas = replicas;
+        this.shards = shards;
+        this.replicas = shards.replicas();
         this.catalog = catalog;
         this.joiner = joiner;
         this.handover = handover;
@@ -100,7 +104,11 @@ final class Keeper {
     private void move(ReplicaStatus leader) {
         Holding holding = requireNonNull(catalog.holding(leader.shard()));
         if (isAt(leader, holding.wanted())) {
-            var unused = context.leaders().callOnce(new Arrived(holding.shard(), holding.target())); // Or next tick.
+            // The members count only once committed, which a later entry proves. The next tick repeats a failure.
+            var unused = requireNonNull(shards.get(holding.shard()))
+                    .close(Stamps.NONE)
+                    .thenCompose(
+                            committed -> context.leaders().callOnce(new Arrived(holding.shard(), holding.target())));
         } else {
             replicas.changeMembers(holding.shard(), holding.wanted());
         }
@@ -113,7 +121,6 @@ final class Keeper {
                 && (holding.isMoving() || !isAt(replica, holding.replicas()));
     }
 
-    /** The change of members must be committed, which it is once a majority has it as the log's last such entry. */
     private static boolean isAt(ReplicaStatus leader, List<Integer> nodes) {
         Members members = leader.members();
         return members.learners().isEmpty()

@@ -55,14 +55,7 @@ final class Registrar {
                 (shard, join) -> checkUnique(join.card())
                         .thenCompose(unique -> admit(join.card()))
                         .thenApply(done -> spreader.deltaAfter(join.version())));
-        shards.observe(new Shards.Observer() {
-            @Override
-            public void onLeadership(Shard shard, boolean leading) {
-                if (leading && shard.id() == Catalog.SHARD) {
-                    context.loop().execute(Registrar.this::form);
-                }
-            }
-        });
+        editor.onLeading(this::form);
     }
 
     private CompletableFuture<?> checkUnique(Card card) {
@@ -110,13 +103,14 @@ final class Registrar {
     }
 
     /** Takes the next step toward a formed cluster, for as long as this node leads. */
-    private void form() {
+    private CompletableFuture<?> form() {
         Shard own = shards.get(Catalog.SHARD);
         if (catalog.charter().formed() || own == null || !own.replica().isLeader()) {
-            return;
+            return completedFuture(null);
         }
-        Runnable later = () -> context.loop().schedule(FORMING_MICROS, this::form);
-        Futures.whenDone(context.loop(), nextStep(own), done -> later.run(), refusal -> later.run());
+        return nextStep(own)
+                .whenComplete(
+                        (done, refusal) -> context.loop().schedule(FORMING_MICROS, () -> editor.attempt(this::form)));
     }
 
     private CompletableFuture<?> nextStep(Shard own) {

@@ -1,8 +1,20 @@
 package braid.control;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import braid.catalog.Fact;
+import braid.model.ErrorCode;
+import braid.model.Feed;
+import braid.model.Stamps;
+import braid.node.Node;
+import braid.protocol.AdminProtocol.ClusterStatus;
+import braid.wire.Bytes;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -14,5 +26,143 @@ class FoundingTest {
         cluster.await(cluster.admin.createTable("orders", 100));
         List<String> keys = cluster.write("orders", "k", 200);
         assertThat(cluster.readAll("orders")).containsExactlyInAnyOrderElementsOf(keys);
+    }
+
+    @Test
+    void shardsArePlacedAndTablesMadeOnlyOnceEveryNodeHasJoined() {
+        TestCluster cluster = TestCluster.unstarted(6);
+        IntStream.range(0, 5).forEach(cluster::start);
+        CompletableFuture<Feed> table = cluster.admin.createTable("orders", 10);
+        cluster.runFor(5000);
+
+        assertThat(table).isNotDone();
+        assertThat(cluster.status().problems()).contains("The cluster is waiting for its nodes: 5 of 6 have joined.");
+        cluster.start(5);
+        assertThat(cluster.await(table).shards()).isEqualTo(12);
+    }
+
+    @Test
+    void wholeClusterReturnsFromAPowerCutThoughAFounderLostItsDisk() {
+        TestCluster cluster = TestCluster.of(6);
+        cluster.await(cluster.admin.createTable("orders", 100));
+        List<String> keys = cluster.write("orders", "k", 200);
+        long id = cluster.status().cluster();
+
+        IntStream.range(0, 6).forEach(node -> cluster.host(node).crash());
+        cluster.host(0).disk().wipe();
+        IntStream.range(0, 6).forEach(cluster::start);
+
+        assertThat(cluster.awaitReady().cluster()).isEqualTo(id);
+        assertThat(cluster.readAll("orders")).containsExactlyInAnyOrderElementsOf(keys);
+    }
+
+    @Test
+    void twoFoundersWithEmptyDisksWaitForTheOperatorAndFoundNothing() {
+        TestCluster cluster = TestCluster.of(3);
+        long id = cluster.status().cluster();
+        cluster.runFor(1000);
+        cluster.kill(2);
+        cluster.wipe(0);
+        cluster.wipe(1);
+        cluster.start(0);
+        cluster.start(1);
+        cluster.runFor(3000);
+        cluster.start(2);
+        cluster.runFor(10_000);
+
+        ClusterStatus status = cluster.status();
+        assertThat(status.cluster()).isEqualTo(id);
+        assertThat(status.shards()).hasSize(13).allMatch(shard -> shard.leader() == -1);
+    }
+
+    @Test
+    void copyFromBeforeTheFirstElectionDoesNotStartASecondHistory() {
+        TestCluster cluster = TestCluster.unstarted(6);
+        IntStream.range(0, 6).forEach(cluster::start);
+        cluster.world.runUntil(() -> cluster.copy(0).shards() > 0);
+        List<Fact> unformed = cluster.copy(0).factsAfter(Stamps.NONE);
+        cluster.await(cluster.admin.createTable("orders", 100));
+        cluster.write("orders", "k", 200);
+
+        cluster.kill(0, 1, 2);
+        for (int node : List.of(3, 4, 5)) {
+            cluster.wipe(node);
+            cluster.plantCopy(node, unformed);
+        }
+        IntStream.of(3, 4, 5).forEach(cluster::start);
+        cluster.runFor(5000);
+        IntStream.of(0, 1, 2).forEach(cluster::start);
+        cluster.runFor(5000);
+
+        assertThat(cluster.status().shards())
+                .filteredOn(shard -> shard.shard() >= 6)
+                .hasSize(6)
+                .allMatch(shard -> shard.leader() == -1);
+    }
+
+    @Test
+    void secondLiveNodeWithTheSameIdIsRefusedAndHarmsNothing() {
+        TestCluster cluster = TestCluster.of(4);
+        cluster.start(cluster.world.host("twin"), cluster.config(1, "twin:7400", cluster.founders()));
+
+        cluster.world.runUntil(() -> !cluster.refusals.isEmpty());
+        assertThat(cluster.refusals).containsOnlyKeys("twin");
+        assertThat(cluster.refusals.get("twin")).hasMessageContaining("Node 1 is already running at node1:7400");
+        assertThat(cluster.status().healthy()).isTrue();
+    }
+
+    @Test
+    void diskOfAnotherNodeIsRefused() {
+        TestCluster cluster = TestCluster.of(4);
+        cluster.kill(3);
+
+        assertThatThrownBy(() -> cluster.start(cluster.host(3), cluster.config(7, "node3:7400", cluster.founders())))
+                .hasMessageContaining("belongs to node 3, not to node 7");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void diskOfAnotherClusterIsRefused(int node) {
+        TestCluster cluster = TestCluster.of(4, 1);
+        cluster.wipe(node);
+        cluster.plantCopy(node, TestCluster.of(4, 2).copy(0).factsAfter(Stamps.NONE));
+        cluster.start(node);
+        cluster.runFor(10_000);
+
+        assertThat(cluster.refusals).containsOnlyKeys("node" + node);
+        assertThat(requireNonNull(cluster.refusals.get("node" + node)).code()).isEqualTo(ErrorCode.WRONG_CLUSTER);
+    }
+
+    @Test
+    void damagedCopyIsFetchedAgain() {
+        TestCluster cluster = TestCluster.of(4);
+        cluster.await(cluster.admin.createTable("orders", 100));
+        cluster.runFor(1000);
+        cluster.kill(3);
+        byte[] file = cluster.readFile(3, "catalog").copy();
+        file[file.length / 2] ^= 1;
+        cluster.writeFile(3, "catalog", Bytes.of(file));
+        cluster.start(3);
+
+        assertThat(cluster.copy(3).cluster()).isZero();
+        cluster.awaitReady();
+        assertThat(cluster.copy(3).feed("orders")).isNotNull();
+    }
+
+    @Test
+    void everyNodeMayReturnAtANewAddress() {
+        TestCluster cluster = TestCluster.of(6);
+        cluster.runFor(1000);
+        cluster.kill(0, 1, 2, 3, 4, 5);
+        List<String> founders = List.of("node0:7500", "node1:7500", "node2:7500");
+        List<Node> moved = IntStream.range(0, 6)
+                .mapToObj(node ->
+                        cluster.start(cluster.host(node), cluster.config(node, "node" + node + ":7500", founders)))
+                .toList();
+        cluster.runFor(8000);
+
+        ClusterStatus status = cluster.await(moved.get(5).control().status());
+        assertThat(status.problems()).isEmpty();
+        assertThat(status.nodes()).hasSize(6).allMatch(node -> node.address().endsWith(":7500"));
     }
 }

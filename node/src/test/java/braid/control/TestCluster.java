@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.catalog.CatalogCopy;
+import braid.catalog.Fact;
 import braid.client.Admin;
 import braid.client.Batch;
 import braid.client.BraidClient;
@@ -11,12 +12,14 @@ import braid.client.ReadOptions;
 import braid.client.Reader;
 import braid.client.Start;
 import braid.config.NodeConfig;
+import braid.host.Disk;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.node.Node;
 import braid.protocol.AdminProtocol.ClusterStatus;
 import braid.testing.SimHost;
 import braid.testing.World;
+import braid.wire.Bytes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -131,6 +134,39 @@ final class TestCluster {
     void wipe(int node) {
         kill(node);
         host(node).disk().wipe();
+    }
+
+    /** Puts a copy of the catalog on the disk of a node that is not running. */
+    void plantCopy(int node, List<Fact> facts) {
+        host(node).restart();
+        try {
+            CatalogCopy copy = new CatalogCopy(host(node), config(node, address(node), founders()));
+            copy.absorb(facts);
+            await(copy.save());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        kill(node);
+    }
+
+    Bytes readFile(int node, String name) {
+        try (Disk.File file = host(node).disk().open(name)) {
+            byte[] content = new byte[(int) file.size()];
+            file.read(0, content, 0, content.length);
+            return Bytes.of(content);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    void writeFile(int node, String name, Bytes content) {
+        try (Disk.File file = host(node).disk().create(name)) {
+            file.truncate(0);
+            file.write(0, content);
+            file.sync();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     <T> T await(CompletableFuture<T> future) {

@@ -1,0 +1,234 @@
+package braid.control;
+
+import static braid.control.Arguments.require;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import braid.catalog.CatalogCopy;
+import braid.catalog.Kind;
+import braid.catalog.Schema;
+import braid.catalog.Schema.Committed;
+import braid.catalog.Schema.Definition;
+import braid.link.Futures;
+import braid.link.LinkProtocol.Done;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.model.Feed;
+import braid.model.Layout;
+import braid.model.Stamps;
+import braid.peer.NodeContext;
+import braid.protocol.AdminProtocol.Reshape;
+import braid.protocol.AdminProtocol.Reshaped;
+import braid.protocol.AdminProtocol.Shape;
+import braid.reshape.Grain;
+import braid.reshape.Layouts;
+import braid.reshape.Transition;
+import braid.shard.ShardProtocol.Close;
+import braid.shard.ShardProtocol.Fence;
+import braid.shard.ShardProtocol.Stamped;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gives feeds new layouts, on the catalog's leader.
+ *
+ * <ol>
+ *   <li>The catalog records a proposal. Its number is one above the feed's last, whether that was committed or aborted.
+ *   <li>The home shard of each affected stream commits a fence, which its mergers do not pass until they know the
+ *       outcome.
+ *   <li>The catalog commits the layout at a stamp at or above every fence, or at a deadline aborts.
+ * </ol>
+ *
+ * <p>The last two steps need nothing but the recorded proposal and are safe to repeat, so any leader can do them.
+ */
+final class Mover {
+    private static final Logger LOG = LoggerFactory.getLogger(Mover.class);
+
+    /** By feed id. */
+    static final Kind<Proposal> PROPOSAL = new Kind<>("proposal/", Proposal.class);
+
+    /** Fenced streams wait for the outcome, so this only leaves time for a home shard to elect a leader. */
+    private static final long DEADLINE_MICROS = 3_000_000;
+
+    private static final long SWEEP_MICROS = 1_000_000;
+    private static final int BUSY_RETRY_MILLIS = 100;
+
+    record Proposal(int feed, long number, Layout layout, long ticket) {}
+
+    private final NodeContext context;
+    private final CatalogCopy catalog;
+    private final Editor editor;
+
+    /** By feed and number, the proposals that this node is settling. */
+    private final Map<String, CompletableFuture<Done>> settling = new HashMap<>();
+
+    Mover(NodeContext context, CatalogCopy catalog, Editor editor) {
+        this.context = context;
+        this.catalog = catalog;
+        this.editor = editor;
+    }
+
+    void start() {
+        editor.serve(
+                Reshape.class,
+                request -> catalog.refresh()
+                        .thenCompose(fresh -> catalog.requireFeed(request.feed()))
+                        .thenCompose(feed -> reshape(feed, request)));
+        editor.onLeading(this::settleAll);
+        editor.whileLeading(SWEEP_MICROS, this::settleAll);
+    }
+
+    private CompletableFuture<Reshaped> reshape(Feed feed, Reshape request) {
+        Reshaped earlier = request.preview() ? null : outcomeOf(feed.id(), request.ticket(), List.of());
+        if (earlier != null) {
+            return completedFuture(earlier);
+        }
+        return measure(feed, request.shape()).thenCompose(measured -> {
+            Layout layout = layoutFor(feed, request.shape(), measured);
+            Transition transition = new Transition(feed, feed.layout(), layout);
+            if (request.preview() || transition.changesNothing()) {
+                return completedFuture(
+                        new Reshaped(feed, Stamps.NONE, transition.partitionsMoved(), transition.streams(measured)));
+            }
+            Proposal proposal = new Proposal(feed.id(), feed.settled() + 1, layout, request.ticket());
+            return checkHomes(transition)
+                    .thenCompose(alive -> editor.edit(draft -> propose(draft, feed, proposal)))
+                    .thenCompose(recorded -> settle(proposal))
+                    .thenApply(settled -> requireCommitted(feed, request.ticket(), measured));
+        });
+    }
+
+    private CompletableFuture<List<Grain>> measure(Feed feed, Shape shape) {
+        if (shape instanceof Shape.Rebalance rebalance) {
+            require(rebalance.windowSeconds() > 0, "A rebalance measures at least a second.");
+            return new LoadMeter(context, feed, rebalance.windowSeconds()).measure();
+        }
+        return completedFuture(List.of());
+    }
+
+    private static Layout layoutFor(Feed feed, Shape shape, List<Grain> measured) {
+        if (shape instanceof Shape.Move move) {
+            return Layouts.move(feed, move);
+        } else if (shape instanceof Shape.Share share) {
+            return Layouts.share(feed, share);
+        } else if (shape instanceof Shape.Resize resize) {
+            return Layouts.resize(feed, resize.streams());
+        }
+        return Layouts.rebalance(feed, measured);
+    }
+
+    /** A home that is known to be down would hold up the other streams until the deadline, on every retry. */
+    private CompletableFuture<?> checkHomes(Transition transition) {
+        return Futures.all(transition.fences().keySet().stream()
+                .map(home -> context.leaders().call(new Close(home, Stamps.NONE)))
+                .toList());
+    }
+
+    /** A layout made from any but the last would undo a move, and fence the wrong streams. */
+    private void propose(Draft draft, Feed basis, Proposal proposal) {
+        Feed now = catalog.feed(basis.id());
+        if (now == null || now.settled() != basis.settled() || catalog.get(PROPOSAL, basis.id()) != null) {
+            throw new BraidException(
+                    ErrorCode.BUSY, "Feed '" + basis.name() + "' is in the middle of another move.", BUSY_RETRY_MILLIS);
+        }
+        Definitions.checkRoom(catalog);
+        draft.put(PROPOSAL, basis.id(), proposal);
+    }
+
+    private CompletableFuture<?> settleAll() {
+        return Futures.all(catalog.all(PROPOSAL, "").stream().map(this::settle).toList());
+    }
+
+    private CompletableFuture<Done> settle(Proposal proposal) {
+        settling.values().removeIf(CompletableFuture::isDone);
+        String name = Committed.name(proposal.feed, proposal.number);
+        CompletableFuture<Done> settled = settling.get(name);
+        if (settled == null) {
+            settled = fence(proposal).thenCompose(fence -> editor.edit(draft -> decide(draft, proposal, fence)));
+            settling.put(name, settled);
+        }
+        return settled;
+    }
+
+    /** Completes with the highest fence, or with nothing if not all stand by the deadline. */
+    private CompletableFuture<OptionalLong> fence(Proposal proposal) {
+        CompletableFuture<OptionalLong> highest = new CompletableFuture<>();
+        Feed feed = catalog.feed(proposal.feed);
+        List<CompletableFuture<Stamped>> fences = new ArrayList<>();
+        if (feed != null) {
+            new Transition(feed, feed.layout(), proposal.layout)
+                    .fences()
+                    .forEach((home, streams) ->
+                            fences.add(context.leaders().call(new Fence(home, feed.id(), streams, proposal.number))));
+        }
+        context.loop().schedule(DEADLINE_MICROS, () -> highest.complete(OptionalLong.empty()));
+        Futures.whenDone(
+                context.loop(),
+                Futures.all(fences),
+                all -> highest.complete(all.stream().mapToLong(Stamped::stamp).max()),
+                refusal -> highest.complete(OptionalLong.empty()));
+        return highest;
+    }
+
+    private void decide(Draft draft, Proposal proposal, OptionalLong fence) {
+        Proposal open = catalog.get(PROPOSAL, proposal.feed);
+        if (open == null || open.number != proposal.number) {
+            return; // Another leader has decided it.
+        }
+        draft.remove(PROPOSAL, proposal.feed);
+        Feed feed = catalog.feed(proposal.feed);
+        if (feed == null) {
+            return;
+        }
+        List<Integer> homes = feed.homes();
+        if (fence.isPresent()) {
+            Layout wanted = proposal.layout;
+            long stamp = Math.max(fence.getAsLong(), feed.layout().since() + 1);
+            Layout layout = new Layout(proposal.number, stamp, wanted.streams(), wanted.starts(), wanted.owners());
+            draft.put(
+                    Schema.LAYOUT, Committed.name(feed.id(), proposal.number), new Committed(layout, proposal.ticket));
+            homes = new Transition(feed, feed.layout(), layout).homes();
+        } else {
+            LOG.warn(
+                    "Aborting move {} of feed {}: not every home shard could be fenced in time",
+                    proposal.number,
+                    feed.name());
+        }
+        Definition definition = requireNonNull(catalog.get(Schema.FEED, feed.id()));
+        draft.put(Schema.FEED, feed.id(), definition.settling(proposal.number, homes));
+    }
+
+    private Reshaped requireCommitted(Feed feed, long ticket, List<Grain> measured) {
+        Reshaped outcome = outcomeOf(feed.id(), ticket, measured);
+        if (outcome == null) {
+            throw new BraidException(
+                    ErrorCode.UNAVAILABLE,
+                    "The move of feed '%s' was called off, because a stream's home shard did not answer. Nothing has changed. See 'braid cluster status'."
+                            .formatted(feed.name()),
+                    1000);
+        }
+        return outcome;
+    }
+
+    /** Describes the layout that a ticket has committed, if any. */
+    private @Nullable Reshaped outcomeOf(int id, long ticket, List<Grain> measured) {
+        Feed feed = catalog.feed(id);
+        for (int i = feed == null ? 0 : feed.layouts().size() - 1; feed != null && i > 0; i--) {
+            Layout layout = feed.layouts().get(i);
+            if (requireNonNull(catalog.get(Schema.LAYOUT, Committed.name(id, layout.version())))
+                            .ticket()
+                    == ticket) {
+                Transition transition = new Transition(feed, feed.layouts().get(i - 1), layout);
+                return new Reshaped(feed, layout.since(), transition.partitionsMoved(), transition.streams(measured));
+            }
+        }
+        return null;
+    }
+}

@@ -1,0 +1,226 @@
+package braid.control;
+
+import static java.util.Objects.requireNonNull;
+
+import braid.catalog.Catalog;
+import braid.catalog.Schema.Holding;
+import braid.catalog.Schema.Member;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.IntPredicate;
+
+/**
+ * Decides which replicas move next. First it restores three copies in different zones, then it evens out the replicas,
+ * and when nothing moves any more, the preferred leaders. A shard changes one replica at a time, and only a few shards
+ * move at once.
+ */
+final class Planner {
+    private static final int COPIES_TO_ONE_NODE = 2;
+    private static final int MIN_COPIES_IN_ALL = 4;
+    private static final int NODES_PER_COPY = 6;
+
+    /** Each new peer costs messages on every tick, so a node that has none to add may carry this many more replicas. */
+    private static final int NEW_PEER_COST = 1;
+
+    private static final int NONE = -1;
+
+    private final Map<Integer, Member> members = new TreeMap<>();
+    private final Map<Integer, Holding> holdings = new TreeMap<>();
+    private final IntPredicate isFit;
+    private final IntPredicate isLed;
+
+    /** The nodes that can take replicas now. */
+    private final List<Integer> takers;
+
+    /** By node, the shards that it will hold once nothing moves, without the catalog. */
+    private final Map<Integer, Set<Integer>> shardsOf = new HashMap<>();
+
+    private final Map<Integer, Integer> incoming = new HashMap<>();
+    private final List<Holding> changes = new ArrayList<>();
+    private int moving;
+
+    /**
+     * Makes a planner for one round.
+     *
+     * @param isFit whether a node is up and has room on its disk
+     * @param isLed whether a shard has a leader
+     */
+    Planner(Collection<Member> members, Collection<Holding> holdings, IntPredicate isFit, IntPredicate isLed) {
+        this.isFit = isFit;
+        this.isLed = isLed;
+        members.forEach(member -> this.members.put(member.node(), member));
+        takers = this.members.keySet().stream()
+                .filter(node -> isServing(node) && isFit.test(node))
+                .toList();
+        holdings.forEach(this::enter);
+    }
+
+    /** Returns the holdings to change. */
+    List<Holding> plan() {
+        List.copyOf(holdings.values()).forEach(this::repair);
+        int fullest = takers.stream().mapToInt(this::load).max().orElse(0);
+        for (int taker :
+                takers.stream().sorted(Comparator.comparingInt(this::load)).toList()) {
+            boolean offered = load(taker) + 2 <= fullest;
+            while (offered && hasRoomForMove() && canReceive(taker)) {
+                offered = share(taker);
+            }
+        }
+        return moving > 0 || !changes.isEmpty() ? changes : Leaderships.evenOut(holdings.values(), takers);
+    }
+
+    private void repair(Holding holding) {
+        List<Integer> nodes = holding.wanted();
+        int leaving =
+                nodes.stream().filter(node -> !isServing(node)).findFirst().orElse(NONE);
+        boolean lacksCopy = leaving != NONE || nodes.size() < Cells.COPIES;
+        boolean strandedTarget =
+                holding.isMoving() && leaving != NONE && !holding.replicas().contains(leaving);
+        if (!isLed.test(holding.shard()) || (!strandedTarget && (holding.isMoving() || !hasRoomForMove()))) {
+            return;
+        }
+        if (!lacksCopy) {
+            leaving = lastInSharedZone(nodes);
+            if (leaving == NONE || !nodes.stream().allMatch(isFit::test)) {
+                return;
+            }
+        }
+        List<Integer> staying = without(nodes, leaving);
+        int successor = successor(staying, nodes, holding.shard());
+        if (successor != NONE && (lacksCopy || inZoneOf(successor, staying) == 0) && canReceive(successor)) {
+            start(holding, leaving, successor);
+        }
+    }
+
+    private int successor(List<Integer> staying, List<Integer> present, int shard) {
+        return takers.stream()
+                .filter(node -> !present.contains(node))
+                .min(Comparator.<Integer>comparingLong(node -> inZoneOf(node, staying))
+                        .thenComparingLong(node -> load(node) + NEW_PEER_COST * newPeers(node, staying))
+                        .thenComparingInt(node -> distance(node, shard)))
+                .orElse(NONE);
+    }
+
+    /** Moves a replica to a node from the fullest that has at least two more, if the zones allow. */
+    private boolean share(int taker) {
+        record Offer(Holding holding, int giver) {}
+        Offer best = takers.stream()
+                .filter(giver -> load(giver) >= load(taker) + 2)
+                .flatMap(giver ->
+                        shardsOf(giver).stream().map(shard -> new Offer(requireNonNull(holdings.get(shard)), giver)))
+                .filter(offer -> mayGive(offer.holding, offer.giver, taker))
+                .min(Comparator.<Offer>comparingInt(offer -> -load(offer.giver))
+                        .thenComparingLong(offer -> newPeers(taker, without(offer.holding.replicas(), offer.giver)))
+                        .thenComparingInt(offer -> distance(taker, offer.holding.shard())))
+                .orElse(null);
+        if (best != null) {
+            start(best.holding, best.giver, taker);
+        }
+        return best != null;
+    }
+
+    private boolean mayGive(Holding holding, int giver, int taker) {
+        List<Integer> staying = without(holding.replicas(), giver);
+        return !holding.isMoving()
+                && !holding.replicas().contains(taker)
+                && inZoneOf(taker, staying) <= inZoneOf(giver, staying)
+                && isLed.test(holding.shard())
+                && staying.stream().allMatch(node -> isServing(node) && isFit.test(node));
+    }
+
+    /** The successor takes the place of the one that leaves, also as the preferred leader. */
+    private void start(Holding holding, int leaving, int successor) {
+        List<Integer> target = new ArrayList<>(holding.wanted());
+        if (leaving == NONE) {
+            target.add(successor);
+        } else {
+            target.set(target.indexOf(leaving), successor);
+            shardsOf(leaving).remove(holding.shard());
+        }
+        // An earlier target may have become a voter, so it counts as a replica until the shard has arrived.
+        Holding next = new Holding(holding.shard(), holding.nodes(), target);
+        enter(next);
+        changes.add(next);
+    }
+
+    private void enter(Holding holding) {
+        holdings.put(holding.shard(), holding);
+        if (holding.shard() != Catalog.SHARD) {
+            holding.wanted().forEach(node -> shardsOf(node).add(holding.shard()));
+        }
+        // A move that waits for a majority or for a dead target copies nothing, and must not block the others.
+        if (holding.isMoving() && isLed.test(holding.shard())) {
+            for (int node : holding.target()) {
+                if (!holding.replicas().contains(node) && isFit.test(node)) {
+                    incoming.merge(node, 1, Integer::sum);
+                    moving++;
+                }
+            }
+        }
+    }
+
+    private boolean hasRoomForMove() {
+        return moving < Math.max(MIN_COPIES_IN_ALL, members.size() / NODES_PER_COPY);
+    }
+
+    private boolean canReceive(int node) {
+        return incoming.getOrDefault(node, 0) < COPIES_TO_ONE_NODE;
+    }
+
+    private boolean isServing(int node) {
+        Member member = members.get(node);
+        return member != null && member.takesReplicas();
+    }
+
+    private int lastInSharedZone(List<Integer> nodes) {
+        return nodes.stream()
+                .filter(node -> inZoneOf(node, nodes) > 1)
+                .reduce((first, last) -> last)
+                .orElse(NONE);
+    }
+
+    private long inZoneOf(int node, List<Integer> nodes) {
+        return nodes.stream()
+                .filter(other -> zoneOf(other).equals(zoneOf(node)))
+                .count();
+    }
+
+    private String zoneOf(int node) {
+        Member member = members.get(node);
+        return member == null ? "" : member.card().zone();
+    }
+
+    private long newPeers(int node, List<Integer> others) {
+        return others.stream()
+                .filter(other -> Collections.disjoint(shardsOf(node), shardsOf(other)))
+                .count();
+    }
+
+    /** Neighbouring shards share streams and gateways, so a node does best to hold those near its own. */
+    private int distance(int node, int shard) {
+        return shardsOf(node).stream()
+                .mapToInt(own -> Math.abs(own - shard))
+                .min()
+                .orElse(0);
+    }
+
+    private int load(int node) {
+        return shardsOf(node).size();
+    }
+
+    private Set<Integer> shardsOf(int node) {
+        return shardsOf.computeIfAbsent(node, key -> new TreeSet<>());
+    }
+
+    private static List<Integer> without(List<Integer> nodes, int removed) {
+        return nodes.stream().filter(node -> node != removed).toList();
+    }
+}

@@ -1,0 +1,131 @@
+package braid.reshape;
+
+import static java.util.stream.Collectors.joining;
+
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.model.Feed;
+import braid.model.Layout;
+import braid.model.Limits;
+import braid.model.Table;
+import braid.protocol.AdminProtocol.Shape;
+import braid.protocol.AdminProtocol.Span;
+import java.util.List;
+
+/** Makes a feed's next layout from its present one. The results have no version or stamp yet. */
+public final class Layouts {
+    /** With this many grains each, streams differ by a quarter at most. */
+    private static final int GRAINS_PER_STREAM = 4;
+
+    private static final int MAX_SPANS = 4096;
+
+    private Layouts() {}
+
+    /** Moves the slots that some partitions span, and so also what the feed's other tables have between them. */
+    public static Layout move(Feed feed, Shape.Move move) {
+        checkStream(feed, move.to());
+        Table table = tableOf(feed, move.table());
+        if (move.partitions().isEmpty() || move.partitions().size() > MAX_SPANS) {
+            throw invalid("A move names 1 to " + MAX_SPANS + " partitions or ranges of them.");
+        }
+        Slots slots = new Slots(feed);
+        Ranges ranges = new Ranges(feed);
+        for (Span span : move.partitions()) {
+            if (span.first() < 0 || span.first() > span.last() || span.last() >= table.partitions()) {
+                throw invalid("Table '%s' has partitions 0 to %d, and %d-%d is not a range of them."
+                        .formatted(table.name(), table.partitions() - 1, span.first(), span.last()));
+            }
+            long last = table.slotOf(span.last());
+            ranges.give(table.slotOf(span.first()), endOfGap(slots, last + 1), move.to());
+        }
+        return ranges.toLayout(feed.streams());
+    }
+
+    /** Moves the last partitions of a stream, as near a share as can be and at least one. */
+    public static Layout share(Feed feed, Shape.Share share) {
+        checkStream(feed, share.from());
+        checkStream(feed, share.to());
+        if (share.percent() < 1 || share.percent() > 100) {
+            throw invalid("A share is 1 to 100 percent, not " + share.percent() + ".");
+        }
+        Slots slots = new Slots(feed);
+        List<Grain> grains = slots.grains(1, feed.layout()).stream()
+                .filter(grain -> feed.layout().streamOf(grain.from()) == share.from())
+                .toList();
+        long wanted = Math.max(1, (grains.stream().mapToLong(Grain::weight).sum() * share.percent() + 50) / 100);
+        Ranges ranges = new Ranges(feed);
+        for (int i = grains.size() - 1; i >= 0 && wanted > 0; i--) {
+            Grain taken = slots.tail(grains.get(i), wanted);
+            if (taken.from() < taken.to()) {
+                ranges.give(taken.from(), taken.to(), share.to());
+            }
+            wanted -= grains.get(i).weight();
+        }
+        return ranges.toLayout(feed.streams());
+    }
+
+    /** Changes the number of streams, and evens them out by their partitions. The highest streams retire. */
+    public static Layout resize(Feed feed, int streams) {
+        checkCount(streams);
+        if (streams == feed.streams()) {
+            return feed.layout();
+        }
+        Slots slots = new Slots(feed);
+        int parts = feed.shards() % streams == 0 ? 1 : slots.partsOfShardFor(streams, GRAINS_PER_STREAM);
+        return Leveller.level(feed, slots.grains(parts, feed.layout()), streams);
+    }
+
+    /** Returns the grains whose load a rebalance starts by measuring. */
+    public static List<Grain> grainsToMeasure(Feed feed) {
+        Slots slots = new Slots(feed);
+        return slots.grains(slots.partsOfShardFor(feed.streams(), GRAINS_PER_STREAM), feed.layout());
+    }
+
+    /** Evens out the streams by the weights of {@link #grainsToMeasure}, or of parts of them. */
+    public static Layout rebalance(Feed feed, List<Grain> measured) {
+        return Leveller.level(feed, measured, feed.streams());
+    }
+
+    public static void checkCount(int streams) {
+        if (streams < 1 || streams > Limits.STREAMS) {
+            throw invalid("A feed has 1 to " + Limits.STREAMS + " streams, not " + streams + ".");
+        }
+    }
+
+    /** Takes along the empty slots that follow in the same shard, so that moves of neighbours join up. */
+    private static long endOfGap(Slots slots, long from) {
+        long low = from;
+        long high = (from + Table.SLOTS_PER_SHARD - 1) / Table.SLOTS_PER_SHARD * Table.SLOTS_PER_SHARD;
+        while (low < high) {
+            long middle = (low + high + 1) / 2;
+            if (slots.grain(from, middle).weight() == 0) {
+                low = middle;
+            } else {
+                high = middle - 1;
+            }
+        }
+        return low;
+    }
+
+    private static Table tableOf(Feed feed, String name) {
+        return feed.tables().stream()
+                .filter(table -> table.name().equals(name)
+                        || (name.isEmpty() && feed.tables().size() == 1))
+                .findAny()
+                .orElseThrow(() -> invalid("Name one of the tables of feed '%s': %s."
+                        .formatted(
+                                feed.name(),
+                                feed.tables().stream().map(Table::name).collect(joining(", ")))));
+    }
+
+    private static void checkStream(Feed feed, int stream) {
+        if (stream < 0 || stream >= feed.streams()) {
+            throw invalid("Feed '%s' has streams 0 to %d, and no stream %d. 'braid feed resize' adds streams."
+                    .formatted(feed.name(), feed.streams() - 1, stream));
+        }
+    }
+
+    private static BraidException invalid(String message) {
+        return new BraidException(ErrorCode.INVALID_ARGUMENT, message);
+    }
+}

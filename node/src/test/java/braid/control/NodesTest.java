@@ -1,0 +1,281 @@
+package braid.control;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.catalog.Catalog;
+import braid.catalog.Schema.Holding;
+import braid.client.Admin;
+import braid.model.ErrorCode;
+import braid.model.Feed;
+import braid.protocol.AdminProtocol.ClusterStatus;
+import braid.protocol.AdminProtocol.NodeStatus;
+import braid.protocol.AdminProtocol.Recovered;
+import braid.protocol.AdminProtocol.ShardStatus;
+import braid.protocol.AdminProtocol.Stalled;
+import braid.wire.Bytes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class NodesTest {
+    private final TestCluster cluster = TestCluster.of(6);
+    private final Admin admin = cluster.admin;
+    private final List<String> keys = fill();
+
+    private List<String> fill() {
+        cluster.await(admin.createTable("orders", 1200));
+        return new ArrayList<>(cluster.write("orders", "k", 500));
+    }
+
+    @Test
+    void addedNodesGetTheirShareOfReplicasAndLeaders() {
+        IntStream.of(6, 7, 8).forEach(cluster::start);
+
+        ClusterStatus status = cluster.awaitStatus(now -> now.healthy()
+                && now.nodes().size() == 9
+                && now.nodes().stream()
+                        .allMatch(node -> node.replicas() == 4 && node.leads() >= 1 && node.leads() <= 2));
+
+        assertThreeZonesEach(status);
+        cluster.runFor(2000);
+        IntStream.range(0, 9)
+                .forEach(node -> assertThat(
+                                cluster.node(node).shards().replicas().shards())
+                        .filteredOn(shard -> shard >= 0)
+                        .hasSize(4));
+        assertAllKept();
+    }
+
+    @Test
+    void clusterOfOneGrowsToThreeCopiesOfEverything() {
+        TestCluster small = TestCluster.of(1);
+        small.await(small.admin.createTable("orders", 100));
+        List<String> written = small.write("orders", "k", 100);
+        small.start(1);
+        small.start(2);
+
+        small.awaitStatus(now -> now.healthy()
+                && now.shards().stream().allMatch(shard -> shard.replicas().size() == 3)
+                && now.nodes().stream().allMatch(node -> node.leads() == 4));
+        assertThat(small.readAll("orders")).containsExactlyInAnyOrderElementsOf(written);
+    }
+
+    @Test
+    void removedFounderHandsOverItsShardsAndTheCatalogAndCannotComeBack() {
+        cluster.await(admin.remove(0));
+        cluster.runFor(2000);
+        assertThat(cluster.node(0).shards().replicas().shards()).isEmpty();
+        cluster.kill(0);
+
+        ClusterStatus status = cluster.awaitReady();
+        assertThat(status.nodes()).extracting(NodeStatus::id).containsExactly(1, 2, 3, 4, 5);
+        assertThreeZonesEach(status);
+        cluster.await(admin.createTable("stock", 10));
+        assertAllKept();
+
+        cluster.start(0);
+        cluster.world.runUntil(() -> cluster.refusals.containsKey("node0"));
+        assertThat(cluster.refusals.get("node0")).hasMessageContaining("ids are never reused");
+    }
+
+    @Test
+    void drainedNodeHoldsNothingUntilTheDrainIsCancelled() {
+        cluster.await(admin.drain(4));
+        cluster.awaitStatus(now -> now.healthy() && now.nodes().get(4).replicas() == 0);
+        cluster.await(admin.cancelDrain(4));
+        cluster.awaitStatus(now -> now.healthy() && now.nodes().get(4).replicas() == 6);
+        assertAllKept();
+    }
+
+    @Test
+    void drainThatWouldCostACopyIsRefused() {
+        TestCluster three = TestCluster.of(3);
+
+        assertThat(three.refusal(three.admin.drain(1))).hasMessageContaining("Add a node first");
+        assertThat(three.refusal(three.admin.remove(9)).code()).isEqualTo(ErrorCode.NOT_FOUND);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 4})
+    void nodeThatStaysDeadIsReplacedAndOneThatReturnsGetsItsShareAgain(int dead) {
+        cluster.host(dead).crash();
+        cluster.world.runFor(TestCluster.REPLACE_AFTER.minusSeconds(2));
+        assertThat(cluster.status().shards()).allMatch(shard -> shard.movingTo().isEmpty());
+
+        ClusterStatus status = cluster.awaitStatus(now -> now.shards().stream()
+                .allMatch(shard ->
+                        !shard.replicas().contains(dead) && shard.waitingFor().isEmpty() && shard.leader() >= 0));
+        assertThreeZonesEach(status);
+        assertThat(status.problems()).anyMatch(problem -> problem.startsWith("Node " + dead + " is lost"));
+        assertAllKept();
+
+        cluster.start(dead);
+        cluster.awaitStatus(now ->
+                now.healthy() && now.nodes().stream().allMatch(node -> node.replicas() == 6 && node.leads() == 2));
+        assertAllKept();
+    }
+
+    @Test
+    void moveToANodeThatDiesIsRedirected() {
+        cluster.start(6);
+        cluster.world.runUntil(() -> cluster.copy(0).holdings().stream().anyMatch(Holding::isMoving));
+        cluster.kill(6);
+
+        cluster.awaitStatus(now -> now.shards().stream()
+                .allMatch(shard -> shard.movingTo().isEmpty()
+                        && !shard.replicas().contains(6)
+                        && shard.waitingFor().isEmpty()));
+        cluster.await(admin.remove(6));
+        assertThreeZonesEach(cluster.awaitReady());
+        assertAllKept();
+    }
+
+    @Test
+    void oldCopyOnAnOldDiskDropsNoReplicaThatTheNodeWasGivenSince() {
+        cluster.await(admin.drain(4));
+        cluster.awaitStatus(now -> now.healthy() && now.nodes().get(4).replicas() == 0);
+        cluster.await(cluster.copy(4).save());
+        Bytes drainedCopy = cluster.readFile(4, "catalog");
+        cluster.await(admin.cancelDrain(4));
+        cluster.awaitStatus(now -> now.healthy() && now.nodes().get(4).replicas() == 6);
+        cluster.runFor(2000);
+
+        cluster.kill(0, 1, 2, 3, 4, 5);
+        cluster.writeFile(4, "catalog", drainedCopy);
+        cluster.start(4);
+        cluster.runFor(5000);
+
+        assertThat(cluster.copy(4).holdings())
+                .noneMatch(holding -> holding.nodes().contains(4));
+        assertThat(cluster.node(4).shards().replicas().shards()).hasSize(6);
+    }
+
+    @Test
+    void nodeIsNotSafeToStopWhileAPeerIsDownOrCatchingUp() {
+        assertThat(cluster.status().nodes()).allMatch(node -> node.neededBy().isEmpty());
+        cluster.kill(4);
+
+        ClusterStatus status = cluster.awaitStatus(ClusterStatus::available);
+        assertThat(status.nodes().get(3).neededBy()).containsExactly(6, 7, 8, 9, 10, 11);
+        assertThat(status.nodes().get(1).neededBy()).isEmpty();
+
+        cluster.start(4);
+        cluster.host(4).disk().setStalled(true);
+        cluster.runFor(1000);
+        assertThat(cluster.status().nodes().get(3).neededBy()).isNotEmpty();
+        cluster.host(4).disk().setStalled(false);
+        cluster.awaitStatus(now -> now.nodes().get(3).neededBy().isEmpty());
+    }
+
+    @Test
+    void stoppingNodeHandsAllItsLeadershipsAwayAndGetsThemBackOnlyAfterARestart() {
+        cluster.await(cluster.node(0).control().prepareToStop());
+        for (int i = 0; i < 20; i++) {
+            assertThat(cluster.node(0).shards().all())
+                    .noneMatch(shard -> shard.replica().isLeader());
+            cluster.runFor(100);
+        }
+        assertThat(cluster.status().available()).isTrue();
+
+        cluster.kill(0);
+        cluster.start(0);
+        assertThat(cluster.awaitReady().nodes().get(0).leads()).isEqualTo(2);
+    }
+
+    @Test
+    void statusNamesWhatAShardWaitsForAndWhatItStallsAlsoWithoutTheCatalog() {
+        cluster.kill(0, 1);
+        cluster.runFor(3000);
+
+        ClusterStatus status = cluster.status();
+        assertThat(status.available()).isFalse();
+        assertThat(status.shards().get(0).leader()).isEqualTo(-1);
+        ShardStatus stuck = status.shards().get(1 + 4);
+        assertThat(stuck.waitingFor()).containsExactly(0, 1);
+        assertThat(stuck.stalls()).containsExactly(new Stalled("orders", List.of(1)));
+        assertThat(status.shards().get(1 + 6).stalls()).isEmpty();
+        assertThat(status.problems()).anyMatch(problem -> problem.contains("no majority, waiting for nodes 0, 1"));
+    }
+
+    @Test
+    void forcedRecoveryIsPreviewedRecordedBeforeTheShardServesAndRebuildsThreeCopies() {
+        assertThat(cluster.refusal(admin.previewRecovery(7))).hasMessageContaining("needs no recovery");
+        cluster.kill(3, 4);
+        cluster.runFor(3000);
+
+        Recovered preview = cluster.await(admin.previewRecovery(7));
+        assertThat(preview.survivor()).isEqualTo(5);
+        assertThat(preview.missing()).containsExactly(3, 4);
+        assertThat(preview.streams()).containsExactly(new Stalled("orders", List.of(2)));
+        assertThat(cluster.copy(0).recoveries()).isEmpty();
+
+        CompletableFuture<Recovered> recovered = admin.recover(7);
+        cluster.world.runUntil(
+                () -> requireNonNull(cluster.node(5).shards().get(7)).replica().isLeader());
+        assertThat(cluster.copy(5).recoveries()).containsExactly(new Catalog.Recovery(7, preview.stamp()));
+        assertThat(cluster.await(recovered)).isEqualTo(preview);
+
+        IntStream.of(6, 8, 9, 10, 11).forEach(shard -> cluster.await(admin.recover(shard)));
+        cluster.awaitStatus(now -> now.shards().stream()
+                .allMatch(shard ->
+                        shard.replicas().size() == 3 && shard.waitingFor().isEmpty()));
+        assertAllKept();
+
+        cluster.start(3);
+        cluster.start(4);
+        cluster.awaitStatus(now -> now.healthy() && now.nodes().stream().allMatch(node -> node.replicas() == 6));
+        assertAllKept();
+    }
+
+    @Test
+    void shardWithNoReplicaLeftCanBeForcedToStartEmpty() {
+        cluster.kill(3, 4, 5);
+        cluster.runFor(3000);
+
+        IntStream.range(6, 12)
+                .forEach(shard ->
+                        assertThat(cluster.await(admin.recover(shard)).stamp()).isZero());
+
+        cluster.awaitStatus(ClusterStatus::available);
+        List<String> later = cluster.write("orders", "later", 100);
+        assertThat(cluster.readAll("orders")).containsAll(later).hasSizeLessThan(600);
+    }
+
+    @Test
+    void catalogIsRecoveredFromTheNewestCopyEvenIfItsSurvivorLagged() {
+        cluster.kill(2);
+        cluster.await(admin.createTable("stock", 10));
+        cluster.runFor(1000);
+        cluster.kill(0, 1);
+        cluster.start(2);
+        cluster.runFor(3000);
+
+        assertThat(cluster.await(admin.recover(Catalog.SHARD)).survivor()).isEqualTo(2);
+
+        Feed next = cluster.await(admin.createTable("prices", 10));
+        assertThat(next.id()).isEqualTo(3);
+        cluster.awaitStatus(now -> now.shards().get(0).replicas().size() == 3
+                && now.shards().get(0).movingTo().isEmpty());
+        assertThat(cluster.await(admin.list())).extracting(Feed::name).containsExactly("orders", "prices", "stock");
+        assertThat(requireNonNull(cluster.node(2).shards().get(Catalog.SHARD))
+                        .registers()
+                        .get("feed/2"))
+                .isNotNull();
+    }
+
+    private void assertAllKept() {
+        keys.addAll(cluster.write("orders", "after" + keys.size() + "-", 100));
+        assertThat(cluster.readAll("orders")).containsExactlyInAnyOrderElementsOf(keys);
+    }
+
+    private static void assertThreeZonesEach(ClusterStatus status) {
+        assertThat(status.shards())
+                .allSatisfy(shard -> assertThat(shard.replicas().stream().map(node -> node % 3))
+                        .containsExactlyInAnyOrder(0, 1, 2));
+    }
+}
