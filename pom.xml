@@ -19,6 +19,7 @@
         <module>server</module>
         <module>local</module>
         <module>http</module>
+        <module>kafka</module>
         <module>simulation</module>
         <module>bench</module>
         <module>bench-kafka</module>

@@ -27,6 +27,11 @@
         </dependency>
         <dependency>
             <groupId>braid</groupId>
+            <artifactId>braid-kafka</artifactId>
+            <version>${project.version}</version>
+        </dependency>
+        <dependency>
+            <groupId>braid</groupId>
             <artifactId>braid-bench</artifactId>
             <version>${project.version}</version>
         </dependency>

@@ -1,0 +1,127 @@
+package braid.kafka;
+
+import braid.client.BraidClient;
+import braid.client.ReadOptions;
+import braid.client.Reader;
+import braid.client.Start;
+import braid.host.Loop;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.model.Feed;
+import braid.protocol.KafkaProtocol.FindOffset;
+import braid.protocol.KafkaProtocol.Goal;
+import braid.protocol.KafkaProtocol.Offset;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The record batches that all consumers of this door share. Memory stays bounded however many are slow: the leading
+ * windows divide one budget, and those that trail are small, limited in number, and take turns.
+ */
+final class Cache {
+    static final long KEEP_MICROS = 5_000_000;
+
+    private static final long LEADING_BYTES = 64 << 20;
+    private static final long MAX_WINDOW_BYTES = 8 << 20;
+    private static final long TRAILING_WINDOW_BYTES = 1 << 20;
+    private static final int MAX_TRAILING = 48;
+    private static final long TURN_MICROS = 2_000_000;
+    private static final int READER_BYTES = 256 << 10;
+
+    private record Key(int feed, int stream) {}
+
+    final Loop loop;
+    final Encoder encoder = new Encoder();
+
+    private final BraidClient client;
+    private final String nodeAddress;
+    private final Map<Key, Partition> partitions = new LinkedHashMap<>();
+    private final Set<Fetch> due = new LinkedHashSet<>();
+    private int trailing;
+    private int turnedAway;
+
+    Cache(Loop loop, BraidClient client, String nodeAddress) {
+        this.loop = loop;
+        this.client = client;
+        this.nodeAddress = nodeAddress;
+    }
+
+    Partition partition(Feed feed, int stream) {
+        return partitions.computeIfAbsent(new Key(feed.id(), stream), key -> new Partition(this, feed, stream));
+    }
+
+    /** The pages of many streams arrive together. Waiting for the end of the turn makes them one reply. */
+    void wakeSoon(Collection<Fetch> fetches) {
+        if (due.isEmpty() && !fetches.isEmpty()) {
+            loop.execute(() -> {
+                List<Fetch> woken = List.copyOf(due);
+                due.clear();
+                woken.forEach(Fetch::attempt);
+            });
+        }
+        due.addAll(fetches);
+    }
+
+    long budgetOf(Partition partition, Window window) {
+        long share = Math.min(MAX_WINDOW_BYTES, LEADING_BYTES / Math.max(1, partitions.size()));
+        return window == partition.leading() ? share : Math.min(share, TRAILING_WINDOW_BYTES);
+    }
+
+    boolean hasRoomToTrail() {
+        turnedAway += trailing < MAX_TRAILING ? 0 : 1;
+        return trailing < MAX_TRAILING;
+    }
+
+    void onWindowsChanged() {
+        trailing = partitions.values().stream()
+                .mapToInt(partition -> partition.trailing().size())
+                .sum();
+    }
+
+    void sweep() {
+        endTurns();
+        partitions.values().removeIf(partition -> !partition.sweep());
+    }
+
+    CompletableFuture<Offset> seek(Partition partition, long offset) {
+        return client.call(new FindOffset(partition.feed.id(), partition.stream, Goal.OFFSET, offset));
+    }
+
+    CompletableFuture<Offset> recentEnd(Partition partition) {
+        return client.call(new FindOffset(partition.feed.id(), partition.stream, Goal.RECENT, 0));
+    }
+
+    /** Reads through this node, which sends the pages of all streams in one write a tick. */
+    CompletableFuture<Reader> openReader(Partition partition, long afterStamp) {
+        ReadOptions options = ReadOptions.feed(partition.feed.name())
+                .streams(partition.stream)
+                .firstLayout()
+                .from(Start.afterStamp(afterStamp))
+                .via(nodeAddress)
+                .bufferBytes(READER_BYTES);
+        return client.openReader(options).thenApply(reader -> {
+            if (reader.feed().identity() != partition.feed.identity()) {
+                reader.close();
+                throw new BraidException(ErrorCode.CURSOR_FOREIGN, "The feed was dropped, and another has its name.");
+            }
+            return reader;
+        });
+    }
+
+    private void endTurns() {
+        long turnBegan = loop.nowMicros() - TURN_MICROS;
+        for (Partition partition : partitions.values()) {
+            for (Window window : turnedAway > 0 ? partition.trailing() : List.<Window>of()) {
+                if (window.openedAt < turnBegan && turnedAway-- > 0) {
+                    partition.close(window);
+                }
+            }
+        }
+        turnedAway = 0;
+    }
+}

@@ -1,0 +1,72 @@
+package braid.kafka;
+
+import braid.client.BraidClient;
+import braid.host.Loop;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.model.Feed;
+import braid.protocol.KafkaProtocol.FindOffset;
+import braid.protocol.KafkaProtocol.Goal;
+import braid.protocol.KafkaProtocol.Offset;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** One identity's way into the cluster. Whatever a connection asks for, it asks through its caller. */
+final class Caller {
+    /** A feed may be dropped, and another made with its name. A table is for good. */
+    private static final long FEED_MICROS = 1_000_000;
+
+    private record Known(Feed feed, long at) {}
+
+    final BraidClient client;
+    final Outbox outbox;
+
+    private final Loop loop;
+    private final Map<String, Known> topics = new HashMap<>();
+
+    Caller(Loop loop, BraidClient client) {
+        this.loop = loop;
+        this.client = client;
+        this.outbox = new Outbox(loop, client);
+    }
+
+    static boolean isTopic(Feed feed) {
+        return feed.prefixes().isEmpty();
+    }
+
+    static int partitionsOf(Feed feed) {
+        return feed.layouts().get(0).streams();
+    }
+
+    /** Finds the feed behind a topic. */
+    CompletableFuture<Feed> topic(String name) {
+        Known known = topics.get(name);
+        if (known != null && (known.feed.isTable() || loop.nowMicros() - known.at < FEED_MICROS)) {
+            return CompletableFuture.completedFuture(known.feed);
+        }
+        topics.remove(name);
+        return client.describe(name).thenApply(feed -> {
+            if (!isTopic(feed)) {
+                throw new BraidException(
+                        ErrorCode.INVALID_ARGUMENT, "'" + name + "' is a prefix feed, which has no Kafka topic.");
+            }
+            topics.put(name, new Known(feed, loop.nowMicros()));
+            return feed;
+        });
+    }
+
+    /** Finds the feed behind a topic that has this partition. */
+    CompletableFuture<Feed> topic(String name, int partition) {
+        return topic(name).thenApply(feed -> {
+            if (partition < 0 || partition >= partitionsOf(feed)) {
+                throw new BraidException(ErrorCode.NOT_FOUND, "Topic " + name + " has no partition " + partition + ".");
+            }
+            return feed;
+        });
+    }
+
+    CompletableFuture<Offset> offset(Feed feed, int partition, Goal goal, long given) {
+        return client.call(new FindOffset(feed.id(), partition, goal, given));
+    }
+}

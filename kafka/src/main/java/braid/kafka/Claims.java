@@ -1,0 +1,61 @@
+package braid.kafka;
+
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.model.Feed;
+import braid.protocol.KafkaProtocol.Goal;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * The partitions that one connection reads. Before the first answer about each, its caller asks the cluster for the
+ * end. So a door that is behind never reports an end below one that the client could have seen elsewhere.
+ */
+final class Claims {
+    /** A feed, and an offset up to which its partition is known to exist. */
+    record Claim(Feed feed, long end) {}
+
+    private final Map<TopicPartition, CompletableFuture<Claim>> byPartition = new HashMap<>();
+
+    /** Returns a claim whose end is at or above an offset, or a refusal. A refusal is given once, then asked again. */
+    CompletableFuture<Claim> of(Call<?> call, TopicPartition name, long offset) {
+        CompletableFuture<Claim> claim = byPartition.get(name);
+        if (claim == null) {
+            claim = call.caller()
+                    .topic(name.topic(), name.partition())
+                    .thenCompose(feed -> confirm(call, feed, name, offset));
+        } else if (claim.isDone() && !claim.isCompletedExceptionally() && isBeyond(call, claim.join(), name, offset)) {
+            claim = confirm(call, claim.join().feed, name, offset);
+        }
+        byPartition.put(name, claim);
+        return claim;
+    }
+
+    void forget(TopicPartition name) {
+        byPartition.remove(name);
+    }
+
+    private static boolean isBeyond(Call<?> call, Claim claim, TopicPartition name, long offset) {
+        return offset > claim.end
+                && offset
+                        > call.broker()
+                                .cache
+                                .partition(claim.feed, name.partition())
+                                .highWatermark();
+    }
+
+    private static CompletableFuture<Claim> confirm(Call<?> call, Feed feed, TopicPartition name, long offset) {
+        return call.caller().offset(feed, name.partition(), Goal.LATEST, 0).thenApply(end -> {
+            if (offset > end.offset()) {
+                // Waiting for it to come into being would skip whatever comes before.
+                throw new BraidException(
+                        ErrorCode.CURSOR_FOREIGN,
+                        "Offset %d is beyond the end, %d. It may be from another cluster, or a feed that was dropped."
+                                .formatted(offset, end.offset()));
+            }
+            return new Claim(feed, end.offset());
+        });
+    }
+}

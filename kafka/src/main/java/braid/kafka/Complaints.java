@@ -1,0 +1,29 @@
+package braid.kafka;
+
+import braid.host.Loop;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Logs why clients were refused, since most Kafka errors carry no text. A client that keeps trying fills no disk. */
+final class Complaints {
+    private static final Logger LOG = LoggerFactory.getLogger(KafkaDoor.class);
+    private static final long PERIOD_MICROS = 10_000_000;
+    private static final int LINES_A_PERIOD = 20;
+
+    private final Loop loop;
+    private long period;
+    private int lines;
+
+    Complaints(Loop loop) {
+        this.loop = loop;
+    }
+
+    void log(Connection connection, String what) {
+        long now = loop.nowMicros() / PERIOD_MICROS;
+        lines = now == period ? lines + 1 : 1;
+        period = now;
+        if (lines <= LINES_A_PERIOD) {
+            LOG.warn("The Kafka client at {} {}", connection.host(), what);
+        }
+    }
+}

@@ -1,0 +1,171 @@
+package braid.kafka;
+
+import braid.link.Futures;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One client's connection. Requests take effect and are answered in the order in which they came. The next one starts
+ * when the last is answered, or has said that its place in that order is safe.
+ */
+final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
+    private static final int REQUEST_BYTES = 8 << 20;
+
+    /** With this much unanswered, the socket is left unread. */
+    private static final int BACKLOG_BYTES = 8 << 20;
+
+    private static final int REQUEST_OVERHEAD_BYTES = 8 << 10;
+
+    private static final class Exchange {
+        final RequestHeader header;
+        final int weight;
+        boolean wantsReply = true;
+
+        @Nullable
+        ApiMessage reply;
+
+        Exchange(RequestHeader header, int weight) {
+            this.header = header;
+            this.weight = weight;
+        }
+    }
+
+    final Claims claims = new Claims();
+
+    /** The id with which a consumer was told to join its group, until it does. */
+    String offeredMemberId = "";
+
+    private final Broker broker;
+    private final SocketChannel channel;
+    private final String host;
+    private final ArrayDeque<ByteBuffer> waiting = new ArrayDeque<>();
+    private final ArrayDeque<Exchange> started = new ArrayDeque<>();
+    private @Nullable Exchange exclusive;
+    private long backlogBytes;
+    private boolean advancing;
+
+    Connection(Broker broker, SocketChannel channel) {
+        this.broker = broker;
+        this.channel = channel;
+        this.host = channel.remoteAddress().getHostString();
+        channel.pipeline().addLast(new LengthFieldBasedFrameDecoder(REQUEST_BYTES, 0, 4, 0, 4), this);
+    }
+
+    String host() {
+        return host;
+    }
+
+    boolean isOpen() {
+        return channel.isActive();
+    }
+
+    /** Lets the next request start before the present one is answered. */
+    void letNextStart() {
+        exclusive = null;
+        advance();
+    }
+
+    /** Leaves the present request unanswered, as its sender expects. */
+    void skipReply() {
+        started.getLast().wantsReply = false;
+    }
+
+    void drop(String why) {
+        if (channel.isOpen()) {
+            broker.complaints.log(this, "was disconnected: " + why);
+            var unused = channel.close();
+        }
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+        waiting.add(ByteBuffer.wrap(ByteBufUtil.getBytes(frame)));
+        backlogBytes += frame.readableBytes() + REQUEST_OVERHEAD_BYTES;
+        advance();
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        advance();
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        broker.forget(this);
+        advance();
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (cause instanceof IOException) {
+            var unused = channel.close();
+        } else {
+            drop(cause.toString());
+        }
+    }
+
+    /** Requests that came before the end of the connection still count: with acks=0 a producer waits for nothing. */
+    private void advance() {
+        if (advancing) {
+            return;
+        }
+        advancing = true;
+        try {
+            sendReplies();
+            while (exclusive == null && !waiting.isEmpty() && (channel.isWritable() || !isOpen())) {
+                start(waiting.remove());
+                sendReplies();
+            }
+            channel.config().setAutoRead(backlogBytes < BACKLOG_BYTES);
+        } catch (RuntimeException malformed) {
+            waiting.clear();
+            drop(malformed.toString());
+        } finally {
+            advancing = false;
+        }
+    }
+
+    private void start(ByteBuffer frame) {
+        Exchange exchange = new Exchange(RequestHeader.parse(frame), frame.capacity() + REQUEST_OVERHEAD_BYTES);
+        started.add(exchange);
+        exclusive = exchange;
+        CompletableFuture<? extends ApiMessage> answer = broker.apis.answer(broker, this, exchange.header, frame);
+        var unused = answer.whenComplete((reply, failure) -> {
+            if (failure != null) {
+                drop(Futures.cause(failure).toString());
+                return;
+            }
+            exchange.reply = reply;
+            exclusive = exclusive == exchange ? null : exclusive;
+            advance();
+        });
+    }
+
+    private void sendReplies() {
+        boolean written = false;
+        for (Exchange next = started.peek(); next != null && next.reply != null; next = started.peek()) {
+            started.remove();
+            backlogBytes -= next.weight;
+            if (next.wantsReply && isOpen()) {
+                // A client that does not know which versions it may use can read only version 0.
+                short version = broker.apis.knows(next.header) ? next.header.apiVersion() : 0;
+                ReplyWriter.write(channel, next.header, version, next.reply);
+                written = true;
+            }
+        }
+        if (written) {
+            channel.flush();
+        }
+    }
+}

@@ -1,0 +1,66 @@
+package braid.kafka;
+
+import braid.host.Loop;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.protocol.GroupProtocol.ReadKafkaGroup;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.apache.kafka.common.protocol.Errors;
+
+/** The groups that this door coordinates. One is read when a request names it, and let go when it is empty or moves. */
+final class Coordinator {
+    private final Loop loop;
+    private final Directory directory;
+    private final Map<String, StoredGroup> groups = new LinkedHashMap<>();
+
+    Coordinator(Loop loop, Directory directory) {
+        this.loop = loop;
+        this.directory = directory;
+    }
+
+    /** Answers a request with a group, or with a refusal if this door cannot have it. */
+    <R> CompletableFuture<R> with(
+            Call<?> call, String name, Function<StoredGroup, CompletableFuture<R>> answer, Function<Errors, R> refuse) {
+        return Refusals.orElse(find(call.caller(), name).thenCompose(answer), why -> {
+            if (!why.isRetryable() && why.code() != ErrorCode.FENCED) {
+                call.complain("cannot use group '" + name + "': " + why.getMessage());
+            }
+            return refuse.apply(Refusals.ofGroup(why));
+        });
+    }
+
+    void sweep() {
+        new LinkedHashMap<>(groups).forEach((name, stored) -> {
+            if (stored.hasFailed() || stored.isIdle() || !directory.coordinates(name)) {
+                groups.remove(name, stored);
+                stored.close(elsewhere());
+            } else {
+                stored.group.sweep();
+            }
+        });
+    }
+
+    private CompletableFuture<StoredGroup> find(Caller caller, String name) {
+        StoredGroup known = groups.get(name);
+        if (known != null && !known.hasFailed() && !known.isIdle()) {
+            return CompletableFuture.completedFuture(known);
+        }
+        return directory
+                .refresh()
+                .thenCompose(brokers -> directory.coordinates(name)
+                        ? caller.client.call(new ReadKafkaGroup(name))
+                        : CompletableFuture.failedFuture(elsewhere()))
+                .thenApply(record -> groups.compute(
+                        name,
+                        (key, present) -> present != null && !present.hasFailed() && !present.isOlderThan(record)
+                                ? present
+                                : new StoredGroup(loop, caller.client, name, record)));
+    }
+
+    private static BraidException elsewhere() {
+        return new BraidException(ErrorCode.NOT_LEADER, "Another node coordinates the group.");
+    }
+}

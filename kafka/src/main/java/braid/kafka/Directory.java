@@ -1,0 +1,63 @@
+package braid.kafka;
+
+import braid.client.BraidClient;
+import braid.host.Loop;
+import braid.model.Feed;
+import braid.protocol.KafkaProtocol;
+import braid.protocol.KafkaProtocol.Brokers;
+import braid.protocol.KafkaProtocol.FindBrokers;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Where clients are sent. Doors may disagree for a moment, which costs a retry and never an answer. */
+final class Directory {
+    private static final long FRESH_MICROS = 50_000;
+
+    private final Loop loop;
+    private final BraidClient client;
+    private final int self;
+    private @Nullable CompletableFuture<Brokers> asked;
+    private @Nullable Brokers known;
+    private long askedAt;
+
+    Directory(Loop loop, BraidClient client, int self) {
+        this.loop = loop;
+        this.client = client;
+        this.self = self;
+    }
+
+    static int sectionOf(Feed feed, int stream) {
+        return feed.homes().get(stream) / KafkaProtocol.sectionSize(feed.shards());
+    }
+
+    static KafkaProtocol.Broker coordinatorOf(Brokers brokers, String group) {
+        return brokers.bySection()
+                .get(Math.floorMod(group.hashCode(), brokers.bySection().size()));
+    }
+
+    /** Asks the node, because a client that wants to know has often just lost a broker. */
+    CompletableFuture<Brokers> refresh() {
+        if (asked == null || (asked.isDone() && loop.nowMicros() - askedAt > FRESH_MICROS)) {
+            askedAt = loop.nowMicros();
+            asked = client.call(new FindBrokers()).thenApply(brokers -> {
+                known = brokers;
+                return brokers;
+            });
+        }
+        return asked;
+    }
+
+    boolean isAsking() {
+        return asked != null && !asked.isDone();
+    }
+
+    /** Returns whether the last answer made this door a group's coordinator. */
+    boolean coordinates(String group) {
+        return known != null && coordinatorOf(known, group).node() == self;
+    }
+
+    /** Returns the write path's tick, or 0 while it is not known. */
+    long tickMicros() {
+        return known == null ? 0 : known.tickMicros();
+    }
+}

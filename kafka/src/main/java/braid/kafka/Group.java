@@ -1,0 +1,332 @@
+package braid.kafka;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import braid.host.Loop;
+import braid.kafka.Generation.Seat;
+import braid.kafka.Member.Profile;
+import braid.link.Futures;
+import braid.wire.Bytes;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.JoinGroupResponseData.JoinGroupResponseMember;
+import org.apache.kafka.common.message.SyncGroupResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The members of one group, under Kafka's classic protocol: all of them join, one of them assigns the partitions, and
+ * each asks for its share.
+ *
+ * <pre>
+ * EMPTY, ASSIGNING or STABLE -> JOINING    a consumer joins, leaves or falls silent
+ * JOINING   -> ASSIGNING                   all have joined again, or the rest are dropped at the deadline
+ * JOINING   -> EMPTY                       nobody is left
+ * ASSIGNING -> STABLE                      the leader's assignment is stored
+ * </pre>
+ */
+final class Group {
+    /** Workers that start together share one rebalance. */
+    private static final long GATHER_MICROS = 300_000;
+
+    private static final int MAX_MEMBERS = 4096;
+
+    enum Phase {
+        EMPTY("Empty"),
+        JOINING("PreparingRebalance"),
+        ASSIGNING("CompletingRebalance"),
+        STABLE("Stable");
+
+        final String kafkaName;
+
+        Phase(String kafkaName) {
+            this.kafkaName = kafkaName;
+        }
+    }
+
+    private final Loop loop;
+    private final Function<Generation, CompletableFuture<Void>> store;
+    private final Map<String, Member> members = new LinkedHashMap<>();
+    private Phase phase;
+    private long phaseBegan;
+    private long gatherUntil;
+    private int generation;
+    private String protocolType;
+    private String protocol;
+    private String leader;
+
+    Group(Loop loop, Generation last, Function<Generation, CompletableFuture<Void>> store) {
+        this.loop = loop;
+        this.store = store;
+        this.generation = last.number();
+        this.protocolType = last.protocolType();
+        this.protocol = last.protocol();
+        this.leader = last.leader();
+        for (Seat seat : last.seats()) {
+            Member member = new Member(seat.profile(), loop.nowMicros());
+            member.assignment = seat.assignment();
+            members.put(member.id(), member);
+        }
+        this.phase = members.isEmpty() ? Phase.EMPTY : Phase.STABLE;
+    }
+
+    Phase phase() {
+        return phase;
+    }
+
+    String protocolType() {
+        return protocolType;
+    }
+
+    String protocol() {
+        return protocol;
+    }
+
+    Collection<Member> members() {
+        return members.values();
+    }
+
+    /** Takes in a consumer. Unless it {@code isNew}, its id must be a member's. */
+    CompletableFuture<JoinGroupResponseData> join(Profile profile, String type, boolean isNew) {
+        Member member =
+                isNew && profile.instance() != null ? withInstance(profile.instance()) : members.get(profile.id());
+        Errors error = isNew ? Errors.NONE : identify(profile.id(), profile.instance());
+        if (error == Errors.NONE && !fitsIn(profile, type, member)) {
+            error = Errors.INCONSISTENT_GROUP_PROTOCOL;
+        }
+        if (error == Errors.NONE && member == null && members.size() >= MAX_MEMBERS) {
+            error = Errors.GROUP_MAX_SIZE_REACHED;
+        }
+        if (error != Errors.NONE) {
+            return completedFuture(Member.joinRefusal(profile.id(), error));
+        }
+
+        boolean restarted = member != null && !member.id().equals(profile.id());
+        Member joiner = new Member(profile, loop.nowMicros());
+        if (member != null) {
+            joiner.assignment = member.assignment;
+            members.remove(member.id());
+            member.refuse(restarted ? Errors.FENCED_INSTANCE_ID : Errors.REBALANCE_IN_PROGRESS);
+        }
+        members.put(profile.id(), joiner);
+        protocolType = type;
+        CompletableFuture<JoinGroupResponseData> answer = new CompletableFuture<>();
+        joiner.joining = answer;
+        if (restarted && phase == Phase.STABLE && profile.metadataFor(protocol).isPresent()) {
+            // The answer names the leader by its old id, so even a restarted leader only asks for its share.
+            saveThen(() -> joiner.answerJoin(joined(joiner)));
+        } else {
+            rebalance();
+        }
+        return answer;
+    }
+
+    CompletableFuture<SyncGroupResponseData> sync(
+            String id, @Nullable String instance, int ofGeneration, Map<String, Bytes> assignments) {
+        Errors error = heartbeat(id, instance, ofGeneration);
+        Member member = members.get(id);
+        if (error != Errors.NONE || member == null) {
+            return completedFuture(Member.syncRefusal(error));
+        }
+        if (phase == Phase.STABLE) {
+            return completedFuture(synced(member));
+        }
+        member.refuse(Errors.REBALANCE_IN_PROGRESS);
+        CompletableFuture<SyncGroupResponseData> answer = new CompletableFuture<>();
+        member.syncing = answer;
+        if (id.equals(leader)) {
+            members.values().forEach(each -> each.assignment = assignments.getOrDefault(each.id(), Bytes.EMPTY));
+            saveThen(() -> {
+                phase = Phase.STABLE;
+                for (Member each : List.copyOf(members.values())) {
+                    each.heardAt = loop.nowMicros();
+                    each.answerSync(synced(each));
+                }
+            });
+        }
+        return answer;
+    }
+
+    Errors heartbeat(String id, @Nullable String instance, int ofGeneration) {
+        Errors error = hear(id, instance, ofGeneration);
+        return error == Errors.NONE && phase == Phase.JOINING ? Errors.REBALANCE_IN_PROGRESS : error;
+    }
+
+    /** A consumer commits just before it joins again, and one that is no member may commit to an empty group. */
+    Errors mayCommit(String id, @Nullable String instance, int ofGeneration) {
+        if (ofGeneration < 0 && phase == Phase.EMPTY) {
+            return Errors.NONE;
+        }
+        Errors error = hear(id, instance, ofGeneration);
+        return error == Errors.NONE && phase == Phase.ASSIGNING ? Errors.REBALANCE_IN_PROGRESS : error;
+    }
+
+    Errors leave(String id, @Nullable String instance) {
+        Member member = id.isEmpty() && instance != null ? withInstance(instance) : members.get(id);
+        Errors error = identify(member == null ? id : member.id(), instance);
+        if (error == Errors.NONE && member != null) {
+            remove(member);
+            rebalance();
+        }
+        return error;
+    }
+
+    /** Drops the consumers that are silent, or have held up a rebalance for too long. */
+    void sweep() {
+        long now = loop.nowMicros();
+        int patience = members.values().stream()
+                .mapToInt(member -> member.profile.rebalanceMillis())
+                .max()
+                .orElse(0);
+        boolean overdue = phase != Phase.STABLE && now - phaseBegan > patience * 1000L;
+        List<Member> gone = members.values().stream()
+                .filter(member ->
+                        member.hasTimedOut(now) || (overdue && member.joining == null && member.syncing == null))
+                .toList();
+        gone.forEach(this::remove);
+        if (!gone.isEmpty()) {
+            rebalance();
+        }
+    }
+
+    void close(Errors why) {
+        List.copyOf(members.values()).forEach(member -> member.refuse(why));
+    }
+
+    private Errors hear(String id, @Nullable String instance, int ofGeneration) {
+        Errors error = identify(id, instance);
+        Member member = members.get(id);
+        if (error != Errors.NONE || member == null) {
+            return error;
+        }
+        member.heardAt = loop.nowMicros();
+        return ofGeneration == generation ? Errors.NONE : Errors.ILLEGAL_GENERATION;
+    }
+
+    private Errors identify(String id, @Nullable String instance) {
+        Member holder = instance == null ? null : withInstance(instance);
+        if (holder != null && !holder.id().equals(id)) {
+            return Errors.FENCED_INSTANCE_ID;
+        }
+        return members.containsKey(id) ? Errors.NONE : Errors.UNKNOWN_MEMBER_ID;
+    }
+
+    private @Nullable Member withInstance(String instance) {
+        return members.values().stream()
+                .filter(member -> instance.equals(member.profile.instance()))
+                .findAny()
+                .orElse(null);
+    }
+
+    /** Returns whether a consumer knows a protocol that all the others know. */
+    private boolean fitsIn(Profile profile, String type, @Nullable Member replaced) {
+        List<Member> others =
+                members.values().stream().filter(member -> member != replaced).toList();
+        return !type.isEmpty()
+                && (others.isEmpty() || type.equals(protocolType))
+                && commonProtocol(profile, others) != null;
+    }
+
+    private static @Nullable String commonProtocol(Profile preferring, Collection<Member> with) {
+        return preferring.protocols().stream()
+                .map(Member.Protocol::name)
+                .filter(name -> with.stream()
+                        .allMatch(member -> member.profile.metadataFor(name).isPresent()))
+                .findFirst()
+                .orElse(null);
+    }
+
+    private void remove(Member member) {
+        members.remove(member.id());
+        member.refuse(Errors.UNKNOWN_MEMBER_ID);
+    }
+
+    private void rebalance() {
+        if (phase == Phase.EMPTY) {
+            gatherUntil = loop.nowMicros() + GATHER_MICROS;
+            loop.schedule(GATHER_MICROS, this::finishJoining);
+        }
+        if (phase != Phase.JOINING) {
+            enter(Phase.JOINING);
+            List.copyOf(members.values())
+                    .forEach(member -> member.answerSync(Member.syncRefusal(Errors.REBALANCE_IN_PROGRESS)));
+        }
+        finishJoining();
+    }
+
+    private void finishJoining() {
+        if (phase != Phase.JOINING
+                || loop.nowMicros() < gatherUntil
+                || members.values().stream().anyMatch(member -> member.joining == null)) {
+            return;
+        }
+        generation++;
+        if (members.isEmpty()) {
+            enter(Phase.EMPTY);
+            saveThen(() -> {});
+            return;
+        }
+        enter(Phase.ASSIGNING);
+        Member chosen = members.getOrDefault(leader, members.values().iterator().next());
+        leader = chosen.id();
+        protocol = String.valueOf(commonProtocol(chosen.profile, members.values()));
+        for (Member member : List.copyOf(members.values())) {
+            member.heardAt = loop.nowMicros();
+            member.answerJoin(joined(member));
+        }
+    }
+
+    private void enter(Phase next) {
+        phase = next;
+        phaseBegan = loop.nowMicros();
+    }
+
+    /** Stores the generation, and goes on unless a rebalance has begun meanwhile. A failure closes the group. */
+    private void saveThen(Runnable next) {
+        int saved = generation;
+        List<Seat> seats = members.values().stream()
+                .map(member -> new Seat(member.profile, member.assignment))
+                .toList();
+        Futures.whenDone(
+                loop,
+                store.apply(new Generation(generation, protocolType, protocol, leader, seats)),
+                done -> {
+                    if (generation == saved && phase != Phase.JOINING) {
+                        next.run();
+                    }
+                },
+                closing -> {});
+    }
+
+    private JoinGroupResponseData joined(Member member) {
+        JoinGroupResponseData answer = new JoinGroupResponseData()
+                .setGenerationId(generation)
+                .setProtocolType(protocolType)
+                .setProtocolName(protocol)
+                .setLeader(leader)
+                .setMemberId(member.id());
+        for (Member each : member.id().equals(leader) ? members.values() : List.<Member>of()) {
+            answer.members()
+                    .add(new JoinGroupResponseMember()
+                            .setMemberId(each.id())
+                            .setGroupInstanceId(each.profile.instance())
+                            .setMetadata(each.profile
+                                    .metadataFor(protocol)
+                                    .orElseThrow()
+                                    .copy()));
+        }
+        return answer;
+    }
+
+    private SyncGroupResponseData synced(Member member) {
+        return new SyncGroupResponseData()
+                .setProtocolType(protocolType)
+                .setProtocolName(protocol)
+                .setAssignment(member.assignment.copy());
+    }
+}

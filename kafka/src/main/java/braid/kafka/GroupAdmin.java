@@ -1,0 +1,120 @@
+package braid.kafka;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import braid.link.Futures;
+import braid.model.ErrorCode;
+import braid.protocol.GroupProtocol.GroupSummary;
+import braid.protocol.GroupProtocol.Kind;
+import braid.wire.Bytes;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.message.DeleteGroupsRequestData;
+import org.apache.kafka.common.message.DeleteGroupsResponseData;
+import org.apache.kafka.common.message.DeleteGroupsResponseData.DeletableGroupResult;
+import org.apache.kafka.common.message.DescribeGroupsRequestData;
+import org.apache.kafka.common.message.DescribeGroupsResponseData;
+import org.apache.kafka.common.message.DescribeGroupsResponseData.DescribedGroup;
+import org.apache.kafka.common.message.DescribeGroupsResponseData.DescribedGroupMember;
+import org.apache.kafka.common.message.ListGroupsRequestData;
+import org.apache.kafka.common.message.ListGroupsResponseData;
+import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
+import org.apache.kafka.common.protocol.Errors;
+
+/** What {@code kafka-consumer-groups} needs. It sees the groups of Kafka clients, and no native ones. */
+final class GroupAdmin {
+    private static final String CONSUMER = "consumer";
+
+    private GroupAdmin() {}
+
+    /** A client asks every broker, so each lists the groups that it coordinates. */
+    static CompletableFuture<ListGroupsResponseData> list(Call<ListGroupsRequestData> call) {
+        Directory directory = call.broker().directory;
+        List<String> states = call.request().statesFilter();
+        CompletableFuture<ListGroupsResponseData> listed = directory
+                .refresh()
+                .thenCompose(brokers -> call.caller().client.groups().list())
+                .thenApply(groups -> new ListGroupsResponseData()
+                        .setGroups(groups.stream()
+                                .filter(group -> group.kind() == Kind.KAFKA && directory.coordinates(group.name()))
+                                .map(GroupAdmin::listed)
+                                .filter(group -> states.isEmpty()
+                                        || states.stream().anyMatch(group.groupState()::equalsIgnoreCase))
+                                .toList()));
+        return Refusals.orElse(
+                listed,
+                why -> new ListGroupsResponseData()
+                        .setErrorCode((why.isRetryable() ? Errors.COORDINATOR_LOAD_IN_PROGRESS : Refusals.ofGroup(why))
+                                .code()));
+    }
+
+    static CompletableFuture<DescribeGroupsResponseData> describe(Call<DescribeGroupsRequestData> call) {
+        return Futures.all(call.request().groups().stream()
+                        .map(name -> call.broker()
+                                .coordinator
+                                .with(
+                                        call,
+                                        name,
+                                        stored -> completedFuture(described(stored)),
+                                        error -> new DescribedGroup().setErrorCode(error.code()))
+                                .thenApply(group -> group.setGroupId(name)))
+                        .toList())
+                .thenApply(new DescribeGroupsResponseData()::setGroups);
+    }
+
+    static CompletableFuture<DeleteGroupsResponseData> delete(Call<DeleteGroupsRequestData> call) {
+        return Futures.all(call.request().groupsNames().stream()
+                        .map(name -> call.broker()
+                                .coordinator
+                                .with(call, name, stored -> delete(call.caller(), name, stored), error -> error)
+                                .thenApply(error -> new DeletableGroupResult()
+                                        .setGroupId(name)
+                                        .setErrorCode(error.code())))
+                        .toList())
+                .thenApply(results -> {
+                    DeleteGroupsResponseData reply = new DeleteGroupsResponseData();
+                    reply.results().addAll(results);
+                    return reply;
+                });
+    }
+
+    private static CompletableFuture<Errors> delete(Caller caller, String name, StoredGroup stored) {
+        if (stored.group.phase() != Group.Phase.EMPTY) {
+            return completedFuture(Errors.NON_EMPTY_GROUP);
+        }
+        return Refusals.orElse(
+                caller.client.groups().drop(name).thenApply(dropped -> Errors.NONE),
+                why -> why.code() == ErrorCode.CONFLICT ? Errors.NON_EMPTY_GROUP : Refusals.ofGroup(why));
+    }
+
+    private static ListedGroup listed(GroupSummary group) {
+        return new ListedGroup()
+                .setGroupId(group.name())
+                .setProtocolType(CONSUMER)
+                .setGroupState((group.workers().isEmpty() ? Group.Phase.EMPTY : Group.Phase.STABLE).kafkaName);
+    }
+
+    private static DescribedGroup described(StoredGroup stored) {
+        Group group = stored.group;
+        boolean stable = group.phase() == Group.Phase.STABLE;
+        DescribedGroup described = new DescribedGroup()
+                .setGroupState(stored.exists() || !stored.isIdle() ? group.phase().kafkaName : "Dead")
+                .setProtocolType(group.protocolType())
+                .setProtocolData(stable ? group.protocol() : "");
+        for (Member member : group.members()) {
+            described
+                    .members()
+                    .add(new DescribedGroupMember()
+                            .setMemberId(member.id())
+                            .setGroupInstanceId(member.profile.instance())
+                            .setClientId(member.profile.clientId())
+                            .setClientHost("/" + member.profile.host())
+                            .setMemberMetadata(member.profile
+                                    .metadataFor(group.protocol())
+                                    .orElse(Bytes.EMPTY)
+                                    .copy())
+                            .setMemberAssignment((stable ? member.assignment : Bytes.EMPTY).copy()));
+        }
+        return described;
+    }
+}

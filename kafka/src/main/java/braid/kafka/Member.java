@@ -1,0 +1,91 @@
+package braid.kafka;
+
+import braid.wire.Bytes;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.SyncGroupResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/** One consumer of a group. */
+final class Member {
+    /** A way of assigning partitions that a consumer knows, and what it says for it. Only consumers read that. */
+    record Protocol(String name, Bytes metadata) {}
+
+    /**
+     * What a consumer says when it joins.
+     *
+     * @param instance its {@code group.instance.id}, under which it can restart without a rebalance
+     */
+    record Profile(
+            String id,
+            @Nullable String instance,
+            String clientId,
+            String host,
+            int sessionMillis,
+            int rebalanceMillis,
+            List<Protocol> protocols) {
+        Optional<Bytes> metadataFor(String protocol) {
+            return protocols.stream()
+                    .filter(each -> each.name.equals(protocol))
+                    .map(Protocol::metadata)
+                    .findFirst();
+        }
+    }
+
+    Profile profile;
+    Bytes assignment = Bytes.EMPTY;
+    long heardAt;
+
+    @Nullable
+    CompletableFuture<JoinGroupResponseData> joining;
+
+    @Nullable
+    CompletableFuture<SyncGroupResponseData> syncing;
+
+    Member(Profile profile, long now) {
+        this.profile = profile;
+        this.heardAt = now;
+    }
+
+    static JoinGroupResponseData joinRefusal(String id, Errors why) {
+        return new JoinGroupResponseData().setMemberId(id).setErrorCode(why.code());
+    }
+
+    static SyncGroupResponseData syncRefusal(Errors why) {
+        return new SyncGroupResponseData().setErrorCode(why.code());
+    }
+
+    String id() {
+        return profile.id;
+    }
+
+    /** A consumer sends no heartbeats while it waits for an answer. */
+    boolean hasTimedOut(long now) {
+        return joining == null && syncing == null && now - heardAt > profile.sessionMillis * 1000L;
+    }
+
+    void answerJoin(JoinGroupResponseData answer) {
+        CompletableFuture<JoinGroupResponseData> waiting = joining;
+        joining = null;
+        if (waiting != null) {
+            waiting.complete(answer);
+        }
+    }
+
+    void answerSync(SyncGroupResponseData answer) {
+        CompletableFuture<SyncGroupResponseData> waiting = syncing;
+        syncing = null;
+        if (waiting != null) {
+            waiting.complete(answer);
+        }
+    }
+
+    /** Ends whatever the consumer waits for. */
+    void refuse(Errors why) {
+        answerJoin(joinRefusal(id(), why));
+        answerSync(syncRefusal(why));
+    }
+}

@@ -1,0 +1,138 @@
+package braid.kafka;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import braid.host.real.Address;
+import braid.kafka.Member.Profile;
+import braid.kafka.Member.Protocol;
+import braid.wire.Bytes;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.HeartbeatResponseData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
+import org.apache.kafka.common.message.LeaveGroupResponseData;
+import org.apache.kafka.common.message.LeaveGroupResponseData.MemberResponse;
+import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.message.SyncGroupResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
+import org.apache.kafka.common.requests.JoinGroupRequest;
+
+/** The requests by which consumers find their {@link Group}, and come and go. */
+final class Membership {
+    private static final int MIN_SESSION_MILLIS = 1000;
+    private static final int MAX_SESSION_MILLIS = 1_800_000;
+
+    private Membership() {}
+
+    static CompletableFuture<FindCoordinatorResponseData> findCoordinator(Call<FindCoordinatorRequestData> call) {
+        FindCoordinatorResponseData reply = new FindCoordinatorResponseData();
+        if (call.request().keyType() != CoordinatorType.GROUP.id()) {
+            call.complain("has a transactional.id, and Braid has no transactions.");
+            return completedFuture(reply.setErrorCode(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED.code())
+                    .setErrorMessage("Braid has no transactions."));
+        }
+        return call.broker().directory.refresh().thenApply(brokers -> {
+            var coordinator = Directory.coordinatorOf(brokers, call.request().key());
+            Address address = Address.parse(coordinator.address());
+            return reply.setNodeId(coordinator.node()).setHost(address.host()).setPort(address.port());
+        });
+    }
+
+    static CompletableFuture<JoinGroupResponseData> join(Call<JoinGroupRequestData> call) {
+        JoinGroupRequestData request = call.request();
+        if (request.sessionTimeoutMs() < MIN_SESSION_MILLIS || request.sessionTimeoutMs() > MAX_SESSION_MILLIS) {
+            return completedFuture(Member.joinRefusal(request.memberId(), Errors.INVALID_SESSION_TIMEOUT));
+        }
+        boolean hasId = !request.memberId().isEmpty();
+        String id = hasId ? request.memberId() : call.header().clientId() + "-" + UUID.randomUUID();
+        if (!hasId && JoinGroupRequest.requiresKnownMemberId(request, call.version())) {
+            // Were its first join to time out, a consumer with no id would leave a ghost behind with each try.
+            call.connection().offeredMemberId = id;
+            return completedFuture(Member.joinRefusal(id, Errors.MEMBER_ID_REQUIRED));
+        }
+        boolean isNew = !hasId || id.equals(call.connection().offeredMemberId);
+        call.connection().offeredMemberId = isNew ? "" : call.connection().offeredMemberId;
+        Profile profile = new Profile(
+                id,
+                request.groupInstanceId(),
+                call.header().clientId(),
+                call.connection().host(),
+                request.sessionTimeoutMs(),
+                request.rebalanceTimeoutMs() < 0 ? request.sessionTimeoutMs() : request.rebalanceTimeoutMs(),
+                request.protocols().stream()
+                        .map(protocol -> new Protocol(protocol.name(), Bytes.of(protocol.metadata())))
+                        .toList());
+        return call.broker()
+                .coordinator
+                .with(
+                        call,
+                        request.groupId(),
+                        stored -> stored.group.join(profile, request.protocolType(), isNew),
+                        error -> Member.joinRefusal(request.memberId(), error));
+    }
+
+    static CompletableFuture<SyncGroupResponseData> sync(Call<SyncGroupRequestData> call) {
+        SyncGroupRequestData request = call.request();
+        Map<String, Bytes> assignments = new HashMap<>();
+        request.assignments().forEach(each -> assignments.put(each.memberId(), Bytes.of(each.assignment())));
+        return call.broker()
+                .coordinator
+                .with(
+                        call,
+                        request.groupId(),
+                        stored -> stored.group.sync(
+                                request.memberId(), request.groupInstanceId(), request.generationId(), assignments),
+                        Member::syncRefusal);
+    }
+
+    static CompletableFuture<HeartbeatResponseData> heartbeat(Call<HeartbeatRequestData> call) {
+        HeartbeatRequestData request = call.request();
+        Function<Errors, HeartbeatResponseData> reply = error -> new HeartbeatResponseData().setErrorCode(error.code());
+        return call.broker()
+                .coordinator
+                .with(
+                        call,
+                        request.groupId(),
+                        stored -> completedFuture(reply.apply(stored.group.heartbeat(
+                                request.memberId(), request.groupInstanceId(), request.generationId()))),
+                        reply);
+    }
+
+    static CompletableFuture<LeaveGroupResponseData> leave(Call<LeaveGroupRequestData> call) {
+        return call.broker()
+                .coordinator
+                .with(
+                        call,
+                        call.request().groupId(),
+                        stored -> {
+                            LeaveGroupResponseData reply = leave(call.request(), stored.group);
+                            return stored.settle().thenApply(done -> reply);
+                        },
+                        error -> new LeaveGroupResponseData().setErrorCode(error.code()));
+    }
+
+    /** Early versions name one member, and later ones a list. */
+    private static LeaveGroupResponseData leave(LeaveGroupRequestData request, Group group) {
+        LeaveGroupResponseData reply = new LeaveGroupResponseData();
+        if (request.members().isEmpty()) {
+            return reply.setErrorCode(group.leave(request.memberId(), null).code());
+        }
+        request.members()
+                .forEach(member -> reply.members()
+                        .add(new MemberResponse()
+                                .setMemberId(member.memberId())
+                                .setGroupInstanceId(member.groupInstanceId())
+                                .setErrorCode(group.leave(member.memberId(), member.groupInstanceId())
+                                        .code())));
+        return reply;
+    }
+}

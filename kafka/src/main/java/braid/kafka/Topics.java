@@ -1,0 +1,134 @@
+package braid.kafka;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import braid.host.real.Address;
+import braid.link.Futures;
+import braid.model.Feed;
+import braid.protocol.KafkaProtocol;
+import braid.protocol.KafkaProtocol.Brokers;
+import braid.protocol.KafkaProtocol.Goal;
+import braid.protocol.KafkaProtocol.Offset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntUnaryOperator;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsTopicResponse;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+
+/** Says which topics there are, who serves their partitions, and where those begin and end. */
+final class Topics {
+    private Topics() {}
+
+    static CompletableFuture<MetadataResponseData> metadata(Call<MetadataRequestData> call) {
+        return call.broker().directory.refresh().thenCompose(brokers -> {
+            MetadataResponseData reply = new MetadataResponseData()
+                    .setClusterId(Long.toHexString(brokers.cluster()))
+                    .setControllerId(brokers.bySection().get(0).node());
+            for (KafkaProtocol.Broker broker :
+                    brokers.bySection().stream().distinct().toList()) {
+                Address address = Address.parse(broker.address());
+                reply.brokers()
+                        .add(new MetadataResponseBroker()
+                                .setNodeId(broker.node())
+                                .setHost(address.host())
+                                .setPort(address.port()));
+            }
+            return topics(call, brokers).thenApply(topics -> {
+                reply.topics().addAll(topics);
+                return reply;
+            });
+        });
+    }
+
+    static CompletableFuture<ListOffsetsResponseData> listOffsets(Call<ListOffsetsRequestData> call) {
+        List<CompletableFuture<ListOffsetsTopicResponse>> topics = new ArrayList<>();
+        for (var topic : call.request().topics()) {
+            topics.add(Futures.all(topic.partitions().stream()
+                            .map(asked -> offset(call.caller(), topic.name(), asked))
+                            .toList())
+                    .thenApply(new ListOffsetsTopicResponse().setName(topic.name())::setPartitions));
+        }
+        return Futures.all(topics).thenApply(new ListOffsetsResponseData()::setTopics);
+    }
+
+    /** Asking for a topic never creates it: a table is for good, and consumers with a misspelt name ask too. */
+    private static CompletableFuture<List<MetadataResponseTopic>> topics(
+            Call<MetadataRequestData> call, Brokers brokers) {
+        List<MetadataRequestTopic> asked = call.request().topics();
+        if (asked == null || (asked.isEmpty() && call.version() == 0)) {
+            return call.caller()
+                    .client
+                    .admin()
+                    .list()
+                    .thenApply(feeds -> feeds.stream()
+                            .filter(Caller::isTopic)
+                            .map(feed -> describe(feed, brokers))
+                            .toList());
+        }
+        return Futures.all(asked.stream()
+                .map(MetadataRequestTopic::name)
+                .distinct()
+                .map(name -> topic(call.caller(), name, brokers))
+                .toList());
+    }
+
+    private static CompletableFuture<MetadataResponseTopic> topic(Caller caller, String name, Brokers brokers) {
+        if (Production.isHeartbeat(name)) {
+            return completedFuture(describe(name, 1, brokers, partition -> 0));
+        }
+        return Refusals.orElse(
+                caller.topic(name).thenApply(feed -> describe(feed, brokers)),
+                why -> new MetadataResponseTopic()
+                        .setName(name)
+                        .setErrorCode(Refusals.ofTopic(why).code()));
+    }
+
+    private static MetadataResponseTopic describe(Feed feed, Brokers brokers) {
+        return describe(feed.name(), Caller.partitionsOf(feed), brokers, stream -> Directory.sectionOf(feed, stream));
+    }
+
+    /** No leader epoch is given: offsets are never taken back, so clients have no truncation to look for. */
+    private static MetadataResponseTopic describe(
+            String name, int partitions, Brokers brokers, IntUnaryOperator sectionOf) {
+        MetadataResponseTopic topic = new MetadataResponseTopic().setName(name);
+        for (int partition = 0; partition < partitions; partition++) {
+            int leader =
+                    brokers.bySection().get(sectionOf.applyAsInt(partition)).node();
+            topic.partitions()
+                    .add(new MetadataResponsePartition()
+                            .setPartitionIndex(partition)
+                            .setLeaderId(leader)
+                            .setReplicaNodes(List.of(leader))
+                            .setIsrNodes(List.of(leader)));
+        }
+        return topic;
+    }
+
+    private static CompletableFuture<ListOffsetsPartitionResponse> offset(
+            Caller caller, String topic, ListOffsetsPartition asked) {
+        var answer = new ListOffsetsPartitionResponse().setPartitionIndex(asked.partitionIndex());
+        long time = asked.timestamp();
+        if (time < ListOffsetsRequest.EARLIEST_TIMESTAMP) {
+            return completedFuture(answer.setErrorCode(Errors.UNSUPPORTED_VERSION.code()));
+        }
+        Goal goal = time >= 0 ? Goal.TIME : time == ListOffsetsRequest.LATEST_TIMESTAMP ? Goal.LATEST : Goal.EARLIEST;
+        return Refusals.orElse(
+                caller.topic(topic, asked.partitionIndex())
+                        .thenCompose(feed -> caller.offset(feed, asked.partitionIndex(), goal, time))
+                        .thenApply(found -> answer.setOffset(found.offset())
+                                .setTimestamp(goal == Goal.TIME && found.offset() != Offset.NONE ? time : -1)),
+                why -> answer.setErrorCode(Refusals.ofReading(why).code()));
+    }
+}

@@ -1,0 +1,11 @@
+/**
+ * The Kafka door: a feed is a topic, and the streams of its first layout are the partitions.
+ *
+ * <p>A {@code Connection} hands requests to the {@code Apis}. A {@code Fetch} takes batches from the {@code Cache}, a
+ * {@code Production} writes to a table, and the {@code Coordinator} runs consumer groups. The door keeps nothing that
+ * matters, and one loop owns all of it. Depends on the client library, and alone on kafka-clients.
+ */
+@NullMarked
+package braid.kafka;
+
+import org.jspecify.annotations.NullMarked;

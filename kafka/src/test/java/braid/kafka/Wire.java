@@ -1,0 +1,96 @@
+package braid.kafka;
+
+import braid.host.real.Address;
+import braid.wire.Bytes;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.requests.RequestUtils;
+
+/** One connection to one node's door, for what a stock client does only by chance or never. */
+final class Wire implements AutoCloseable {
+    final Socket socket;
+
+    Wire(String address) throws IOException {
+        Address door = Address.parse(address);
+        socket = new Socket(door.host(), door.port());
+        socket.setSoTimeout((int) TestCluster.PATIENCE.toMillis());
+    }
+
+    /** Returns a batch in which each value is written under every one of 20 keys, and so to many shards. */
+    static MemoryRecords batch(long producer, int epoch, int sequence, String value) {
+        SimpleRecord[] records = new SimpleRecord[20];
+        Arrays.setAll(records, i -> new SimpleRecord(bytes("k" + i), bytes(value)));
+        return MemoryRecords.withIdempotentRecords(Compression.NONE, producer, (short) epoch, sequence, records);
+    }
+
+    long newProducer() throws IOException {
+        return ((InitProducerIdResponseData) call(new InitProducerIdRequestData().setTransactionalId(null), 4))
+                .producerId();
+    }
+
+    Errors produce(String topic, MemoryRecords records) throws IOException {
+        ProduceRequestData request = new ProduceRequestData().setAcks((short) -1);
+        request.topicData()
+                .add(new ProduceRequestData.TopicProduceData()
+                        .setName(topic)
+                        .setPartitionData(List.of(new ProduceRequestData.PartitionProduceData().setRecords(records))));
+        var reply = (ProduceResponseData) call(request, 9);
+        return Errors.forCode(
+                reply.responses().iterator().next().partitionResponses().get(0).errorCode());
+    }
+
+    FetchResponseData.PartitionData fetch(String topic, long offset, int maxBytes) throws IOException {
+        var partition =
+                new FetchRequestData.FetchPartition().setFetchOffset(offset).setPartitionMaxBytes(maxBytes);
+        FetchRequestData request = new FetchRequestData()
+                .setMaxWaitMs(30_000)
+                .setMinBytes(1)
+                .setTopics(List.of(
+                        new FetchRequestData.FetchTopic().setTopic(topic).setPartitions(List.of(partition))));
+        return ((FetchResponseData) call(request, 12))
+                .responses()
+                .get(0)
+                .partitions()
+                .get(0);
+    }
+
+    ApiMessage call(ApiMessage request, int version) throws IOException {
+        RequestHeader header = new RequestHeader(ApiKeys.forId(request.apiKey()), (short) version, "test", 7);
+        ByteBuffer body = RequestUtils.serialize(header.data(), header.headerVersion(), request, (short) version);
+        socket.getOutputStream()
+                .write(ByteBuffer.allocate(4 + body.remaining())
+                        .putInt(body.remaining())
+                        .put(body)
+                        .array());
+        DataInputStream in = new DataInputStream(socket.getInputStream());
+        return AbstractResponse.parseResponse(ByteBuffer.wrap(in.readNBytes(in.readInt())), header)
+                .data();
+    }
+
+    @Override
+    public void close() throws IOException {
+        socket.close();
+    }
+
+    private static byte[] bytes(String text) {
+        return Bytes.utf8(text).array();
+    }
+}

@@ -1,0 +1,189 @@
+package braid.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import braid.client.Change;
+import braid.client.ReadOptions;
+import braid.client.Reader;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.errors.TopicExistsException;
+import org.apache.kafka.common.errors.TransactionalIdAuthorizationException;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class WritingTest {
+    @TempDir
+    static Path folder;
+
+    static TestCluster cluster;
+
+    @BeforeAll
+    static void start() {
+        cluster = new TestCluster(folder);
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void keyAlonePlacesAChangeWhicheverPartitionItsProducerChose() throws Exception {
+        cluster.createTable("placed", 4);
+        int partition = cluster.braid
+                .await(cluster.braid.writer().put("placed", "order-17", "native"))
+                .partition();
+        try (var producer = cluster.producer()) {
+            for (int chosen = 0; chosen < 3; chosen++) {
+                producer.send(new ProducerRecord<>("placed", chosen, "order-17", "via " + chosen))
+                        .get();
+            }
+            var delete = new ProducerRecord<String, String>("placed", 3, "order-17", null);
+            delete.headers().add("by", "Zoë".getBytes(UTF_8));
+            producer.send(delete).get();
+        }
+
+        List<Change> changes = new ArrayList<>();
+        try (Reader reader = cluster.braid.reader(
+                ReadOptions.feed("placed").partition(partition).untilNow())) {
+            while (!reader.isFinished()) {
+                var batch = reader.poll(Duration.ofSeconds(1));
+                changes.addAll(batch == null ? List.of() : batch.changes());
+            }
+        }
+        assertThat(changes).map(Change::valueText).containsExactly("native", "via 0", "via 1", "via 2", null);
+        assertThat(changes.get(4).headers().get(0).value().text()).isEqualTo("Zoë");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"none,true,all", "gzip,true,all", "snappy,true,all", "lz4,false,1", "zstd,false,0"})
+    void everyKindOfProducerKeepsAKeyInOrder(String compression, boolean idempotent, String acks) {
+        String table = "kind-" + compression;
+        cluster.createTable(table, 4);
+        try (var producer = cluster.producer(
+                "compression.type", compression, "enable.idempotence", idempotent, "acks", acks, "batch.size", 200)) {
+            IntStream.range(0, 1000).forEach(i -> {
+                var unused = producer.send(new ProducerRecord<>(table, "key", "" + i));
+            });
+        }
+        TestCluster.await("all writes", () -> cluster.readAll(table).size() >= 1000);
+        assertThat(cluster.readAll(table))
+                .map(record -> Integer.valueOf(record.value()))
+                .isEqualTo(IntStream.range(0, 1000).boxed().toList());
+    }
+
+    @Test
+    void batchThatOvertakesAnotherThroughASecondNodeWaitsItsTurn() throws Exception {
+        cluster.createTable("overtaken", 1);
+        try (Wire slow = new Wire(cluster.nodes.kafkaAddress(0));
+                Wire fast = new Wire(cluster.nodes.kafkaAddress(2))) {
+            long producer = slow.newProducer();
+            assertThat(fast.newProducer()).isGreaterThan(producer);
+            for (int sequence = 0; sequence < 80; sequence += 40) {
+                MemoryRecords first = Wire.batch(producer, 0, sequence, "" + sequence);
+                MemoryRecords second = Wire.batch(producer, 0, sequence + 20, "" + (sequence + 20));
+                assertThat(fast.produce("overtaken", second)).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+                assertThat(slow.produce("overtaken", first)).isEqualTo(Errors.NONE);
+                assertThat(fast.produce("overtaken", second)).isEqualTo(Errors.NONE);
+                assertThat(fast.produce("overtaken", first)).isEqualTo(Errors.NONE);
+            }
+        }
+        assertThat(cluster.readAll("overtaken"))
+                .hasSize(80)
+                .filteredOn(record -> record.key().equals("k7"))
+                .map(ConsumerRecord::value)
+                .containsExactly("0", "20", "40", "60");
+    }
+
+    @Test
+    void sequenceNumberUsedForOtherRecordsIsRefusedUntilANewEpoch() throws Exception {
+        cluster.createTable("reused", 1);
+        try (Wire wire = new Wire(cluster.nodes.kafkaAddress(1))) {
+            long producer = wire.newProducer();
+            assertThat(wire.produce("reused", Wire.batch(producer, 0, 0, "a"))).isEqualTo(Errors.NONE);
+            assertThat(wire.produce("reused", Wire.batch(producer, 0, 0, "b"))).isEqualTo(Errors.INVALID_RECORD);
+            assertThat(wire.produce("reused", Wire.batch(producer, 1, 0, "b"))).isEqualTo(Errors.NONE);
+            assertThat(wire.produce("reused", Wire.batch(producer, 0, 20, "late")))
+                    .isNotEqualTo(Errors.NONE);
+        }
+        assertThat(cluster.readAll("reused"))
+                .hasSize(40)
+                .map(ConsumerRecord::value)
+                .containsOnly("a", "b");
+    }
+
+    @Test
+    void refusedRecordsSayWhyAndTheProducerGoesOn() throws Exception {
+        cluster.createTable("strict", 1);
+        cluster.braid.await(cluster.braid.admin().createFeed("view", List.of("strict"), 1));
+        String largest = "x".repeat(1 << 20);
+        try (var producer = cluster.producer("max.request.size", 4 << 20)) {
+            assertThatThrownBy(producer.send(new ProducerRecord<>("strict", "no key"))::get)
+                    .hasMessageContaining("A record has no key");
+            assertThatThrownBy(producer.send(new ProducerRecord<>("view", "k", "v"))::get)
+                    .hasMessageContaining("is a feed");
+            assertThatThrownBy(producer.send(new ProducerRecord<>("strict", "k", largest + "x"))::get)
+                    .hasCauseInstanceOf(RecordTooLargeException.class);
+            producer.send(new ProducerRecord<>("strict", "k", largest)).get();
+        }
+        assertThat(cluster.readAll("view"))
+                .map(record -> record.value().length())
+                .containsExactly(1 << 20);
+    }
+
+    @Test
+    void damagedBatchSavesNothingAndNonsenseEndsOnlyItsOwnConnection() throws Exception {
+        cluster.createTable("damaged", 1);
+        try (Wire wire = new Wire(cluster.nodes.kafkaAddress(0))) {
+            MemoryRecords batch = Wire.batch(wire.newProducer(), 0, 0, "value");
+            batch.buffer().put(batch.sizeInBytes() - 3, (byte) '?');
+            assertThat(wire.produce("damaged", batch)).isEqualTo(Errors.INVALID_RECORD);
+        }
+        for (byte[] nonsense : List.of("GET / HTTP/1.1\r\n\r\n".getBytes(UTF_8), new byte[] {0, 0, 0, 3, 9, 9, 9})) {
+            try (Wire wire = new Wire(cluster.nodes.kafkaAddress(0))) {
+                wire.socket.getOutputStream().write(nonsense);
+                assertThat(wire.socket.getInputStream().read()).isEqualTo(-1);
+            }
+        }
+        assertThat(cluster.readAll("damaged")).isEmpty();
+        assertThat(cluster.nodes.pid(0)).isPresent();
+    }
+
+    @Test
+    void transactionsAreRefusedAtOnce() {
+        try (var producer = cluster.producer("transactional.id", "t")) {
+            assertThatThrownBy(producer::initTransactions).isInstanceOf(TransactionalIdAuthorizationException.class);
+        }
+    }
+
+    @Test
+    void creatingATopicCreatesATableButAskingForOneDoesNot() throws Exception {
+        try (var admin = cluster.admin();
+                var consumer = cluster.consumer()) {
+            List<NewTopic> topic = List.of(new NewTopic("made", 6, (short) 3));
+            admin.createTopics(topic).all().get();
+            assertThatThrownBy(admin.createTopics(topic).all()::get).hasCauseInstanceOf(TopicExistsException.class);
+            assertThat(consumer.partitionsFor("made")).hasSize(6);
+            assertThat(consumer.partitionsFor("misspelt")).isEmpty();
+            assertThat(admin.listTopics().names().get()).contains("made").doesNotContain("misspelt");
+        }
+        assertThat(cluster.braid.await(cluster.braid.describe("made")).isTable())
+                .isTrue();
+    }
+}
