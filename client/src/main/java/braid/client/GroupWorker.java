@@ -1,6 +1,5 @@
 package braid.client;
 
-import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
@@ -148,15 +147,9 @@ public final class GroupWorker implements Source {
         }
     }
 
-    /** Fixing a start may ask every shard, so that is done only if the group turns out to be new. */
     private CompletableFuture<GroupWorker> enter(Opener opener, Described described) {
-        return membership
-                .join(null)
-                .exceptionallyCompose(error -> options.hasStart
-                                && Futures.cause(error) instanceof BraidException no
-                                && no.code() == ErrorCode.NOT_FOUND
-                        ? opener.locateStart(described, List.of()).thenCompose(membership::join)
-                        : CompletableFuture.failedFuture(error))
+        return Groups.makingIfNew(
+                        membership::join, options.hasStart ? () -> opener.locateStart(described, List.of()) : null)
                 .whenComplete((joined, error) -> {
                     if (error != null) {
                         intake.close("worker");

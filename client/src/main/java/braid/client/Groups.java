@@ -2,8 +2,13 @@ package braid.client;
 
 import static java.util.Objects.requireNonNull;
 
+import braid.link.Futures;
+import braid.model.BraidException;
 import braid.model.Cursor;
+import braid.model.ErrorCode;
 import braid.model.Stamps;
+import braid.protocol.GroupProtocol.Advance;
+import braid.protocol.GroupProtocol.Checkpoints;
 import braid.protocol.GroupProtocol.DropGroup;
 import braid.protocol.GroupProtocol.GroupList;
 import braid.protocol.GroupProtocol.GroupStatus;
@@ -13,10 +18,15 @@ import braid.protocol.GroupProtocol.ListGroups;
 import braid.protocol.GroupProtocol.SeekGroup;
 import braid.protocol.GroupProtocol.ShowGroup;
 import braid.protocol.ReadProtocol.Describe;
+import braid.protocol.ReadProtocol.Described;
 import braid.protocol.ReadProtocol.Locate;
+import braid.protocol.ReadProtocol.Located;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Looks at groups and manages them. A seek or a drop, and its preview, is refused while the group has workers. */
 public final class Groups {
@@ -53,6 +63,19 @@ public final class Groups {
         return client.call(new DropGroup(group, true));
     }
 
+    /** Returns a group's checkpoint on every stream, retired ones too. With a start, makes the group if it is new. */
+    public CompletableFuture<List<Cursor>> checkpoints(String group, String feed, @Nullable Start ifNew) {
+        return advance(group, feed, ifNew == null ? null : ifNew.forAllStreams(), List.of());
+    }
+
+    /**
+     * Moves checkpoints forward without being a worker, so with no fencing, and returns them all. Refused for a stream
+     * that a worker holds.
+     */
+    public CompletableFuture<List<Cursor>> commit(String group, String feed, List<Cursor> done) {
+        return advance(group, feed, null, List.copyOf(done));
+    }
+
     /** Reads what a group would get next, with each key in order, and neither joins nor advances it. */
     public CompletableFuture<Source> peek(String group, boolean untilNow) {
         return showNative(group).thenCompose(status -> {
@@ -84,10 +107,34 @@ public final class Groups {
         return showNative(group)
                 .thenCompose(status ->
                         client.call(new Describe(status.group().feeds().get(0))))
-                .thenCompose(described -> to.locate(
-                                described,
-                                edge -> client.call(new Locate(described.feed().id(), List.of(), edge)))
+                .thenCompose(described -> locate(to, described)
                         .thenCompose(at -> client.call(
                                 new SeekGroup(group, described.feed().identity(), at, preview))));
+    }
+
+    private CompletableFuture<Located> locate(Start start, Described described) {
+        return start.locate(
+                described, edge -> client.call(new Locate(described.feed().id(), List.of(), edge)));
+    }
+
+    private CompletableFuture<List<Cursor>> advance(
+            String group, String feed, @Nullable Start ifNew, List<Cursor> done) {
+        return client.call(new Describe(feed))
+                .thenCompose(described -> makingIfNew(
+                        start -> client.call(new Advance(group, described.feed().id(), start, done)),
+                        ifNew == null ? null : () -> locate(ifNew, described)))
+                .thenApply(Checkpoints::cursors);
+    }
+
+    /** Fixing a start may ask every shard, so that is done only if the group turns out to be new. */
+    static <T> CompletableFuture<T> makingIfNew(
+            Function<@Nullable Located, CompletableFuture<T>> request,
+            @Nullable Supplier<CompletableFuture<Located>> start) {
+        return request.apply(null)
+                .exceptionallyCompose(error -> start != null
+                                && Futures.cause(error) instanceof BraidException no
+                                && no.code() == ErrorCode.NOT_FOUND
+                        ? start.get().thenCompose(request)
+                        : CompletableFuture.failedFuture(error));
     }
 }

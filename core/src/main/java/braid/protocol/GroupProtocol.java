@@ -185,6 +185,18 @@ public final class GroupProtocol implements Vocabulary.Protocol {
         public static final Lag NONE = new Lag(0, 0, "");
     }
 
+    /**
+     * Moves checkpoints forward for a consumer that is no member, and keeps hand-offs in order by itself. Refused for a
+     * stream that a worker holds. {@code start} is as in {@link Join}.
+     */
+    @Tag(192)
+    public record Advance(String group, int feed, @Nullable Located start, List<Cursor> done)
+            implements Request<Checkpoints>, ToGroup {}
+
+    /** A group's durable checkpoint on every stream that its feed has ever had. */
+    @Tag(193)
+    public record Checkpoints(List<Cursor> cursors) implements Message {}
+
     @Tag(189)
     public record ReadKafkaGroup(String group) implements Request<KafkaGroup>, ToGroup {}
 

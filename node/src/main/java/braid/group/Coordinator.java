@@ -179,10 +179,7 @@ final class Coordinator {
         if (feed == null || group.kind() == Kind.KAFKA) {
             return group;
         }
-        List<Seat> seats = new ArrayList<>(group.seats());
-        while (seats.size() < feed.homes().size()) {
-            seats.add(Seat.at(group.start()));
-        }
+        List<Seat> seats = group.seatsFor(feed);
         long[] heirs = Sharing.heirs(
                 group.members(), seats.stream().mapToLong(Seat::heir).toArray(), feed.streams());
         for (int stream = 0; stream < heirs.length; stream++) {

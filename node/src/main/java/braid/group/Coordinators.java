@@ -1,9 +1,13 @@
 package braid.group;
 
+import braid.catalog.Catalog;
 import braid.group.CoordinatorProtocol.Forward;
 import braid.group.CoordinatorProtocol.ListInShard;
 import braid.host.Loop;
+import braid.model.Feed;
 import braid.peer.NodeContext;
+import braid.protocol.GroupProtocol.Advance;
+import braid.protocol.GroupProtocol.Checkpoints;
 import braid.protocol.GroupProtocol.DropGroup;
 import braid.protocol.GroupProtocol.GroupList;
 import braid.protocol.GroupProtocol.GroupStatus;
@@ -25,6 +29,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The coordinators on this node: one for each group that has workers or a request, in the shards that it leads. */
@@ -71,6 +76,10 @@ final class Coordinators implements Shards.Observer {
                     .requireFeed(join.feed())
                     .thenCompose(feed -> of(shards.led(shard.id()), name).join(join, feed, forward.caller()));
         }
+        if (request instanceof Advance advance) {
+            return feedOf(advance)
+                    .thenCompose(feed -> advance(of(shards.led(shard.id()), name), advance, feed, forward.caller()));
+        }
         Coordinator coordinator = of(shard, name);
         if (request instanceof Sync sync) {
             return coordinator.sync(sync);
@@ -91,6 +100,29 @@ final class Coordinators implements Shards.Observer {
                     .thenApply(written -> write.value().at(write.value().revision() + 1));
         }
         return show(coordinator);
+    }
+
+    /** A consumer can see a resize before this node's copy of the catalog does. */
+    private CompletableFuture<Feed> feedOf(Advance advance) {
+        Catalog catalog = context.catalog();
+        return catalog.requireFeed(advance.feed())
+                .thenCompose(feed -> advance.done().stream()
+                                .allMatch(done -> done.stream() < feed.homes().size())
+                        ? CompletableFuture.completedFuture(feed)
+                        : catalog.refresh().thenCompose(fresh -> catalog.requireFeed(advance.feed())));
+    }
+
+    private static CompletableFuture<Checkpoints> advance(
+            Coordinator coordinator, Advance advance, Feed feed, String caller) {
+        return coordinator
+                .register
+                .edit(group -> Edits.advance(group, advance, feed, caller))
+                .thenApply(written -> {
+                    GroupRecord group = Edits.existing(coordinator.register.stored(), advance.group());
+                    return new Checkpoints(IntStream.range(0, group.seats().size())
+                            .mapToObj(group::checkpoint)
+                            .toList());
+                });
     }
 
     private interface Outcome {

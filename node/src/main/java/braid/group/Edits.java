@@ -3,11 +3,13 @@ package braid.group;
 import static braid.group.GroupRecord.NOBODY;
 
 import braid.group.GroupRecord.FeedName;
+import braid.group.GroupRecord.Seat;
 import braid.model.BraidException;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.protocol.GroupProtocol;
+import braid.protocol.GroupProtocol.Advance;
 import braid.protocol.GroupProtocol.Join;
 import braid.protocol.GroupProtocol.KafkaGroup;
 import braid.protocol.GroupProtocol.Kind;
@@ -44,13 +46,36 @@ final class Edits {
                         && member.sessionMillis() >= GroupProtocol.MIN_SESSION_MILLIS
                         && member.sessionMillis() <= GroupProtocol.MAX_SESSION_MILLIS,
                 "The worker's id, kind or session timeout is not valid.");
-        GroupRecord group = present != null ? present : create(join, feed, caller);
+        GroupRecord group = present != null ? present : create(join.group(), join.kind(), join.start(), feed, caller);
         checkKind(group, join.group(), join.kind());
         checkFeed(group, join.group(), feed.identity());
         return group.member(member.id()) != null
                 ? group
                 : group.withMembers(Stream.concat(group.members().stream(), Stream.of(member))
                         .toList());
+    }
+
+    static GroupRecord advance(@Nullable GroupRecord present, Advance advance, Feed feed, String caller) {
+        String name = advance.group();
+        GroupRecord group = present != null ? present : create(name, Kind.CHECKPOINTS, advance.start(), feed, caller);
+        checkKind(group, name, Kind.CHECKPOINTS);
+        checkFeed(group, name, feed.identity());
+        List<Seat> seats = group.seatsFor(feed);
+        for (Cursor done : advance.done()) {
+            if (done.feedIdentity() != feed.identity() || done.stream() < 0 || done.stream() >= seats.size()) {
+                throw new BraidException(
+                        ErrorCode.CURSOR_FOREIGN, "A cursor is not from a stream of '" + feed.name() + "'.");
+            }
+            Seat seat = seats.get(done.stream());
+            if (seat.holder() != NOBODY) {
+                throw new BraidException(
+                        ErrorCode.CONFLICT,
+                        "A worker of group '%s' holds stream %d, so only it can commit there."
+                                .formatted(name, done.stream()));
+            }
+            seats.set(done.stream(), seat.position().isBefore(done.position()) ? seat.advancedTo(done) : seat);
+        }
+        return group.withSeats(seats);
     }
 
     static GroupRecord remove(GroupRecord group, long member) {
@@ -129,15 +154,14 @@ final class Edits {
         }
     }
 
-    private static GroupRecord create(Join join, Feed feed, String owner) {
-        Located start = join.start();
+    private static GroupRecord create(String name, Kind kind, @Nullable Located start, Feed feed, String owner) {
         if (start == null) {
             throw new BraidException(
                     ErrorCode.NOT_FOUND,
-                    "Group '" + join.group() + "' is new, so it must say where it starts: earliest, latest or a time.");
+                    "Group '" + name + "' is new, so it must say where it starts: earliest, latest or a time.");
         }
         FeedName named = new FeedName(feed.id(), feed.identity(), feed.name());
-        return new GroupRecord(join.kind(), owner, named, checkStart(start), List.of(), List.of(), KafkaGroup.NONE);
+        return new GroupRecord(kind, owner, named, checkStart(start), List.of(), List.of(), KafkaGroup.NONE);
     }
 
     private static Located checkStart(Located start) {

@@ -1,6 +1,7 @@
 package braid.group;
 
 import braid.model.Cursor;
+import braid.model.Feed;
 import braid.model.Position;
 import braid.protocol.GroupProtocol.GroupSummary;
 import braid.protocol.GroupProtocol.KafkaGroup;
@@ -10,6 +11,7 @@ import braid.protocol.GroupProtocol.KafkaPartition;
 import braid.protocol.GroupProtocol.Kind;
 import braid.protocol.GroupProtocol.Member;
 import braid.protocol.ReadProtocol.Located;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -80,6 +82,15 @@ record GroupRecord(
 
     GroupRecord withSeats(List<Seat> others) {
         return new GroupRecord(kind, owner, feed, start, members, others, kafka);
+    }
+
+    /** Returns a copy of the seats, with new ones for the streams that the feed has gained. */
+    List<Seat> seatsFor(Feed present) {
+        List<Seat> all = new ArrayList<>(seats);
+        while (all.size() < present.homes().size()) {
+            all.add(Seat.at(start));
+        }
+        return all;
     }
 
     GroupRecord movedTo(Located to) {

@@ -7,6 +7,7 @@ import braid.link.Request;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.peer.NodeContext;
+import braid.protocol.GroupProtocol.Advance;
 import braid.protocol.GroupProtocol.DropGroup;
 import braid.protocol.GroupProtocol.GroupList;
 import braid.protocol.GroupProtocol.GroupStatus;
@@ -41,6 +42,7 @@ public final class Groups {
         Groups groups = new Groups(context);
         groups.pass(Join.class);
         groups.pass(Sync.class);
+        groups.pass(Advance.class);
         groups.pass(ReadKafkaGroup.class);
         groups.pass(WriteKafkaGroup.class);
         groups.passAndMeasure(ShowGroup.class);
