@@ -77,13 +77,18 @@ public final class Simulation {
         Operator operator = new Operator(cluster, changes, log);
         scatter(pick(0, 1, 3, 6), stormMicros, operator::reshape);
         scatter(pick(0, 0, 0, 1, 2), stormMicros, operator::changeNodes);
+        // A team must see every change, so it takes part only where retention removes none.
+        List<Turnover> teams = cluster.plan.trims() ? List.of() : List.of(new Turnover(cluster, changes, clients, log));
+        teams.forEach(team -> scatter(pick(0, 3, 10), stormMicros, team::disturb));
         world.runFor(stormMicros);
 
         log.accept("healing");
         faults.heal();
         browsers.forEach(browser -> readers.add(browser.settle()));
+        teams.forEach(Turnover::settle);
         await("every order to be answered", operator::isDone, cluster::toString);
         checkThatAllHeals(traffic, changes);
+        teams.forEach(each -> await("the team to catch up", each.team::isCaughtUp, each.team::toString));
         cluster.verify();
         return new Result(
                 world.fingerprint(),

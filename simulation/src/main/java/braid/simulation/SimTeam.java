@@ -1,0 +1,189 @@
+package braid.simulation;
+
+import static braid.model.Invariants.check;
+
+import braid.client.Batch;
+import braid.client.BraidClient;
+import braid.client.Change;
+import braid.client.CursorStore;
+import braid.client.GroupOptions;
+import braid.client.GroupWorker;
+import braid.client.Start;
+import braid.link.Futures;
+import braid.model.BraidException;
+import braid.model.Cursor;
+import braid.model.ErrorCode;
+import braid.model.Feed;
+import braid.model.Position;
+import braid.simulation.check.TeamLog;
+import braid.simulation.check.Write;
+import braid.testing.SimHost;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** A group whose workers read a feed from its start. With a database of its own it must get each change only once. */
+final class SimTeam {
+    private static final Duration SESSION = Duration.ofSeconds(2);
+
+    final List<Worker> workers = new ArrayList<>();
+    private final SimCluster cluster;
+    private final String name;
+    private final Feed feed;
+    private final @Nullable Database database;
+    private final Set<Write> processed = new HashSet<>();
+    private TeamLog log;
+
+    SimTeam(SimCluster cluster, String name, Feed feed, boolean ownCursors) {
+        this.cluster = cluster;
+        this.name = name;
+        this.feed = feed;
+        this.database = ownCursors ? new Database() : null;
+        this.log = cluster.history.team(name, feed.id());
+    }
+
+    Worker addWorker(UnaryOperator<GroupOptions> choice) {
+        GroupOptions options =
+                GroupOptions.of(name, feed.name()).startingAt(Start.earliest()).sessionTimeout(SESSION);
+        Worker worker = new Worker(choice.apply(database == null ? options : options.ownCursors(database)));
+        workers.add(worker);
+        return worker;
+    }
+
+    /** Empties the database, as if restored from before the first change. The workers must have stopped. */
+    void rewind() {
+        check(database != null && workers.isEmpty(), "Only a stopped team with its own cursors can rewind");
+        processed.clear();
+        database.cursors.replaceAll((stream, cursor) -> new Cursor(feed.identity(), stream, Position.START, 0));
+        log = cluster.history.team(name + " rewound", feed.id());
+    }
+
+    boolean hasProcessed(Write write) {
+        return processed.contains(write);
+    }
+
+    boolean isCaughtUp() {
+        return firstMissing() == null;
+    }
+
+    @Override
+    public String toString() {
+        return name + " with " + workers + " lacks " + firstMissing();
+    }
+
+    private @Nullable Write firstMissing() {
+        return cluster.history.writes().stream()
+                .filter(write ->
+                        write.isAcknowledged() && feed.tables().contains(write.table()) && !processed.contains(write))
+                .findFirst()
+                .orElse(null);
+    }
+
+    final class Worker {
+        final SimHost host = cluster.newHost(name + "-worker");
+        private final BraidClient client = cluster.client(host);
+        private final GroupOptions options;
+        private @Nullable GroupWorker member;
+        private boolean stalled;
+
+        private Worker(GroupOptions options) {
+            this.options = options;
+            join();
+        }
+
+        /** Stops polling, or starts again. The worker stays in its group. */
+        void setStalled(boolean value) {
+            stalled = value;
+            host.loop().execute(this::drain);
+        }
+
+        void crash() {
+            workers.remove(this);
+            host.crash();
+        }
+
+        void leave() {
+            if (member == null || host.isPaused()) {
+                crash();
+                return;
+            }
+            workers.remove(this);
+            stalled = true;
+            Futures.whenDone(host.loop(), member.leave(), left -> host.kill(), refusal -> host.kill());
+        }
+
+        @Override
+        public String toString() {
+            return host.name() + (member == null ? " joining" : " on " + member.streams());
+        }
+
+        private void join() {
+            Futures.whenDone(
+                    host.loop(),
+                    client.joinAsync(options),
+                    joined -> {
+                        member = joined;
+                        joined.onReady(this::drain);
+                    },
+                    refusal -> {
+                        check(refusal.isRetryable(), "A worker was refused for good", refusal.code(), refusal);
+                        join();
+                    });
+        }
+
+        private void drain() {
+            while (member != null && !stalled) {
+                Batch batch = member.poll();
+                if (batch == null) {
+                    return;
+                }
+                if (database == null) {
+                    batch.forEach(this::process);
+                } else if (database.save(batch)) {
+                    batch.forEach(this::process);
+                    reportDone(member, batch.cursor());
+                }
+            }
+        }
+
+        private void process(Change change) {
+            Write write = cluster.identify(change);
+            check(processed.add(write) || database == null, "A fenced database got a change twice", name, write);
+            log.onProcessed(write);
+        }
+
+        private void reportDone(GroupWorker to, Cursor cursor) {
+            try {
+                to.done(cursor);
+            } catch (BraidException refusal) {
+                check(refusal.code() == ErrorCode.FENCED, "Progress was refused", refusal);
+            }
+        }
+    }
+
+    private static final class Database implements CursorStore {
+        private final Map<Integer, Long> epochs = new HashMap<>();
+        private final Map<Integer, Cursor> cursors = new HashMap<>();
+
+        @Override
+        public @Nullable Cursor gained(int stream, long epoch) {
+            epochs.merge(stream, epoch, Math::max);
+            return cursors.get(stream);
+        }
+
+        /** Saves a batch's cursor, unless another worker has taken its stream. */
+        boolean save(Batch batch) {
+            boolean held = epochs.getOrDefault(batch.stream(), 0L) == batch.epoch();
+            if (held) {
+                cursors.put(batch.stream(), batch.cursor());
+            }
+            return held;
+        }
+    }
+}
