@@ -9,9 +9,11 @@ import braid.testing.SimNetwork;
 import braid.testing.World;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -42,8 +44,20 @@ final class Faults {
         EMPTY_DISK,
         OLD_DISK,
         FLIPPED_BIT,
+        DESTROYED_NODE,
         CLIENT_TROUBLE
     }
+
+    /** With one node dead and not yet replaced, restarting a second rightly stops their common shards for good. */
+    private static final Set<Kind> RESTARTS = EnumSet.of(
+            Kind.POWER_CUT,
+            Kind.POWER_CUT_IN_MID_JOB,
+            Kind.POWER_CUT_EVERYWHERE,
+            Kind.KILL,
+            Kind.FAILED_SYNC,
+            Kind.EMPTY_DISK,
+            Kind.OLD_DISK,
+            Kind.FLIPPED_BIT);
 
     private final SimCluster cluster;
     private final World world;
@@ -72,6 +86,9 @@ final class Faults {
         // A run with a few kinds, each many times, reaches states that an even mix of all hardly ever does.
         for (int i = random.nextInt(2, 10); i > 0; i--) {
             kinds.add(cluster.pick(List.of(Kind.values())));
+        }
+        if (kinds.contains(Kind.DESTROYED_NODE) && cluster.plan.replacesNodes()) {
+            kinds.removeAll(RESTARTS);
         }
         longestLog2 = random.nextInt(18, 24);
         takeBackups();
@@ -119,6 +136,10 @@ final class Faults {
         return unlucky;
     }
 
+    private boolean mayDestroy() {
+        return cluster.plan.replacesNodes() && cluster.members().size() > 4 && cluster.isHealthy();
+    }
+
     private void takeBackups() {
         cluster.nodes.forEach(node -> backups.computeIfAbsent(node.name(), name -> new ArrayList<>())
                 .add(node.host.disk().copy()));
@@ -160,6 +181,7 @@ final class Faults {
                 until(
                         () -> log.accept("  in " + disk.flipRandomBit("")),
                         random.nextBoolean() ? node::restart : () -> {});
+            case DESTROYED_NODE -> mayDestroy() ? until(node::destroy, () -> {}) : until(host::pause, host::resume);
             case CLIENT_TROUBLE -> troubleClient(cluster.pick(clients));
         };
     }

@@ -38,6 +38,11 @@ final class SimCluster {
 
     /** What a cluster is made with. */
     record Plan(int nodes, int shards, Policy policy, Tuning tuning) {
+        /** Returns whether a dead node is replaced soon enough for a run to wait for it. */
+        boolean replacesNodes() {
+            return policy.replaceAfter().compareTo(Policy.DEFAULT.replaceAfter()) < 0;
+        }
+
         /** Returns whether retention is short enough to remove anything during a run. */
         boolean trims() {
             return policy.retentionBytes() > 0 || policy.retention().compareTo(Policy.DEFAULT.retention()) < 0;

@@ -3,6 +3,7 @@ package braid.simulation;
 import static java.util.Objects.requireNonNull;
 
 import braid.config.NodeConfig;
+import braid.model.BraidException;
 import braid.node.Node;
 import braid.testing.SimDisk;
 import braid.testing.SimHost;
@@ -23,12 +24,14 @@ final class SimNode {
     private @Nullable Node node;
     private final LongSummaryStatistics clockOffsetsMillis = new LongSummaryStatistics(1, 0, 0, 0);
     private long highestClockMillis;
+    private boolean destroyed;
 
     SimNode(World world, NodeConfig config) {
         this.host = world.host("node" + config.id());
         this.config = config;
         host.onFailure(cause -> {
-            if (!isInjected(cause)) {
+            boolean wasRemoved = leaving && cause instanceof BraidException;
+            if (!wasRemoved && !isInjected(cause)) {
                 world.fail(host.name(), cause);
             }
         });
@@ -63,8 +66,14 @@ final class SimNode {
         });
     }
 
+    void destroy() {
+        leaving = true;
+        destroyed = true;
+        host.crash();
+    }
+
     void startIfDown() {
-        if (!host.isUp()) {
+        if (!host.isUp() && !destroyed) {
             restart();
         }
     }

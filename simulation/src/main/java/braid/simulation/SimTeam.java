@@ -1,6 +1,7 @@
 package braid.simulation;
 
 import static braid.model.Invariants.check;
+import static java.util.Objects.requireNonNull;
 
 import braid.client.Batch;
 import braid.client.BraidClient;
@@ -60,7 +61,9 @@ final class SimTeam {
     void rewind() {
         check(database != null && workers.isEmpty(), "Only a stopped team with its own cursors can rewind");
         processed.clear();
-        database.cursors.replaceAll((stream, cursor) -> new Cursor(feed.identity(), stream, Position.START, 0));
+        requireNonNull(database)
+                .cursors
+                .replaceAll((stream, cursor) -> new Cursor(feed.identity(), stream, Position.START, 0));
         log = cluster.history.team(name + " rewound", feed.id());
     }
 

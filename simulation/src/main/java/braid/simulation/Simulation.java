@@ -143,11 +143,12 @@ public final class Simulation {
 
     /** Sizes are tiny, so that in a thousand writes windows seal, files end, segments turn over and rings overflow. */
     private Plan randomPlan() {
+        Duration replaceAfter = random.nextBoolean() ? Policy.DEFAULT.replaceAfter() : Duration.ofSeconds(pick(1, 3));
         Duration forEver = Policy.DEFAULT.retention();
         Policy policy = switch (random.nextInt(6)) {
-            case 0, 1 -> new Policy(Duration.ofSeconds(pick(1, 3)), 0, Policy.DEFAULT.replaceAfter());
-            case 2 -> new Policy(forEver, pick(8_000, 30_000), Policy.DEFAULT.replaceAfter());
-            default -> Policy.DEFAULT;
+            case 0, 1 -> new Policy(Duration.ofSeconds(pick(1, 3)), 0, replaceAfter);
+            case 2 -> new Policy(forEver, pick(8_000, 30_000), replaceAfter);
+            default -> new Policy(forEver, 0, replaceAfter);
         };
         Tuning tuning =
                 tuning(pick(600, 3_000, 20_000), pick(1, 3, 8), pick(1, 500, 256 << 10), pick(1_000, 20_000, 1 << 20));

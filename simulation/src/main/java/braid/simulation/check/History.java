@@ -155,20 +155,23 @@ public final class History {
     }
 
     static boolean isIn(Write write, Feed feed, View view) {
-        if (!feed.tables().contains(write.table())) {
-            return false;
-        }
-        if (!feed.prefixes().isEmpty()
-                && feed.prefixes().stream().noneMatch(write.key().text()::startsWith)) {
+        boolean wanted = feed.prefixes().isEmpty()
+                || feed.prefixes().stream().anyMatch(write.key().text()::startsWith);
+        return wanted && isInPartitions(write, write.position().stamp(), feed, view);
+    }
+
+    /** Returns whether a write's partition belongs to a view at a stamp. */
+    static boolean isInPartitions(Write write, long stamp, Feed feed, View view) {
+        int partition = PartitionIds.partition(write.partition);
+        if (!feed.tables().contains(write.table())
+                || !(feed.prefixes().isEmpty()
+                        || feed.prefixes().stream()
+                                .anyMatch(prefix -> write.table().partitionOf(Bytes.utf8(prefix)) == partition))) {
             return false;
         }
         if (view.stream() < 0) {
-            return view.stream() == View.WHOLE_FEED
-                    || view.stream() == View.partition(PartitionIds.partition(write.partition));
+            return view.stream() == View.WHOLE_FEED || view.stream() == View.partition(partition);
         }
-        return view.stream()
-                == feed.streamOf(
-                        write.partition,
-                        view.firstLayout() ? 0 : write.position().stamp());
+        return view.stream() == feed.streamOf(write.partition, view.firstLayout() ? 0 : stamp);
     }
 }

@@ -1,6 +1,7 @@
 package braid.simulation.check;
 
 import static braid.simulation.check.Promises.require;
+import static java.util.Objects.requireNonNullElse;
 
 import braid.model.Feed;
 import braid.model.HandOff;
@@ -97,7 +98,7 @@ public final class Reading {
     void verify(Feed feed, List<Write> expected) {
         int next = 0;
         long trimmedStamp = highestStampOfFirst(trimmableAtStart);
-        boolean expiryJustified = trimmableAtExpiry < 0 || highestStampOfFirst(trimmableAtExpiry) == UNKNOWN;
+
         for (Write write : expected) {
             if (next < delivered.size() && delivered.get(next).id == write.id) {
                 next++;
@@ -107,7 +108,7 @@ public final class Reading {
                         "Reading until now missed a write",
                         this,
                         write);
-                expiryJustified |= write.id < trimmableAtExpiry;
+
             } else {
                 require(isBeforeStart(write) && isExcused(write, trimmedStamp), "A change was skipped", this, write);
             }
@@ -117,8 +118,24 @@ public final class Reading {
                 "A change is in the wrong stream",
                 this,
                 delivered.subList(next, delivered.size()));
-        require(expiryJustified, "A cursor expired though nothing after it was trimmed", this);
+        require(
+                trimmableAtExpiry < 0 || mayHaveExpired(feed),
+                "A cursor expired though nothing after it was trimmed",
+                this);
         verifyHandOffs(feed);
+    }
+
+    /** A stream that owned a partition for a while cannot tell whether a change trimmed from it fell in that while. */
+    private boolean mayHaveExpired(Feed feed) {
+        Position cursor = requireNonNullElse(reached, Position.START);
+        List<Long> laterLayouts = feed.layouts().stream()
+                .map(layout -> Math.max(layout.since(), cursor.completeStamp()) + 1)
+                .toList();
+        return history.writes().stream()
+                .limit(trimmableAtExpiry)
+                .filter(write -> write.position == null || cursor.isBefore(write.position))
+                .anyMatch(write ->
+                        laterLayouts.stream().anyMatch(stamp -> History.isInPartitions(write, stamp, feed, view)));
     }
 
     private boolean isBeforeStart(Write write) {

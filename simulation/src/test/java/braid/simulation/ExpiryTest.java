@@ -1,0 +1,58 @@
+package braid.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.model.Cursor;
+import braid.model.ErrorCode;
+import braid.simulation.SimCluster.Plan;
+import braid.simulation.check.Write;
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A cursor expires exactly if retention has removed a later change of a partition that its stream has owned since. */
+class ExpiryTest extends Story {
+    @BeforeEach
+    void startWithTwoStreamsInEachOfTwoShards() {
+        start(new Plan(3, 2, keeping(Duration.ofSeconds(10)), SMALL), 40, 4);
+    }
+
+    @Test
+    void anIdleStreamsCursorOutlivesTheTrimmingOfItsShard() {
+        Cursor idle = readToEnd(reader(1)).lastCursor();
+        Cursor busy = readToEnd(reader(0)).lastCursor();
+        saveAndLetExpire(keyOfStream(0));
+        Write fresh = save(keyOfStream(1));
+        assertThat(readToEnd(reader(1).after(idle)).changes).containsExactly(fresh);
+        assertThat(readToEnd(reader(0).after(busy)).failure().code()).isEqualTo(ErrorCode.CURSOR_EXPIRED);
+    }
+
+    @Test
+    void aCursorExpiresForAPartitionThatItsStreamOwnedOnlyForAWhile() {
+        Cursor cursor = readToEnd(reader(3)).lastCursor();
+        String visitor = keyOfStream(0);
+        world.await(move(visitor, 3));
+        save(visitor);
+        world.await(move(visitor, 0));
+        saveAndLetExpire(keyOfStream(1));
+        assertThat(readToEnd(reader(3).after(cursor)).failure().code()).isEqualTo(ErrorCode.CURSOR_EXPIRED);
+    }
+
+    @Test
+    void aMoveAloneExpiresNoCursor() {
+        Cursor cursor = readToEnd(reader(3)).lastCursor();
+        String visitor = keyOfStream(0);
+        save(visitor);
+        world.await(move(visitor, 3));
+        world.await(move(visitor, 0));
+        saveAndLetExpire(keyOfStream(1));
+        Write fresh = save(keyOfStream(3));
+        assertThat(readToEnd(reader(3).after(cursor)).changes).containsExactly(fresh);
+    }
+
+    private void saveAndLetExpire(String key) {
+        Write doomed = save(key);
+        pass(10);
+        await(() -> !readToEnd(reader()).changes.contains(doomed));
+    }
+}

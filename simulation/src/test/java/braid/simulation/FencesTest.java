@@ -1,0 +1,120 @@
+package braid.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.link.LinkProtocol.Failure;
+import braid.model.Cursor;
+import braid.model.ErrorCode;
+import braid.model.Feed;
+import braid.protocol.AdminProtocol.Reshaped;
+import braid.protocol.AdminProtocol.Shape;
+import braid.shard.ShardProtocol.Fence;
+import braid.simulation.SimCluster.Plan;
+import braid.simulation.check.Write;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * A merger that has not heard of a move must not run past it. Stream 3 is merged on nodes 3 to 5, which these tests keep
+ * from hearing of the catalog's changes while it gains a partition from stream 0.
+ */
+class FencesTest extends Story {
+    private static final List<String> IN_THE_DARK = List.of("node3", "node4", "node5");
+
+    private static final List<String> CATALOG_NEWS = List.of("Delta", "Introduced");
+
+    private String gained;
+    private String own;
+
+    @BeforeEach
+    void startWithTwoCells() {
+        start(new Plan(6, 4, keeping(Duration.ofSeconds(20)), SMALL), 40, 4);
+        gained = keyOfStream(0);
+        own = keyOfStream(3);
+        save(2, i -> i == 0 ? gained : own);
+    }
+
+    @Test
+    void aMergerWaitsForItsHomeShardThoughItOwnsNothingThere() {
+        world.await(cluster.operator.admin().reshape("changes", new Shape.Share(3, 100, 1)));
+        own = keyOfStream(2);
+        world.await(move(own, 3));
+        SimReader reader = openReader();
+        moveUnheard(0);
+        assertWaitsAtTheMove(reader);
+    }
+
+    @Test
+    void aFenceThatIsAskedForAgainStaysWhereItWas() {
+        SimReader reader = openReader();
+        moveUnheard(2_000_000);
+        assertWaitsAtTheMove(reader);
+    }
+
+    @Test
+    void aFenceOutlivesRetentionAndARestart() {
+        Cursor before = openReader().lastCursor();
+        moveUnheard(0);
+        pass(30);
+        cluster.nodes.subList(3, 6).forEach(SimNode::restart);
+        assertWaitsAtTheMove(reader(3).after(before).via(node(5)).open());
+    }
+
+    @Test
+    void aSecondMoveIsRefusedUntilTheFirstIsSettledAndThenBuildsOnIt() {
+        List<ErrorCode> refusals = new ArrayList<>();
+        network.intercept((from, to, envelope, forward) -> {
+            if (envelope.message() instanceof Failure failure) {
+                refusals.add(failure.code());
+            }
+            forward.accept(envelope, envelope.message() instanceof Fence ? 300_000 : 0);
+        });
+        SimReader all = team().open();
+        CompletableFuture<Reshaped> first = move(gained, 3);
+        world.runFor(100_000);
+        CompletableFuture<Reshaped> second = move(own, 2);
+        world.await(first);
+        Feed after = world.await(second).feed();
+        List<Write> writes = save(2, i -> i == 0 ? gained : own);
+        assertThat(writes)
+                .extracting(write -> after.streamOf(
+                        write.position().partition(), write.position().stamp()))
+                .containsExactly(3, 2);
+        assertThat(refusals).contains(ErrorCode.BUSY);
+        awaitCaughtUp(all);
+    }
+
+    private SimReader openReader() {
+        SimReader reader = reader(3).via(node(5)).open();
+        awaitCaughtUp(reader);
+        pass(1);
+        return reader;
+    }
+
+    /** Moves the partition. With a delay, each request for a fence arrives a second time, that much later. */
+    private void moveUnheard(long repeatAfterMicros) {
+        network.intercept((from, to, envelope, forward) -> {
+            boolean isCatalogNews =
+                    CATALOG_NEWS.contains(envelope.message().getClass().getSimpleName());
+            if (!isCatalogNews || !IN_THE_DARK.contains(to)) {
+                forward.accept(envelope, 0);
+            }
+            if (envelope.message() instanceof Fence && repeatAfterMicros > 0) {
+                forward.accept(envelope, repeatAfterMicros);
+            }
+        });
+        world.await(move(gained, 3));
+    }
+
+    private void assertWaitsAtTheMove(SimReader reader) {
+        List<Write> afterTheMove = List.of(save(gained), save(own));
+        pass(4);
+        assertThat(reader.changes).doesNotContainAnyElementsOf(afterTheMove);
+        network.intercept(null);
+        await(() -> reader.changes.containsAll(afterTheMove));
+    }
+}
