@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -24,10 +25,19 @@ final class ConsumerThread implements Target.Reading {
 
     private final KafkaConsumer<ByteBuffer, ByteBuffer> consumer;
     private final Receiver receiver;
+
+    /** Fills in the log and the sequence number. */
+    private final BiConsumer<ConsumerRecord<?, ?>, Delivery> placer;
+
     private volatile boolean closed;
 
     ConsumerThread(
-            Map<String, Object> settings, List<TopicPartition> partitions, Assignment assignment, Receiver receiver) {
+            Map<String, Object> settings,
+            List<TopicPartition> partitions,
+            Assignment assignment,
+            Receiver receiver,
+            BiConsumer<ConsumerRecord<?, ?>, Delivery> placer) {
+        this.placer = placer;
         this.receiver = receiver;
         consumer = new KafkaConsumer<>(settings, new ByteBufferDeserializer(), new ByteBufferDeserializer());
         consumer.assign(partitions);
@@ -70,7 +80,7 @@ final class ConsumerThread implements Target.Reading {
         }
     }
 
-    private static final class Records implements Batch {
+    private final class Records implements Batch {
         private final int partition;
         private final List<ConsumerRecord<ByteBuffer, ByteBuffer>> records;
         private int taken;
@@ -93,8 +103,7 @@ final class ConsumerThread implements Target.Reading {
             ConsumerRecord<ByteBuffer, ByteBuffer> record = records.get(taken++);
             ByteBuffer key = record.key();
             ByteBuffer body = record.value();
-            window.log = partition;
-            window.sequence = record.offset() + 1;
+            placer.accept(record, window);
             window.isDelete = body == null;
             if (body == null) {
                 body = ByteBuffer.wrap(

@@ -1,5 +1,6 @@
 package braid.bench.kafka;
 
+import braid.bench.cluster.LocalNodes;
 import braid.bench.crew.Crew;
 import braid.bench.run.Report;
 import braid.bench.run.Run;
@@ -8,9 +9,12 @@ import braid.bench.workload.Workload;
 import braid.model.BraidException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -37,6 +41,15 @@ public final class KafkaBench implements Callable<Integer> {
             paramLabel = "PART.NAME=VALUE",
             description = "A setting of broker, topic, producer, consumer or java, such as producer.linger.ms=5.")
     Map<String, String> overrides = new LinkedHashMap<>();
+
+    @Option(
+            names = "--braid-door",
+            paramLabel = "read|write|both",
+            description = "Start Braid instead, and use the same Kafka clients for this part of the work.")
+    DoorTarget.@Nullable Use door;
+
+    @Option(names = "--node-java", paramLabel = "OPTION", description = "An option for every Braid node's JVM.")
+    List<String> nodeOptions = new ArrayList<>();
 
     @Option(names = "--dir", description = "Where to make the brokers' temporary folder.")
     Path dir = Path.of(System.getProperty("java.io.tmpdir"));
@@ -69,6 +82,13 @@ public final class KafkaBench implements Callable<Integer> {
     private Report conduct(Workload workload) throws Exception {
         KafkaTarget.validate(workload);
         Tuning tuning = new Tuning(goal, fsync, workload.nodes(), overrides);
+        if (door != null) {
+            var options = new LocalNodes.Options(Files.createTempDirectory(dir, "braid-"), port, Map.of(), nodeOptions);
+            try (LocalNodes nodes = new LocalNodes(workload, options);
+                    DoorTarget target = new DoorTarget(workload, door, nodes, tuning)) {
+                return Run.conduct(workload, target, Crew.alone(), run.observer(System.err));
+            }
+        }
         try (Brokers brokers = new Brokers(Files.createTempDirectory(dir, "kafka-"), workload.nodes(), port, tuning)) {
             brokers.start();
             try (KafkaTarget target = new KafkaTarget(workload, brokers, tuning)) {

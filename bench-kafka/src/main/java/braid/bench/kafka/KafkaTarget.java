@@ -127,7 +127,10 @@ final class KafkaTarget implements Target, Logs {
         }
         Map<String, Object> settings = settings("consumer");
         settings.put("auto.offset.reset", "none");
-        ConsumerThread worker = new ConsumerThread(settings, partitions, assignment, receiver);
+        ConsumerThread worker = new ConsumerThread(settings, partitions, assignment, receiver, (record, delivery) -> {
+            delivery.log = record.partition();
+            delivery.sequence = record.offset() + 1;
+        });
         worker.start();
         return worker;
     }

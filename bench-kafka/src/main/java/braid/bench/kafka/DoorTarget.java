@@ -1,0 +1,179 @@
+package braid.bench.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import braid.bench.cluster.BraidTarget;
+import braid.bench.cluster.LocalNodes;
+import braid.bench.system.Assignment;
+import braid.bench.system.Delivery;
+import braid.bench.system.Logs;
+import braid.bench.system.Processes;
+import braid.bench.system.Receiver;
+import braid.bench.system.Sender;
+import braid.bench.system.Target;
+import braid.bench.system.Write;
+import braid.bench.workload.Workload;
+import braid.client.BraidClient;
+import braid.protocol.AdminProtocol.NodeStatus;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.jspecify.annotations.Nullable;
+
+/** A Braid cluster that stock Kafka clients read, write or both, with the settings that they have against Kafka. */
+final class DoorTarget implements Target {
+    /** What goes through the Kafka door. The rest uses Braid's own client. */
+    enum Use {
+        READ,
+        WRITE,
+        BOTH
+    }
+
+    private static final String FEED = "all-tables";
+
+    private final Workload workload;
+    private final Use use;
+    private final Tuning tuning;
+    private final BraidTarget braid;
+    private final BraidClient client;
+    private final String servers;
+    private final byte[][] tables;
+    private final @Nullable Tap tap;
+    private final List<KafkaProducer<byte[], byte[]>> producers = new ArrayList<>();
+
+    DoorTarget(Workload workload, Use use, LocalNodes nodes, Tuning tuning) {
+        this.workload = workload;
+        this.use = use;
+        this.tuning = tuning;
+        braid = new BraidTarget(workload, new BraidTarget.Access(nodes.servers(), "", "", 1, 0, false), nodes);
+        client = BraidClient.connect(nodes.servers());
+        servers = client.await(client.admin().status()).nodes().stream()
+                .map(NodeStatus::kafka)
+                .collect(Collectors.joining(","));
+        tables = workload.tables().stream()
+                .map(table -> table.name().getBytes(UTF_8))
+                .toArray(byte[][]::new);
+        tap = use == Use.READ ? null : new Tap(client, FEED);
+    }
+
+    @Override
+    public String description() {
+        return "Braid's Kafka door (%s), with clients set to producer %s and consumer %s"
+                .formatted(use, tuning.of("producer"), tuning.of("consumer"));
+    }
+
+    @Override
+    public Logs logs() {
+        return braid.logs();
+    }
+
+    @Override
+    public void onFailure(Consumer<Throwable> listener) {
+        braid.onFailure(listener);
+        if (tap != null) {
+            tap.onFailure(listener);
+        }
+    }
+
+    @Override
+    public double writesPerThread() {
+        return tap == null ? braid.writesPerThread() : 40_000;
+    }
+
+    @Override
+    public boolean hasThreadForEachWorker() {
+        return use != Use.WRITE;
+    }
+
+    @Override
+    public synchronized Sender sender(int writer) {
+        Tap watching = tap;
+        if (watching == null) {
+            return braid.sender(writer);
+        }
+        var producer = new KafkaProducer<>(settings("producer"), new ByteArraySerializer(), new ByteArraySerializer());
+        producers.add(producer);
+        workload.tables().forEach(table -> producer.partitionsFor(table.name()));
+        return (write, receipt) -> {
+            String table = workload.tables().get(write.table()).name();
+            var record = new ProducerRecord<>(table, write.key(), write.isDelete() ? null : write.body());
+            if (write.isDelete()) {
+                record.headers().add(Write.ID_HEADER, write.body());
+            }
+            var unused = producer.send(record, watching.expect(write, logs(), receipt));
+            return true;
+        };
+    }
+
+    @Override
+    public Reading read(Assignment assignment, Receiver receiver) {
+        if (use == Use.WRITE) {
+            return braid.read(assignment, receiver);
+        }
+        List<TopicPartition> partitions = IntStream.range(0, workload.streams())
+                .filter(assignment::includes)
+                .mapToObj(partition -> new TopicPartition(FEED, partition))
+                .toList();
+        if (partitions.isEmpty()) {
+            return () -> {};
+        }
+        ConsumerThread worker = new ConsumerThread(settings("consumer"), partitions, assignment, receiver, this::place);
+        worker.start();
+        return worker;
+    }
+
+    @Override
+    public Optional<Processes> processes() {
+        return braid.processes();
+    }
+
+    @Override
+    public Map<String, Map<String, Long>> counters() {
+        return braid.counters();
+    }
+
+    @Override
+    public synchronized void close() {
+        producers.forEach(producer -> producer.close(Duration.ZERO));
+        client.abort();
+        braid.close();
+    }
+
+    /** The last three headers are the table, the partition and the sequence number. */
+    private void place(ConsumerRecord<?, ?> record, Delivery delivery) {
+        Header[] headers = record.headers().toArray();
+        int table = 0;
+        while (!Arrays.equals(tables[table], headers[headers.length - 3].value())) {
+            table++;
+        }
+        delivery.log = logs().of(table, (int) numberIn(headers[headers.length - 2]));
+        delivery.sequence = numberIn(headers[headers.length - 1]);
+    }
+
+    private static long numberIn(Header header) {
+        long number = 0;
+        for (byte digit : header.value()) {
+            number = number * 10 + digit - '0';
+        }
+        return number;
+    }
+
+    private Map<String, Object> settings(String part) {
+        Map<String, Object> settings = new HashMap<>(tuning.of(part));
+        settings.put("bootstrap.servers", servers);
+        return settings;
+    }
+}
