@@ -50,7 +50,8 @@ public final class Costs {
         System.out.printf("%d shards, %d busy partitions each: %d MiB stored as %d MiB; state %d bytes%n",
                 shards, busy, shards * windowCount, stored >> 20, states[0].length());
         List<PartitionLogs> all = new ArrayList<>();
-        for (int round = 0; round < 5; round++) {
+        for (int round = 0; round < 8; round++) {
+            int maxBytes = round >= 5 ? 512 << 10 : 64 << 10;
             machine.storage = new Storage(machine.host);
             all.clear();
             for (int shard = 0; shard < shards; shard++) {
@@ -62,11 +63,11 @@ public final class Costs {
             long start = System.nanoTime();
             long cpu = cpuNanos();
             long changes = machine.await(() -> Futures.all(all.stream()
-                            .map(logs -> Machine.drain(logs, PartitionSet.ALL, Position.START, 64 << 10, 0))
+                            .map(logs -> Machine.drain(logs, PartitionSet.ALL, Position.START, maxBytes, 0))
                             .toList()))
                     .stream().mapToLong(count -> count).sum();
-            System.out.printf("  %s: %.1f million changes a second, %.1f million a second of CPU, %.2f bytes read for each stored%n",
-                    round == 4 ? "cold" : "warm", changes * 1e3 / (System.nanoTime() - start),
+            System.out.printf("  %d KB, %s: %.1f million changes a second, %.1f million a second of CPU, %.2f bytes read for each stored%n",
+                    maxBytes >> 10, round == 4 ? "cold" : "warm", changes * 1e3 / (System.nanoTime() - start),
                     changes * 1e3 / (cpuNanos() - cpu), (double) machine.storage.bytesRead() / stored);
         }
         long start = System.nanoTime();
@@ -119,7 +120,10 @@ public final class Costs {
                 .sum();
     }
 
+    /** Returns the CPU time of the loop and the workers, and the time of collections; not that of the compiler. */
     private static long cpuNanos() {
-        return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos();
+        var threads = ManagementFactory.getThreadMXBean();
+        long collecting = ManagementFactory.getGarbageCollectorMXBeans().stream().mapToLong(gc -> gc.getCollectionTime()).sum();
+        return collecting * 1_000_000 + LongStream.of(threads.getAllThreadIds()).map(threads::getThreadCpuTime).sum();
     }
 }
