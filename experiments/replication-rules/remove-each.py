@@ -56,7 +56,7 @@ def failures_without(rule):
     return name, stories, fuzz.group(1) if fuzz else "0"
 
 
-with ThreadPoolExecutor(3) as pool:
+with ThreadPoolExecutor(2) as pool:
     results = list(pool.map(failures_without, RULES))
 for name, stories, fuzz in results:
     print(f"{name}: {fuzz} fuzz runs; {', '.join(stories) or 'NO TEST FAILS'}")

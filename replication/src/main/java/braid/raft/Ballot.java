@@ -11,15 +11,15 @@ final class Ballot {
     /** A vote, and the incarnation that cast it. */
     record Cast(long incarnation, Vote vote) {}
 
-    private final int candidate;
+    private final boolean candidateTrusted;
     private final Members members;
     private final List<Integer> everyone;
     private final Map<Integer, Cast> votes = new TreeMap<>();
 
-    Ballot(int candidate, Members members, List<Integer> witnesses) {
+    Ballot(boolean candidateTrusted, Members members, List<Integer> witnesses) {
         this.everyone =
                 Stream.concat(members.voters().stream(), witnesses.stream()).toList();
-        this.candidate = candidate;
+        this.candidateTrusted = candidateTrusted;
         this.members = members;
     }
 
@@ -39,7 +39,7 @@ final class Ballot {
     }
 
     boolean isWon() {
-        return (isTrusted(candidate) && members.hasMajority(this::isTrusted)) || isWonUnanimously();
+        return (candidateTrusted && members.hasMajority(this::isTrusted)) || isWonUnanimously();
     }
 
     /** Returns the voters that have not voted, or if all have, those whose empty disks stand in the way. */

@@ -12,6 +12,8 @@ final class Election {
     private static final int QUICK_ATTEMPTS = 6;
     /** Time for one that got this replica's vote to win and say so. */
     private static final int COURTESY_TICKS = 2;
+    /** A learner stands last, for when it alone has the best log and the voters cannot win without it. */
+    private static final int LEARNER_TICKS = 20;
 
     private final Self self;
     private final Predicate<LogPosition> leastLog;
@@ -130,7 +132,7 @@ final class Election {
 
     private boolean couldWin() {
         Members members = self.members();
-        return members.isVoter(self.node)
+        return members.all().contains(self.node)
                 && !self.fetching
                 && couldLead(self.log.last())
                 && (self.isTrusted()
@@ -139,7 +141,7 @@ final class Election {
     }
 
     private Ballot canvass(boolean isBinding) {
-        Ballot ballot = new Ballot(self.node, self.members(), self.witnesses());
+        Ballot ballot = new Ballot(self.isTrusted(), self.members(), self.witnesses());
         ballot.add(self.node, self.incarnation, vote(isBinding));
         for (int voter : ballot.everyone()) {
             if (voter != self.node && self.reaches(voter)) {
@@ -165,6 +167,9 @@ final class Election {
 
     /** Returns how many ticks to leave to the reachable voters that come before this one. */
     private int turn() {
+        if (!self.members().isVoter(self.node)) {
+            return LEARNER_TICKS;
+        }
         int before = 0;
         for (int voter : self.members().voters()) {
             if (voter == self.node) {

@@ -129,6 +129,8 @@ final class Leadership {
         if (stuckDiskPause == 0 && self.environment.isDiskStuck()) {
             stuckDiskPause = STUCK_DISK_RETRY_TICKS;
             handOverToBestOf(self.members().voters());
+        } else if (!self.members().isVoter(self.node)) {
+            handOverToBestOf(self.members().voters());
         } else if (!wantedVoters.isEmpty() && isLastToLeave()) {
             handOverToBestOf(wantedVoters);
         }
@@ -136,7 +138,10 @@ final class Leadership {
 
     void flush() {
         advanceCommit();
-        if (!wantedVoters.isEmpty() && handover == null && isSettled()) {
+        if (!wantedVoters.isEmpty()
+                && handover == null
+                && isSettled()
+                && self.members().isVoter(self.node)) {
             stepMembers();
         }
         boolean inTouch = isInTouch();

@@ -70,6 +70,9 @@ final class TermInquiry {
 
     /** Returns the term to start from, once enough have answered. */
     OptionalLong outcome() {
+        if (mayBeMisled()) {
+            return OptionalLong.empty();
+        }
         if (members.all().stream().allMatch(this::isHeard)) {
             return OptionalLong.of(highestTerm);
         }
@@ -108,7 +111,20 @@ final class TermInquiry {
     }
 
     List<Integer> waitingFor() {
-        return members.voters().stream().filter(voter -> !isHeard(voter)).toList();
+        Members awaited = mayBeMisled() ? self.members() : members;
+        return awaited.voters().stream().filter(voter -> !isHeard(voter)).toList();
+    }
+
+    /**
+     * Any log is newer than an empty one, even an old disk's. So a replica that was made to join does not let untrusted
+     * answers overrule its maker before it has heard the voters that its maker named.
+     */
+    private boolean mayBeMisled() {
+        Members named = self.members();
+        return self.log.lastIndex() == 0
+                && !named.isVoter(self.node)
+                && !named.voters().stream().allMatch(this::isHeard)
+                && answers.values().stream().noneMatch(Answer::trusted);
     }
 
     private boolean isHeard(int node) {
