@@ -58,7 +58,7 @@ public final class ControlProtocol implements Vocabulary.Protocol {
     @Tag(167)
     record Reports(List<Report> reports) implements Message {}
 
-    record Report(int node, long version, boolean diskFull, List<ReplicaStatus> replicas) {}
+    record Report(int node, String address, long version, boolean diskFull, List<ReplicaStatus> replicas) {}
 
     /** A shard's leader says that the shard's voters are now its target. */
     @Tag(168)
@@ -72,9 +72,9 @@ public final class ControlProtocol implements Vocabulary.Protocol {
     @Tag(170)
     record Leaving() implements Message {}
 
-    /** Tells the survivor of a forced recovery to carry it out. */
+    /** Tells the survivor of a forced recovery to carry it out; for the catalog, {@code news} is the newest copy. */
     @Tag(171)
-    record Force(Forced forced, List<Integer> voters, int newestCopy) implements Request<Done> {}
+    record Force(Forced forced, List<Integer> voters, List<Fact> news) implements Request<Done> {}
 
     @Tag(172)
     record RecordRecovery(Force force) implements ToCatalog<Done> {}

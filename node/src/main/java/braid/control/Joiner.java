@@ -9,13 +9,16 @@ import braid.catalog.Schema.Member;
 import braid.control.ControlProtocol.Introduce;
 import braid.control.ControlProtocol.Introduced;
 import braid.control.ControlProtocol.Join;
+import braid.host.Loop;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.peer.NodeContext;
 import braid.raft.Members;
 import braid.shard.Shards;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -34,6 +37,9 @@ final class Joiner {
     private static final long FIRST_PAUSE_MICROS = 20_000;
     private static final long LAST_PAUSE_MICROS = 500_000;
 
+    /** A node repeats its greeting until the catalog has its address, so one that has stopped can be forgotten. */
+    private static final long HEARD_MICROS = 10_000_000;
+
     private final NodeContext context;
     private final Shards shards;
     private final CatalogCopy catalog;
@@ -42,6 +48,7 @@ final class Joiner {
     private final int founders;
     private final Set<Integer> unfounded = new TreeSet<>();
     private final Set<Integer> foreign = new TreeSet<>();
+    private final Map<Integer, Loop.Timer> expiries = new HashMap<>();
     private Runnable onJoined = () -> {};
     private long pauseMicros = FIRST_PAUSE_MICROS;
     private int attempts;
@@ -63,7 +70,7 @@ final class Joiner {
             note(stranger.card());
             return completedFuture(new Introduced(card, spreader.deltaAfter(stranger.version())));
         });
-        context.peers().onLost(catalog::forgetHeard);
+
         catalog.onChange(() -> {
             if (!trying && catalog.member(card.node()) != null && !isRecorded()) {
                 begin();
@@ -192,9 +199,15 @@ final class Joiner {
                 ? node < founders
                 : catalog.replicasOf(Catalog.SHARD).contains(node);
         if (holdsCatalog
-                && !other.address().equals(known)
-                && (known == null || !context.peers().isReachable(node))) {
+                && (known == null
+                        || known.equals(other.address())
+                        || !context.peers().isReachable(node))) {
             catalog.hear(node, other.address());
+            Loop.Timer earlier =
+                    expiries.put(node, context.loop().schedule(HEARD_MICROS, () -> catalog.forgetHeard(node)));
+            if (earlier != null) {
+                earlier.cancel();
+            }
         }
     }
 }

@@ -101,7 +101,8 @@ final class Mover {
             return checkHomes(transition)
                     .thenCompose(alive -> editor.edit(draft -> propose(draft, feed, proposal)))
                     .thenCompose(recorded -> settle(proposal))
-                    .thenApply(settled -> requireCommitted(feed, request.ticket(), measured));
+                    .thenApply(settled -> requireCommitted(feed, request.ticket(), measured))
+                    .thenCompose(outcome -> closeAt(outcome.stamp(), transition).handle((closed, down) -> outcome));
         });
     }
 
@@ -128,6 +129,13 @@ final class Mover {
     private CompletableFuture<?> checkHomes(Transition transition) {
         return Futures.all(transition.fences().keySet().stream()
                 .map(home -> context.leaders().call(new Close(home, Stamps.NONE)))
+                .toList());
+    }
+
+    /** Sees to it that a write sent after the answer follows the new layout, whatever its shard's clock says. */
+    private CompletableFuture<?> closeAt(long stamp, Transition transition) {
+        return Futures.all(transition.shards().stream()
+                .map(shard -> context.leaders().call(new Close(shard, stamp)))
                 .toList());
     }
 

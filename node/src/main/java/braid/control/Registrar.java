@@ -66,13 +66,14 @@ final class Registrar {
                     "Node %d was removed, and ids are never reused. Give a new id and an empty data folder."
                             .formatted(card.node()));
         }
-        if (known == null
-                || !known.card().address().equals(catalog.addressOf(card.node()))
-                || known.card().address().equals(card.address())) {
+        if (known == null || known.card().address().equals(card.address())) {
+
             return completedFuture(null);
         }
         return surveyor.survey(List.of(card.node())).thenAccept(census -> {
-            if (census.isUp(card.node()) && known.card().address().equals(catalog.addressOf(card.node()))) {
+            if (census.reports().stream()
+                    .anyMatch(report ->
+                            report.node() == card.node() && !report.address().equals(card.address()))) {
                 throw new BraidException(
                         ErrorCode.CONFLICT,
                         "Node %d is already running at %s. Stop that one first, or give this one another id."

@@ -77,10 +77,20 @@ final class Rescuer {
                         (link, request) -> catalog.refresh()
                                 .exceptionally(behind -> null)
                                 .thenCompose(fresh -> surveyor.surveyAll())
-                                .thenCompose(census -> recover(request, census)));
+                                .thenCompose(
+                                        census -> catchUp(census).thenCompose(newest -> recover(request, census))));
         context.dispatcher().serve(Force.class, (link, force) -> takeOver(force));
         shards.serve(RecordRecovery.class, (shard, request) -> editor.edit(draft -> record(draft, request.force())));
         editor.onLeading(this::restateIfForced);
+    }
+
+    private CompletableFuture<?> catchUp(Census census) {
+        return census.reports().stream()
+                .filter(report -> report.version() > catalog.version())
+                .max(Comparator.comparingLong(Report::version))
+                .<CompletableFuture<?>>map(
+                        newest -> spreader.fetch(newest.node(), new Poll(catalog.version(), false, false)))
+                .orElse(completedFuture(null));
     }
 
     private CompletableFuture<Recovered> recover(RecoverShard request, Census census) {
@@ -106,7 +116,7 @@ final class Rescuer {
                 : context.peers().call(force.forced().survivor(), force).thenApply(done -> outcome);
     }
 
-    /** If no node of the shard is left, it starts again empty on any that is up. */
+    /** If no node of the shard is left, it starts again empty on this one. */
     private Force choose(long ticket, Holding holding, Census census) {
         int shard = holding.shard();
         Map<Integer, ReplicaStatus> survivors = new TreeMap<>();
@@ -130,25 +140,26 @@ final class Rescuer {
                 .max(Map.Entry.comparingByValue(
                         Comparator.comparingLong(ReplicaStatus::lastTerm).thenComparingLong(ReplicaStatus::lastIndex)))
                 .orElse(null);
-        int newestCopy = census.reports().stream()
-                .max(Comparator.comparingLong(Report::version))
-                .map(Report::node)
-                .orElse(context.self());
-        int survivor = best == null ? newestCopy : best.getKey();
+
+        int survivor = best == null ? context.self() : best.getKey();
         List<Integer> voters = Stream.concat(Stream.of(survivor), survivors.keySet().stream())
                 .distinct()
                 .limit(Cells.COPIES)
                 .toList();
         Catalog.Recovery recovery = new Catalog.Recovery(
                 shard, best == null ? Stamps.NONE : best.getValue().lastStamp());
-        return new Force(new Forced(0, recovery, survivor, List.copyOf(missing), ticket), voters, newestCopy);
+        return new Force(
+                new Forced(0, recovery, survivor, List.copyOf(missing), ticket),
+                voters,
+                shard == Catalog.SHARD ? catalog.factsAfter(Stamps.NONE) : List.of());
     }
 
     private CompletableFuture<Done> takeOver(Force force) {
         Catalog.Recovery recovery = force.forced().recovery();
         int shard = recovery.shard();
+        catalog.absorb(force.news());
         CompletableFuture<?> known = shard == Catalog.SHARD
-                ? spreader.fetch(force.newestCopy(), new Poll(catalog.version(), false, false))
+                ? completedFuture(null)
                 : context.leaders().call(new RecordRecovery(force)).thenCompose(recorded -> catalog.refresh());
         return known.thenCompose(current -> catalog.save()).thenApply(saved -> {
             Replicas replicas = shards.replicas();

@@ -61,6 +61,7 @@ final class Surveyor {
         Replicas replicas = shards.replicas();
         return new Report(
                 context.self(),
+                context.config().advertise(),
                 catalog.version(),
                 replicas.isDiskFull(),
                 replicas.shards().stream()

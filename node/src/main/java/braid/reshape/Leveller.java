@@ -82,7 +82,7 @@ final class Leveller {
         List<Integer> run = new ArrayList<>();
         for (int i : List.copyOf(owned.get(giver).descendingSet())) {
             long weight = grains.get(i).weight();
-            boolean helps = weight < loads[giver] - loads[taker];
+            boolean helps = weight + TOLERANCE * mean / 2 < loads[giver] - loads[taker];
             if (given && !(helps && hasRoom(taker, weight) && loads[giver] - weight / 2.0 >= mean)) {
                 break;
             }

@@ -31,6 +31,14 @@ public final class Transition {
         return moved().mapToLong(Grain::weight).sum();
     }
 
+    /** Returns the shards that have partitions which move. */
+    public List<Integer> shards() {
+        return moved().filter(grain -> grain.weight() > 0)
+                .map(Grain::shard)
+                .distinct()
+                .toList();
+    }
+
     public boolean changesNothing() {
         return before.streams() == after.streams() && partitionsMoved() == 0;
     }

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import braid.catalog.Catalog;
 import braid.catalog.Schema.Holding;
 import braid.client.Admin;
+import braid.client.Saved;
+import braid.link.Futures;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.protocol.AdminProtocol.ClusterStatus;
@@ -233,7 +235,7 @@ class NodesTest {
     }
 
     @Test
-    void shardWithNoReplicaLeftCanBeForcedToStartEmpty() {
+    void shardWithNoReplicaLeftCanBeForcedToStartEmptyAndItsWritersAreTold() {
         cluster.kill(3, 4, 5);
         cluster.runFor(3000);
 
@@ -242,8 +244,12 @@ class NodesTest {
                         assertThat(cluster.await(admin.recover(shard)).stamp()).isZero());
 
         cluster.awaitStatus(ClusterStatus::available);
+        List<CompletableFuture<Saved>> doubtful = keys.stream()
+                .map(key -> cluster.client.writer().put("orders", key, "v"))
+                .toList();
+        assertThat(cluster.refusal(Futures.all(doubtful)).code()).isEqualTo(ErrorCode.WRITER_FORGOTTEN);
         List<String> later = cluster.write("orders", "later", 100);
-        assertThat(cluster.readAll("orders")).containsAll(later).hasSizeLessThan(600);
+        assertThat(cluster.readAll("orders")).containsAll(later).hasSizeLessThan(2 * keys.size());
     }
 
     @Test

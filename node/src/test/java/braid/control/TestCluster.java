@@ -20,6 +20,7 @@ import braid.protocol.AdminProtocol.ClusterStatus;
 import braid.testing.SimHost;
 import braid.testing.World;
 import braid.wire.Bytes;
+import braid.wire.Message;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -198,6 +199,18 @@ final class TestCluster {
         }
         assertThat(status).matches(wanted);
         return status;
+    }
+
+    /** Returns a list that collects, from now on, the messages of some kinds that are sent. */
+    List<Message> record(Predicate<Message> kinds) {
+        List<Message> sent = new ArrayList<>();
+        world.network().intercept((from, to, envelope, forward) -> {
+            if (kinds.test(envelope.message())) {
+                sent.add(envelope.message());
+            }
+            forward.accept(envelope, 0);
+        });
+        return sent;
     }
 
     void runFor(int millis) {

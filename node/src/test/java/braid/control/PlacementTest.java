@@ -1,0 +1,164 @@
+package braid.control;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.catalog.Schema.Card;
+import braid.catalog.Schema.Duty;
+import braid.catalog.Schema.Holding;
+import braid.catalog.Schema.Member;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The first placement and the planner, with every move arriving at once. */
+class PlacementTest {
+    private final Map<Integer, Member> members = new TreeMap<>();
+    private final Map<Integer, Holding> holdings = new TreeMap<>();
+    private int copied;
+
+    @ParameterizedTest
+    @CsvSource({"48,3", "48,1", "48,4", "7,1", "8,1", "50,3", "1000,3", "1000,1"})
+    void newClusterHasFewPeersEvenLeadersAndNothingToMove(int nodes, int zones) {
+        form(nodes, node -> "z" + node % zones);
+
+        assertThat(members.keySet()).allMatch(node -> peersOf(node) <= (nodes % 3 == 0 ? 2 : 4));
+        assertThat(members.keySet()).allMatch(node -> leads(node) == 2);
+        assertThat(holdings.values()).allMatch(holding -> zonesOf(holding) == Math.min(3, zones));
+        settle();
+        assertThat(copied).isLessThanOrEqualTo(nodes % 3 == 0 || zones == 1 ? 0 : 12);
+    }
+
+    @Test
+    void zonesAreRespectedHoweverNodesAreNumberedOrSpread() {
+        form(12, node -> node < 8 ? "big" : node < 10 ? "b" : "c");
+
+        assertThat(holdings.values()).allMatch(holding -> zonesOf(holding) == 3);
+    }
+
+    @Test
+    void spareNodeTakesOverAllOfALostOneAndKeepsTheCellWhole() {
+        form(48, node -> "z" + node % 3);
+        join(48, "z1");
+        lose(10);
+        settle();
+
+        assertThat(copied).isEqualTo(6);
+        assertThat(peersOf(48)).isEqualTo(2);
+    }
+
+    @Test
+    void onlyAFewCopiesRunAtOnce() {
+        form(48, node -> "z" + node % 3);
+        IntStream.range(0, 16).forEach(cell -> lose(3 * cell));
+
+        List<Holding> first = plan();
+        first.forEach(holding -> holdings.put(holding.shard(), holding));
+
+        assertThat(first).hasSizeBetween(1, 8);
+        assertThat(plan()).isEmpty();
+    }
+
+    @Test
+    void shardWithoutAMajorityDoesNotHoldUpOtherRepairs() {
+        form(9, node -> "z" + node % 3);
+        IntStream.of(0, 1, 5).forEach(this::lose);
+
+        List<Holding> moves =
+                new Planner(members.values(), holdings.values(), node -> true, shard -> shard >= 6).plan();
+
+        assertThat(moves).isNotEmpty().allMatch(holding -> holding.shard() >= 6);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+    void anyComingAndGoingEndsWithThreeZonesEvenLoadAndFewPeers(long seed) {
+        Random random = new Random(seed);
+        form(30, node -> "z" + node % 3);
+        for (int step = 0; step < 20; step++) {
+            if (random.nextBoolean()) {
+                join(members.size(), "z" + random.nextInt(3));
+            } else {
+                lose(random.nextInt(members.size()));
+            }
+            settle();
+
+            List<Member> serving =
+                    members.values().stream().filter(Member::takesReplicas).toList();
+            assertThat(holdings.values()).allMatch(holding -> zonesOf(holding) == 3);
+            assertThat(members.values()).allMatch(member -> member.takesReplicas() || load(member.node()) == 0);
+            for (Member one : serving) {
+                assertThat(peersOf(one.node())).isLessThanOrEqualTo(14);
+                assertThat(serving).allMatch(other -> leads(one.node()) - leads(other.node()) <= 2);
+                assertThat(serving)
+                        .filteredOn(
+                                other -> other.card().zone().equals(one.card().zone()))
+                        .allMatch(other -> load(one.node()) - load(other.node()) <= 1);
+            }
+        }
+    }
+
+    private void form(int nodes, IntFunction<String> zone) {
+        IntStream.range(0, nodes).forEach(node -> join(node, zone.apply(node)));
+        Cells.place(members.values().stream().map(Member::card).toList(), 2 * nodes)
+                .forEach(holding -> holdings.put(holding.shard(), holding));
+    }
+
+    private void join(int node, String zone) {
+        members.put(node, new Member(new Card(node, "", zone, "", ""), Duty.SERVING, false));
+    }
+
+    private void lose(int node) {
+        members.put(node, new Member(requireNonNull(members.get(node)).card(), Duty.SERVING, true));
+    }
+
+    private List<Holding> plan() {
+        return new Planner(members.values(), holdings.values(), node -> true, shard -> true).plan();
+    }
+
+    private void settle() {
+        int rounds = 0;
+        for (List<Holding> changes = plan(); !changes.isEmpty(); changes = plan()) {
+            assertThat(++rounds).isLessThan(200);
+            for (Holding holding : changes) {
+                copied += holding.isMoving() ? 1 : 0;
+                holdings.put(holding.shard(), Holding.at(holding.shard(), holding.wanted()));
+            }
+        }
+    }
+
+    private Stream<Holding> heldBy(int node) {
+        return holdings.values().stream().filter(holding -> holding.replicas().contains(node));
+    }
+
+    private long load(int node) {
+        return heldBy(node).count();
+    }
+
+    private long leads(int node) {
+        return heldBy(node).filter(holding -> holding.replicas().get(0) == node).count();
+    }
+
+    private long peersOf(int node) {
+        return heldBy(node)
+                        .flatMap(holding -> holding.replicas().stream())
+                        .distinct()
+                        .count()
+                - 1;
+    }
+
+    private long zonesOf(Holding holding) {
+        return holding.replicas().stream()
+                .map(node -> requireNonNull(members.get(node)).card().zone())
+                .distinct()
+                .count();
+    }
+}
