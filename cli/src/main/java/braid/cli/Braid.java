@@ -5,11 +5,13 @@ import static java.util.Objects.requireNonNullElse;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.server.Spelling;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -126,14 +128,23 @@ public final class Braid {
             command.usage(command.getErr());
             return MISUSED;
         }
-        String hint = misuse instanceof UnmatchedArgumentException unknown
-                        && !unknown.getSuggestions().isEmpty()
-                ? " Did you mean " + unknown.getSuggestions().get(0) + "?"
-                : "";
+        String hint = misuse instanceof UnmatchedArgumentException unknown ? suggestion(unknown) : "";
         String cause = String.valueOf(misuse.getMessage()).replaceAll("^Error: |\\.$", "");
         String name = command.getCommandSpec().qualifiedName();
         report(new BraidException(ErrorCode.INVALID_ARGUMENT, cause + "." + hint + " See '" + name + " --help'."));
         return MISUSED;
+    }
+
+    private static String suggestion(UnmatchedArgumentException unknown) {
+        CommandLine command = unknown.getCommandLine();
+        Set<String> choices = unknown.isUnknownOption()
+                ? command.getCommandSpec().optionsMap().keySet()
+                : command.getSubcommands().keySet();
+        return unknown.getUnmatched().stream()
+                .findFirst()
+                .flatMap(word -> Spelling.nearest(word, choices))
+                .map(nearest -> " Did you mean " + nearest + "?")
+                .orElse("");
     }
 
     private int onFailure(Exception failure) {

@@ -4,6 +4,7 @@ import braid.client.Batch;
 import braid.client.Scan;
 import braid.json.ChangeWriter;
 import braid.json.StreamFinder;
+import braid.model.Cursor;
 import braid.model.Header;
 import braid.wire.Bytes;
 import java.io.IOException;
@@ -20,21 +21,22 @@ final class ChangePrinter {
     private final boolean json;
     private final StreamFinder streams;
     private final ChangeWriter writer;
+    private long left;
 
-    ChangePrinter(PrintStream out, boolean json, StreamFinder streams) throws IOException {
+    ChangePrinter(PrintStream out, boolean json, StreamFinder streams, long limit) throws IOException {
         this.out = out;
         this.json = json;
         this.streams = streams;
+        this.left = limit;
         this.writer = new ChangeWriter(out);
     }
 
-    /** Prints up to {@code limit} changes, and returns how many. */
-    long print(Batch batch, long limit) throws IOException {
+    /** Prints a batch as far as the limit allows, and returns the cursor after what was printed. */
+    Cursor print(Batch batch) throws IOException {
         streams.onBatch(batch);
         Scan change = batch.scan();
         StringBuilder lines = new StringBuilder();
-        long count = 0;
-        for (; count < limit && change.next(); count++) {
+        for (; left > 0 && change.next(); left--) {
             if (json) {
                 writer.write(
                         change, streams.streamOf(batch, change), change.cursor().toString());
@@ -45,7 +47,11 @@ final class ChangePrinter {
         }
         writer.generator().flush();
         out.print(lines);
-        return count;
+        return isFull() ? change.cursor() : batch.cursor();
+    }
+
+    boolean isFull() {
+        return left == 0;
     }
 
     /** Returns whether whoever read the output has gone, as {@code head} does. */

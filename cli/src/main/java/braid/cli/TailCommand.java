@@ -2,14 +2,20 @@ package braid.cli;
 
 import braid.client.Batch;
 import braid.client.BraidClient;
+import braid.client.GroupOptions;
+import braid.client.GroupWorker;
 import braid.client.ReadOptions;
 import braid.client.Reader;
+import braid.client.Source;
 import braid.client.Start;
 import braid.json.Starts;
 import braid.json.StreamFinder;
+import braid.model.Cursor;
 import braid.model.HandOff;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -25,10 +31,11 @@ import picocli.CommandLine.Parameters;
             "  braid tail orders",
             "  braid tail changes --from earliest --until-now --json",
             "  braid tail changes --from 15m --stream 3",
-            "  braid tail changes --group search"
+            "  braid tail changes --group search --until-now",
+            "  braid tail changes --group audit --join --from earliest"
         })
 final class TailCommand extends ClientCommand {
-    private static final Duration POLL = Duration.ofSeconds(1);
+    private static final Duration POLL = Duration.ofMillis(200);
 
     @Parameters(paramLabel = "FEED", description = "A feed or a table.")
     String feed = "";
@@ -36,7 +43,7 @@ final class TailCommand extends ClientCommand {
     @Option(
             names = "--from",
             paramLabel = "START",
-            description = "One of " + Starts.CHOICES + ". Default: latest, but earliest with --until-now or --group.")
+            description = "One of " + Starts.CHOICES + ". Default: latest, but earliest with --until-now.")
     @Nullable
     String from;
 
@@ -47,6 +54,16 @@ final class TailCommand extends ClientCommand {
     @Option(names = "--partition", paramLabel = "N", description = "Read only this partition of a table.")
     @Nullable
     Integer partition;
+
+    @Option(
+            names = "--group",
+            paramLabel = "NAME",
+            description = "Show what this group would get next, without advancing it.")
+    @Nullable
+    String group;
+
+    @Option(names = "--join", description = "Work in the group, and save its checkpoints. A new group needs --from.")
+    boolean join;
 
     @Option(names = "--until-now", description = "Stop after the last write that was acknowledged before the start.")
     boolean untilNow;
@@ -62,7 +79,31 @@ final class TailCommand extends ClientCommand {
         if (limit < 0) {
             throw invalid("--limit cannot be negative.");
         }
-        Start start = from != null ? Starts.parse(from) : untilNow ? Start.earliest() : Start.latest();
+        if (group == null && join) {
+            throw invalid("--join needs a --group.");
+        } else if (group == null) {
+            read(client, from != null ? Starts.parse(from) : untilNow ? Start.earliest() : Start.latest());
+        } else if (join) {
+            work(client, group);
+        } else {
+            peek(client, group);
+        }
+    }
+
+    private void peek(BraidClient client, String name) throws IOException {
+        if (from != null || stream != null || partition != null) {
+            throw invalid("--group alone shows all of a group's streams from its checkpoints. To work in the group,"
+                    + " or to start a new one, add --join.");
+        }
+        try (Source source = client.await(client.groups().peek(name, untilNow))) {
+            if (!source.feed().name().equals(feed)) {
+                throw invalid("Group '" + name + "' reads '" + source.feed().name() + "', not '" + feed + "'.");
+            }
+            print(client, source, (batch, printed) -> true, () -> false);
+        }
+    }
+
+    private void read(BraidClient client, Start start) throws IOException {
         ReadOptions options = ReadOptions.feed(feed).from(start);
         if (stream != null) {
             options.streams(stream);
@@ -70,16 +111,51 @@ final class TailCommand extends ClientCommand {
             options.partition(partition);
         }
         try (Reader reader = client.reader(untilNow ? options.untilNow() : options)) {
-            ChangePrinter printer =
-                    new ChangePrinter(terminal().out(), output().isJson(), new StreamFinder(client, reader.feed()));
-            long left = limit;
-            while (left > 0 && !reader.isFinished() && !printer.isClosed()) {
-                Batch batch = reader.poll(POLL);
-                if (batch != null) {
-                    left -= printer.print(batch, left);
-                    if (!goesOn(reader, batch)) {
-                        return;
-                    }
+            print(client, reader, (batch, printed) -> goesOn(reader, batch), () -> false);
+        }
+    }
+
+    private void work(BraidClient client, String name) throws IOException {
+        if (partition != null) {
+            throw invalid("A group reads streams. Give --group or --partition, not both.");
+        }
+        GroupOptions options = GroupOptions.of(name, feed)
+                .workerName("tail-" + ProcessHandle.current().pid())
+                .manualProgress();
+        if (from != null) {
+            options.startingAt(Starts.parse(from));
+        }
+        if (stream != null) {
+            options.streams(stream);
+        }
+        GroupWorker worker = client.join(untilNow ? options.untilNow() : options);
+        // Ctrl-C is how a tail ends. Leaving saves its progress, and frees its streams at once.
+        try (OnInterrupt interrupt = new OnInterrupt()) {
+            try {
+                print(
+                        client,
+                        worker,
+                        (batch, printed) -> {
+                            worker.done(printed);
+                            return true;
+                        },
+                        interrupt::hasCome);
+            } finally {
+                client.await(worker.leave());
+            }
+        }
+    }
+
+    private void print(BraidClient client, Source source, BiPredicate<Batch, Cursor> goesOn, BooleanSupplier stops)
+            throws IOException {
+        ChangePrinter printer =
+                new ChangePrinter(terminal().out(), output().isJson(), new StreamFinder(client, source.feed()), limit);
+        while (!printer.isFull() && !source.isFinished() && !stops.getAsBoolean()) {
+            Batch batch = source.poll(POLL);
+            if (batch != null) {
+                Cursor printed = printer.print(batch);
+                if (printer.isClosed() || !goesOn.test(batch, printed)) {
+                    return;
                 }
             }
         }

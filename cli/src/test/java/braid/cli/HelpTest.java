@@ -24,7 +24,7 @@ final class HelpTest {
             assertThat(help).as(name).contains("Examples:");
             for (String line : command.getCommandSpec().usageMessage().footer()) {
                 if (line.contains("braid ")) {
-                    root().parseArgs(words(line.replaceAll("^.*?(?=braid )| [>|#] .*|\\)$", "")));
+                    root().parseArgs(words(line.replaceAll("^.*?(?=braid )| [>|#&]+ .*|\\)$", "")));
                 }
             }
         }

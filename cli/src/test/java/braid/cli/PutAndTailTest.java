@@ -133,6 +133,18 @@ final class PutAndTailTest {
     }
 
     @Test
+    void aGroupGoesOnFromWhatItLastPrinted() {
+        load(40);
+        List<JsonNode> first = tail("--group", table, "--join", "--from", "earliest", "--limit", 15);
+        assertThat(tail("--group", table)).as("a look that advances nothing").hasSize(25);
+        List<JsonNode> rest = tail("--group", table, "--join");
+        assertThat(first).hasSize(15);
+        assertThat(values(Stream.concat(first.stream(), rest.stream())))
+                .containsExactlyInAnyOrderElementsOf(values(tail().stream()));
+        assertThat(tail("--group", table)).isEmpty();
+    }
+
+    @Test
     void aStartMayBeATimeAnAgeOrNow() {
         load(3);
         Instant last = Instant.parse(tail().get(2).get("time").asText());

@@ -1,8 +1,137 @@
 package braid.http;
 
-/** Managing tables and feeds. */
+import static io.netty.handler.codec.http.HttpMethod.DELETE;
+import static io.netty.handler.codec.http.HttpMethod.GET;
+import static io.netty.handler.codec.http.HttpMethod.POST;
+import static io.netty.handler.codec.http.HttpResponseStatus.CREATED;
+import static io.netty.handler.codec.http.HttpResponseStatus.OK;
+
+import braid.client.Admin;
+import braid.json.FeedView;
+import braid.json.ReshapedView;
+import braid.json.StatusView;
+import braid.json.TableView;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.model.Feed;
+import braid.protocol.AdminProtocol.Reshaped;
+import braid.protocol.AdminProtocol.Shape;
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Managing tables and feeds, with the JSON that the command line prints. */
 final class AdminRoutes {
     private AdminRoutes() {}
 
-    static void addTo(Routes routes) {}
+    static void addTo(Routes routes) {
+        routes.add(GET, "/v1/status", AdminRoutes::showStatus);
+        routes.add(GET, "/v1/tables", AdminRoutes::listTables);
+        routes.add(POST, "/v1/tables", AdminRoutes::createTable);
+        routes.add(GET, "/v1/tables/{table}", AdminRoutes::showTable);
+        routes.add(GET, "/v1/feeds", AdminRoutes::listFeeds);
+        routes.add(POST, "/v1/feeds", AdminRoutes::createFeed);
+        routes.add(GET, "/v1/feeds/{feed}", AdminRoutes::showFeed);
+        routes.add(DELETE, "/v1/feeds/{feed}", AdminRoutes::dropFeed);
+        routes.add(POST, "/v1/feeds/{feed}/move", AdminRoutes::move);
+        routes.add(POST, "/v1/feeds/{feed}/resize", AdminRoutes::resize);
+        routes.add(POST, "/v1/feeds/{feed}/rebalance", AdminRoutes::rebalance);
+    }
+
+    private static void showStatus(Exchange exchange) {
+        exchange.reply(OK, admin(exchange).status().thenApply(StatusView::of));
+    }
+
+    private static void listTables(Exchange exchange) {
+        exchange.reply(
+                OK,
+                admin(exchange)
+                        .list()
+                        .thenApply(feeds -> Map.of(
+                                "tables",
+                                feeds.stream()
+                                        .filter(Feed::isTable)
+                                        .map(TableView::of)
+                                        .toList())));
+    }
+
+    private static void createTable(Exchange exchange) throws IOException {
+        Body body = new Body(exchange, "name", "partitions", "partition_by", "streams");
+        String delimiter =
+                TableView.delimiterOf(body.optionalText("partition_by").orElse(TableView.BY_KEY));
+        CompletableFuture<Feed> table =
+                admin(exchange).createTable(body.text("name"), body.number("partitions"), delimiter, streams(body));
+        exchange.reply(CREATED, table.thenApply(TableView::of));
+    }
+
+    private static void showTable(Exchange exchange) {
+        exchange.reply(OK, table(exchange).thenApply(TableView::of));
+    }
+
+    /** Looks up the table that the path names. */
+    static CompletableFuture<Feed> table(Exchange exchange) {
+        return exchange.client().describe(exchange.name()).thenApply(feed -> {
+            if (!feed.isTable()) {
+                throw new BraidException(
+                        ErrorCode.NOT_FOUND,
+                        "'" + feed.name() + "' is not a table but a feed, which can only be read.");
+            }
+            return feed;
+        });
+    }
+
+    private static void listFeeds(Exchange exchange) {
+        exchange.reply(
+                OK,
+                admin(exchange)
+                        .list()
+                        .thenApply(feeds ->
+                                Map.of("feeds", feeds.stream().map(FeedView::of).toList())));
+    }
+
+    private static void createFeed(Exchange exchange) throws IOException {
+        Body body = new Body(exchange, "name", "tables", "prefixes", "streams");
+        CompletableFuture<Feed> feed = admin(exchange)
+                .createFeed(body.text("name"), body.texts("tables"), body.texts("prefixes"), streams(body));
+        exchange.reply(CREATED, feed.thenApply(FeedView::of));
+    }
+
+    private static void showFeed(Exchange exchange) {
+        exchange.reply(OK, exchange.client().describe(exchange.name()).thenApply(FeedView.Detail::of));
+    }
+
+    private static void dropFeed(Exchange exchange) {
+        exchange.reply(
+                OK, admin(exchange).dropFeed(exchange.name()).thenApply(done -> Map.of("dropped", exchange.name())));
+    }
+
+    private static void move(Exchange exchange) throws IOException {
+        Body body = new Body(exchange, "from", "percent", "to", "preview");
+        reshape(exchange, body, new Shape.Share(body.number("from"), body.number("percent"), body.number("to")));
+    }
+
+    private static void resize(Exchange exchange) throws IOException {
+        Body body = new Body(exchange, "streams", "preview");
+        reshape(exchange, body, new Shape.Resize(body.number("streams")));
+    }
+
+    private static void rebalance(Exchange exchange) throws IOException {
+        Body body = new Body(exchange, "window_seconds", "preview");
+        reshape(exchange, body, new Shape.Rebalance(body.number("window_seconds")));
+    }
+
+    private static void reshape(Exchange exchange, Body body, Shape shape) {
+        CompletableFuture<Reshaped> reshaped = body.flag("preview")
+                ? admin(exchange).previewReshape(exchange.name(), shape)
+                : admin(exchange).reshape(exchange.name(), shape);
+        exchange.reply(OK, reshaped.thenApply(ReshapedView::of));
+    }
+
+    private static int streams(Body body) {
+        return body.optionalNumber("streams").orElse(Admin.DEFAULT_STREAMS);
+    }
+
+    private static Admin admin(Exchange exchange) {
+        return exchange.client().admin();
+    }
 }

@@ -4,14 +4,11 @@ import braid.client.Scan;
 import braid.json.ChangeWriter;
 import braid.model.BraidException;
 import braid.model.Cursor;
-import braid.model.HandOff;
-import braid.model.Position;
 import braid.wire.Bytes;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import org.jspecify.annotations.Nullable;
 
 /** The three forms in which changes are sent. Each wraps the same JSON of a change. */
 abstract sealed class Answer {
@@ -37,7 +34,7 @@ abstract sealed class Answer {
     /** Says that all up to a cursor has been given, and sends what a stream has gathered. */
     abstract void progress(Cursor cursor) throws IOException;
 
-    abstract void end(Cursor cursor, boolean finished, @Nullable HandOff handOff) throws IOException;
+    abstract void end(Place place) throws IOException;
 
     abstract void fail(BraidException refusal) throws IOException;
 
@@ -51,33 +48,9 @@ abstract sealed class Answer {
         buffer.reset();
     }
 
-    /** Writes the fields that say where the reader is. Only {@code resume} leads past a hand-off. */
-    final void writePlace(Cursor cursor, boolean finished, @Nullable HandOff handOff) throws IOException {
-        json.writeStringField("cursor", cursor.toString());
-        json.writeStringField(
-                "complete_through", ChangeWriter.time(cursor.position().completeStamp()));
-        json.writeBooleanField("finished", finished);
-        if (handOff != null) {
-            Position passed = Position.passed(handOff.stamp());
-            json.writeObjectFieldStart("hand_off");
-            json.writeNumberField("layout", handOff.layout());
-            json.writeFieldName("givers");
-            json.writeArray(
-                    handOff.givers().stream().mapToInt(Integer::intValue).toArray(),
-                    0,
-                    handOff.givers().size());
-            json.writeNumberField("streams", handOff.streams());
-            json.writeBooleanField("retired", handOff.retired());
-            json.writeStringField(
-                    "resume",
-                    new Cursor(cursor.feedIdentity(), cursor.stream(), passed, cursor.recoveries()).toString());
-            json.writeEndObject();
-        }
-    }
-
-    final void writePlaceObject(Cursor cursor, boolean finished, @Nullable HandOff handOff) throws IOException {
+    final void writePlaceObject(Place place) throws IOException {
         json.writeStartObject();
-        writePlace(cursor, finished, handOff);
+        place.writeFields(json);
         json.writeEndObject();
     }
 
@@ -98,9 +71,9 @@ abstract sealed class Answer {
         void progress(Cursor cursor) {}
 
         @Override
-        void end(Cursor cursor, boolean finished, @Nullable HandOff handOff) throws IOException {
+        void end(Place place) throws IOException {
             json.writeEndArray();
-            writePlace(cursor, finished, handOff);
+            place.writeFields(json);
             json.writeEndObject();
             json.writeRaw('\n');
             json.flush();
@@ -130,12 +103,12 @@ abstract sealed class Answer {
 
         @Override
         void progress(Cursor cursor) throws IOException {
-            sendWithPlace(cursor, false, null);
+            sendWithPlace(Place.at(cursor));
         }
 
         @Override
-        void end(Cursor cursor, boolean finished, @Nullable HandOff handOff) throws IOException {
-            sendWithPlace(cursor, finished, handOff);
+        void end(Place place) throws IOException {
+            sendWithPlace(place);
             exchange.finish();
         }
 
@@ -148,9 +121,9 @@ abstract sealed class Answer {
             exchange.fail(refusal);
         }
 
-        private void sendWithPlace(Cursor cursor, boolean finished, @Nullable HandOff handOff) throws IOException {
-            if (showsProgress || handOff != null) {
-                writePlaceObject(cursor, finished, handOff);
+        private void sendWithPlace(Place place) throws IOException {
+            if (showsProgress || place.handOff() != null) {
+                writePlaceObject(place);
                 json.writeRaw('\n');
             }
             send(Query.Format.LINES);
@@ -180,9 +153,10 @@ abstract sealed class Answer {
         }
 
         @Override
-        void end(Cursor cursor, boolean finished, @Nullable HandOff handOff) throws IOException {
-            json.writeRaw("id: " + cursor + "\nevent: " + (handOff == null ? "end" : "hand_off") + "\ndata: ");
-            writePlaceObject(cursor, finished, handOff);
+        void end(Place place) throws IOException {
+            json.writeRaw("id: " + place.cursor() + "\nevent: " + (place.handOff() == null ? "end" : "hand_off")
+                    + "\ndata: ");
+            writePlaceObject(place);
             json.writeRaw("\n\n");
             send(Query.Format.EVENTS);
             exchange.finish();

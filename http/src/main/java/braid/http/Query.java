@@ -2,8 +2,6 @@ package braid.http;
 
 import braid.client.ReadOptions;
 import braid.client.Start;
-import braid.json.Starts;
-import braid.model.Cursor;
 import braid.model.Limits;
 import braid.server.Values;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -13,7 +11,8 @@ import java.util.Optional;
 /** What a request to read asks for. */
 record Query(
         String feed,
-        Optional<Start> from,
+        String from,
+        Optional<String> group,
         Optional<Integer> stream,
         Optional<Integer> partition,
         boolean untilNow,
@@ -56,7 +55,8 @@ record Query(
     }
 
     static String[] parameters() {
-        return new String[] {"from", "stream", "partition", "until_now", "limit", "wait", "format", "progress"};
+        return new String[] {"from", "group", "stream", "partition", "until_now", "limit", "wait", "format", "progress"
+        };
     }
 
     static Query of(Exchange exchange) {
@@ -70,8 +70,9 @@ record Query(
         Query query = new Query(
                 exchange.name(),
                 exchange.header("Last-Event-ID")
-                        .map(id -> Start.after(Cursor.parse(id)))
-                        .or(() -> exchange.parameter("from", Starts::parse)),
+                        .or(() -> exchange.parameter("from", text -> text))
+                        .orElse("earliest"),
+                exchange.parameter("group", text -> text),
                 exchange.parameter("stream", Values.between(0, Limits.STREAMS - 1)),
                 exchange.parameter("partition", Values.between(0, Limits.PARTITIONS - 1)),
                 exchange.parameter("until_now", Values::flag).orElse(wait.isZero()),
@@ -87,9 +88,9 @@ record Query(
         return query;
     }
 
-    ReadOptions readOptions() {
+    ReadOptions readOptions(Start start) {
         ReadOptions options = ReadOptions.feed(feed)
-                .from(from.orElse(Start.earliest()))
+                .from(start)
                 .bufferBytes(format == Format.PAGE ? PAGE_BUFFER_BYTES : STREAM_BUFFER_BYTES);
         stream.ifPresent(options::streams);
         partition.ifPresent(options::partition);

@@ -1,10 +1,26 @@
 package braid.http;
 
-import braid.client.Reader;
-import io.netty.handler.codec.http.HttpMethod;
-import java.io.IOException;
+import static io.netty.handler.codec.http.HttpMethod.GET;
+import static io.netty.handler.codec.http.HttpMethod.POST;
+import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 
-/** Reading a feed or a table. */
+import braid.client.Groups;
+import braid.client.Reader;
+import braid.client.Start;
+import braid.json.GroupView;
+import braid.json.Starts;
+import braid.model.BraidException;
+import braid.model.Cursor;
+import braid.model.ErrorCode;
+import braid.model.HandOff;
+import braid.model.Position;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Reading a feed or a table, alone or for a group. */
 final class ReadRoutes {
     private final Site site;
 
@@ -13,16 +29,88 @@ final class ReadRoutes {
     }
 
     void addTo(Routes routes) {
-        routes.add(HttpMethod.GET, "/v1/feeds/{feed}/changes", this::read, Query.parameters());
-        routes.add(HttpMethod.GET, "/v1/tables/{table}/changes", this::read, Query.parameters());
+        routes.add(GET, "/v1/feeds/{feed}/changes", this::read, Query.parameters());
+        routes.add(GET, "/v1/tables/{table}/changes", this::read, Query.parameters());
+        routes.add(GET, "/v1/groups", ReadRoutes::listGroups);
+        routes.add(GET, "/v1/groups/{group}", ReadRoutes::showGroup);
+        routes.add(POST, "/v1/groups/{group}/checkpoints", ReadRoutes::commit);
     }
 
     private void read(Exchange exchange) throws IOException {
         Query query = Query.of(exchange);
+        if (query.group().isPresent()) {
+            readForGroup(exchange, query, query.group().get());
+            return;
+        }
+        Start start = Starts.parse(query.from());
         Readout readout = new Readout(site, exchange, query);
-        readout.when(exchange.client().openReader(query.readOptions()), (Reader reader) -> {
-            exchange.onEnd(reader::close);
-            readout.start(reader, reader.feed(), reader.start().get(0));
-        });
+        readout.when(exchange.client().openReader(query.readOptions(start)), reader -> readout.start(reader, null));
+    }
+
+    /** Never starts before the checkpoint: a stream that took partitions from this one may have gone on from there. */
+    private void readForGroup(Exchange exchange, Query query, String group) throws IOException {
+        Optional<Start> ifNew = Starts.withoutCursor(query.from());
+        Optional<Cursor> given = ifNew.isPresent() ? Optional.empty() : Optional.of(Starts.cursor(query.from()));
+        int stream = query.stream().or(() -> given.map(Cursor::stream)).orElse(-1);
+        if (stream < 0 || query.partition().isPresent()) {
+            throw Exchange.invalid("A group reads one stream in each request. Give stream, or a cursor of one.");
+        }
+        Groups groups = exchange.client().groups();
+        Readout readout = new Readout(site, exchange, query);
+        CompletableFuture<Reader> opened = groups.checkpoints(group, query.feed(), ifNew.orElse(null))
+                .thenCompose(checkpoints -> {
+                    if (stream >= checkpoints.size()) {
+                        throw new BraidException(
+                                ErrorCode.NOT_FOUND, "The group's streams are 0 to " + (checkpoints.size() - 1) + ".");
+                    }
+                    Cursor checkpoint = checkpoints.get(stream);
+                    Cursor start = given.filter(cursor -> !isBehind(cursor, checkpoint))
+                            .orElse(checkpoint);
+                    return exchange.client().openReader(query.readOptions(Start.after(start)));
+                });
+        Readout.Gate gate = handOff ->
+                groups.checkpoints(group, query.feed(), null).thenApply(checkpoints -> late(handOff, checkpoints));
+        readout.when(opened, reader -> readout.start(reader, gate));
+    }
+
+    /** A cursor of something else is not behind, so that the reader gets it and refuses it. */
+    private static boolean isBehind(Cursor cursor, Cursor checkpoint) {
+        return cursor.feedIdentity() == checkpoint.feedIdentity()
+                && cursor.stream() == checkpoint.stream()
+                && cursor.compareTo(checkpoint) < 0;
+    }
+
+    private static List<Integer> late(HandOff handOff, List<Cursor> checkpoints) {
+        return handOff.givers().stream()
+                .filter(giver -> giver >= checkpoints.size()
+                        || checkpoints.get(giver).position().isBefore(Position.endOf(handOff.stamp())))
+                .toList();
+    }
+
+    private static void commit(Exchange exchange) throws IOException {
+        Body body = new Body(exchange, "feed", "cursor");
+        Cursor cursor = Cursor.parse(body.text("cursor"));
+        exchange.reply(
+                OK,
+                exchange.client()
+                        .groups()
+                        .commit(exchange.name(), body.text("feed"), List.of(cursor))
+                        .thenApply(checkpoints -> Map.of(
+                                "checkpoint", checkpoints.get(cursor.stream()).toString())));
+    }
+
+    private static void listGroups(Exchange exchange) {
+        exchange.reply(
+                OK,
+                exchange.client()
+                        .groups()
+                        .list()
+                        .thenApply(groups -> Map.of(
+                                "groups",
+                                groups.stream().map(GroupView.Summary::of).toList())));
+    }
+
+    private static void showGroup(Exchange exchange) {
+        exchange.reply(OK, exchange.client().groups().show(exchange.name()).thenApply(GroupView::of));
     }
 }

@@ -1,16 +1,16 @@
 package braid.http;
 
 import braid.client.Batch;
+import braid.client.Reader;
 import braid.client.Scan;
-import braid.client.Source;
 import braid.host.Loop;
 import braid.json.StreamFinder;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.Cursor;
-import braid.model.Feed;
 import braid.model.HandOff;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -26,14 +26,22 @@ final class Readout {
     private static final long HEARTBEAT_MICROS = 15_000_000;
     private static final int PAGE_BYTES = 4 << 20;
 
-    private record Open(Source source, StreamFinder streams) {}
+    private static final long HELD_MICROS = 200_000;
+
+    /** Says which givers of a hand-off a group has not committed up to it. */
+    interface Gate {
+        CompletableFuture<List<Integer>> waitingFor(HandOff handOff);
+    }
+
+    private record Open(
+            Reader source, StreamFinder streams, @Nullable Gate gate) {}
 
     private final Loop loop;
     private final Exchange exchange;
     private final Query query;
     private final Answer answer;
     private @Nullable Open open;
-    private @Nullable Cursor cursor;
+    private @Nullable Place place;
     private long count;
     private boolean ended;
 
@@ -62,21 +70,23 @@ final class Readout {
         }));
     }
 
-    void start(Source source, Feed feed, Cursor from) {
+    /** Sends what a reader of one stream gives, and closes it at the end. Only a group's reader has a gate. */
+    void start(Reader reader, @Nullable Gate gate) {
+        exchange.onEnd(reader::close);
         if (ended) {
             return;
         }
-        open = new Open(source, new StreamFinder(exchange.client(), feed));
-        cursor = from;
+        open = new Open(reader, new StreamFinder(exchange.client(), reader.feed()), gate);
+        Cursor from = reader.start().get(0);
+        place = Place.at(from);
         exchange.headers().set("Braid-Cursor", from.toString());
-        if (query.format() == Query.Format.PAGE) {
-            after(query.patience().toMillis() * 1000, () -> end(false, null));
-        } else {
+        after(query.patience().toMillis() * 1000, this::onPatienceSpent);
+        if (query.format() != Query.Format.PAGE) {
             after(FIRST_WORD_MICROS, this::beat);
             exchange.onEnd(loop.every(HEARTBEAT_MICROS, () -> exchange.attempt(this::beat))::cancel);
         }
         exchange.onWritable(this::pump);
-        source.onReady(() -> exchange.attempt(this::pump));
+        reader.onReady(() -> exchange.attempt(this::pump));
     }
 
     /** Takes one batch, and leaves the next to a later task, so that readers take turns. */
@@ -89,39 +99,81 @@ final class Readout {
             batch = open.source.poll();
         } catch (BraidException refusal) {
             if (query.format() == Query.Format.PAGE && count > 0) {
-                end(false, null); // The next request gets the refusal.
+                end(false); // The next request gets the refusal.
             } else {
                 answer.fail(refusal);
             }
             return;
         }
         if (batch != null) {
-            take(batch, open.streams);
+            take(batch, open);
             exchange.resume();
-        } else if (open.source.isFinished()) {
-            end(true, null);
+        } else if (open.source.isFinished() && (place == null || place.handOff() == null)) {
+            end(true);
         } else if (query.format() == Query.Format.PAGE && count > 0 && !query.untilNow()) {
-            end(false, null);
+            end(false);
         }
     }
 
-    private void take(Batch batch, StreamFinder streams) throws IOException {
-        streams.onBatch(batch);
+    private void take(Batch batch, Open from) throws IOException {
+        from.streams.onBatch(batch);
         for (Scan change = batch.scan(); change.next(); ) {
             if (isFull()) {
-                end(false, null);
+                end(false);
                 return;
             }
-            cursor = change.cursor();
-            answer.change(change, streams.streamOf(batch, change), cursor);
+            Cursor cursor = change.cursor();
+            answer.change(change, from.streams.streamOf(batch, change), cursor);
+            place = Place.at(cursor);
             count++;
         }
-        cursor = batch.cursor();
         HandOff handOff = batch.handOff();
-        if (handOff != null || isFull()) {
-            end(open != null && open.source.isFinished() && handOff == null, handOff);
+        if (handOff != null) {
+            onHandOff(batch.cursor(), handOff, from);
+            return;
+        }
+        place = Place.at(batch.cursor());
+        if (isFull()) {
+            end(from.source.isFinished());
         } else {
-            answer.progress(cursor);
+            answer.progress(batch.cursor());
+        }
+    }
+
+    /**
+     * An answer ends at each hand-off that it reaches. So a group can commit its arrival before it waits, and two
+     * streams that give to each other cannot deadlock. Only a request that starts at the hand-off is held there.
+     */
+    private void onHandOff(Cursor arrival, HandOff handOff, Open from) throws IOException {
+        Gate gate = from.gate;
+        if (ended) {
+            return;
+        }
+        if (place == null || place.handOff() == null) {
+            place = new Place(arrival, false, handOff, gate == null ? null : handOff.givers());
+        }
+        if (gate == null || from.source.start().get(0).compareTo(arrival) < 0) {
+            end(false);
+            return;
+        }
+        when(gate.waitingFor(handOff), givers -> {
+            if (ended) {
+                return;
+            }
+            if (givers.isEmpty()) {
+                place = Place.at(arrival);
+                from.source.pass(arrival.stream());
+                exchange.resume();
+            } else {
+                place = new Place(arrival, false, handOff, givers);
+                loop.schedule(HELD_MICROS, () -> exchange.attempt(() -> onHandOff(arrival, handOff, from)));
+            }
+        });
+    }
+
+    private void onPatienceSpent() throws IOException {
+        if (query.format() == Query.Format.PAGE || (place != null && place.handOff() != null)) {
+            end(false);
         }
     }
 
@@ -130,14 +182,14 @@ final class Readout {
     }
 
     private void beat() throws IOException {
-        if (cursor != null && exchange.isWritable()) {
-            answer.progress(cursor);
+        if (place != null && exchange.isWritable()) {
+            answer.progress(place.cursor());
         }
     }
 
-    private void end(boolean finished, @Nullable HandOff handOff) throws IOException {
-        if (cursor != null && !ended) {
-            answer.end(cursor, finished, handOff);
+    private void end(boolean finished) throws IOException {
+        if (place != null && !ended) {
+            answer.end(finished ? new Place(place.cursor(), true, null, null) : place);
         }
     }
 

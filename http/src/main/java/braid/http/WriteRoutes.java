@@ -7,7 +7,6 @@ import braid.json.Receipt;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
-import braid.model.Feed;
 import braid.protocol.ReadProtocol.Edge;
 import braid.protocol.ReadProtocol.Locate;
 import braid.server.Values;
@@ -47,6 +46,10 @@ final class WriteRoutes {
         if (writer.isPresent() != number.isPresent()) {
             throw Exchange.invalid("Give both writer and number, or neither.");
         }
+        if (writer.isEmpty() && exchange.header("Idempotency-Key").isPresent()) {
+            throw Exchange.invalid(
+                    "Idempotency-Key would have no effect. For safe retries, give a writer and a number.");
+        }
         List<ChangeInput> changes = ChangeLines.readAll(exchange.body(), MAX_CHANGES);
         if (changes.isEmpty()) {
             throw Exchange.invalid(
@@ -82,7 +85,7 @@ final class WriteRoutes {
 
     private CompletableFuture<List<Saved>> writeOnce(
             Exchange exchange, WriterId writer, int number, List<ChangeInput> changes) {
-        return table(exchange)
+        return AdminRoutes.table(exchange)
                 .thenComposeAsync(
                         feed -> {
                             if (feed.identity() != writer.table()) {
@@ -99,20 +102,11 @@ final class WriteRoutes {
         long lane = site.loop.random().nextLong();
         exchange.reply(
                 HttpResponseStatus.CREATED,
-                table(exchange)
+                AdminRoutes.table(exchange)
                         .thenCompose(feed -> exchange.client()
                                 .call(new Locate(feed.id(), List.of(), Edge.LATEST))
                                 .thenApply(now ->
                                         new NewWriter(new WriterId(feed.identity(), lane, now.stamp()).toString()))));
-    }
-
-    private static CompletableFuture<Feed> table(Exchange exchange) {
-        return exchange.client().describe(exchange.name()).thenApply(feed -> {
-            if (!feed.isTable()) {
-                throw Exchange.invalid("'" + feed.name() + "' is a feed, which can only be read.");
-            }
-            return feed;
-        });
     }
 
     private static BraidException inDoubt(ErrorCode code, String cause) {

@@ -8,6 +8,7 @@ import braid.server.Values;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
+import java.util.Optional;
 
 /** Where to start reading, as users write it. */
 public final class Starts {
@@ -17,17 +18,26 @@ public final class Starts {
     private Starts() {}
 
     public static Start parse(String text) {
+        return withoutCursor(text).orElseGet(() -> Start.after(cursor(text)));
+    }
+
+    /** Returns the start that a text names, unless the text is meant as a cursor. */
+    public static Optional<Start> withoutCursor(String text) {
         if (text.equals("earliest")) {
-            return Start.earliest();
+            return Optional.of(Start.earliest());
         } else if (text.equals("latest")) {
-            return Start.latest();
+            return Optional.of(Start.latest());
         } else if (text.matches("\\d+[a-z]{0,2}")) {
-            return Start.at(Instant.now().minus(Values.duration(text)));
+            return Optional.of(Start.at(Instant.now().minus(Values.duration(text))));
         } else if (text.matches("\\d{1,4}[-/.:]\\d.{0,38}")) {
-            return Start.at(time(text));
+            return Optional.of(Start.at(time(text)));
         }
+        return Optional.empty();
+    }
+
+    public static Cursor cursor(String text) {
         try {
-            return Start.after(Cursor.parse(text));
+            return Cursor.parse(text);
         } catch (BraidException damaged) {
             throw new BraidException(damaged.code(), damaged.getMessage() + " A start is " + CHOICES + ".");
         }

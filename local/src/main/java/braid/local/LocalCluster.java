@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
@@ -93,6 +94,15 @@ public final class LocalCluster implements AutoCloseable {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** Returns the cluster on this machine that has a running process, and a node at this address. */
+    public static Optional<LocalCluster> runningAt(String address) {
+        return LocalNode.runningClusters()
+                .filter(LocalCluster::isIn)
+                .map(LocalCluster::in)
+                .filter(cluster -> List.of(cluster.servers().split(",", -1)).contains(address))
+                .findAny();
     }
 
     public static boolean isIn(Path folder) {

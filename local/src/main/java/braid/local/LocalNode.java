@@ -18,12 +18,15 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One node's folder, with {@code braid.conf}, {@code node.log}, {@code pid} and {@code data}, and its process. */
 final class LocalNode {
     static final String DATA = "data";
 
+    private static final String MARKER = "-Dbraid.local=";
+    private static final Pattern MARKED = Pattern.compile(MARKER + "(.+?)/node\\d+/braid\\.conf");
     private static final Pattern REFUSAL = Pattern.compile("^error ([A-Z_]+): (.*)$", Pattern.MULTILINE);
 
     private final int id;
@@ -42,6 +45,15 @@ final class LocalNode {
         this.config = folder.resolve("braid.conf");
         this.log = folder.resolve("node.log");
         this.pid = folder.resolve("pid");
+    }
+
+    /** Returns the folder of each cluster that has a process on this machine. */
+    static Stream<Path> runningClusters() {
+        return ProcessHandle.allProcesses()
+                .map(process -> MARKED.matcher(process.info().commandLine().orElse("")))
+                .filter(Matcher::find)
+                .map(marked -> Path.of(marked.group(1)))
+                .distinct();
     }
 
     Path folder() {
@@ -146,7 +158,7 @@ final class LocalNode {
 
     /** Comes first on the command line, of which the system may show only the start. */
     private String marker() {
-        return "-Dbraid.local=" + config;
+        return MARKER + config;
     }
 
     private String outputSinceLaunch() {

@@ -7,11 +7,8 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 
@@ -86,31 +83,14 @@ public final class Configuration {
     }
 
     private static Setting<?> named(String name) {
-        String lower = name.toLowerCase(Locale.ROOT);
-        Setting<?> nearest = Settings.ALL.stream()
-                .min(Comparator.comparingInt(setting -> editDistance(lower, setting.name())))
-                .orElseThrow();
-        if (nearest.name().equals(name)) {
-            return nearest;
+        List<String> names = Settings.ALL.stream().map(Setting::name).toList();
+        if (names.contains(name)) {
+            return Settings.ALL.get(names.indexOf(name));
         }
-        String remedy = editDistance(lower, nearest.name()) <= Math.max(2, name.length() / 2)
-                ? "Did you mean '" + nearest.name() + "'?"
-                : "The settings are " + Settings.ALL.stream().map(Setting::name).toList() + ".";
+        String remedy = Spelling.nearest(name, names)
+                .map(nearest -> "Did you mean '" + nearest + "'?")
+                .orElse("The settings are " + names + ".");
         throw Values.invalid("There is no setting '" + name + "'. " + remedy);
-    }
-
-    private static int editDistance(String a, String b) {
-        int[] row = new int[b.length() + 1];
-        Arrays.setAll(row, j -> j);
-        for (int i = 1; i <= a.length(); i++) {
-            int diagonal = row[0]++;
-            for (int j = 1; j <= b.length(); j++) {
-                int replaced = diagonal + (a.charAt(i - 1) == b.charAt(j - 1) ? 0 : 1);
-                diagonal = row[j];
-                row[j] = Math.min(replaced, Math.min(row[j], row[j - 1]) + 1);
-            }
-        }
-        return row[b.length()];
     }
 
     private static List<String> linesOf(Path file) {

@@ -1,0 +1,91 @@
+package braid.http;
+
+import braid.json.Json;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.wire.Bytes;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/** A request's JSON object, whose fields are checked as they are taken. Nothing is converted or guessed. */
+final class Body {
+    private static final int BYTES = 1 << 20;
+
+    private final JsonNode object;
+
+    /** Reads the body of a request, which may have only these fields. */
+    Body(Exchange exchange, String... fields) throws IOException {
+        object = parse(exchange.body());
+        String shape = "Send a JSON object with the fields " + String.join(", ", fields) + ".";
+        if (!object.isObject()) {
+            throw Exchange.invalid(shape);
+        }
+        object.fieldNames().forEachRemaining(name -> {
+            if (!List.of(fields).contains(name)) {
+                throw Exchange.invalid("There is no field \"" + name + "\". " + shape);
+            }
+        });
+    }
+
+    String text(String name) {
+        return optionalText(name).orElseThrow(() -> missing(name));
+    }
+
+    Optional<String> optionalText(String name) {
+        return field(name, JsonNode::isTextual, "a string").map(JsonNode::asText);
+    }
+
+    int number(String name) {
+        return optionalNumber(name).orElseThrow(() -> missing(name));
+    }
+
+    Optional<Integer> optionalNumber(String name) {
+        return field(name, JsonNode::isInt, "a whole number").map(JsonNode::asInt);
+    }
+
+    boolean flag(String name) {
+        return field(name, JsonNode::isBoolean, "true or false")
+                .map(JsonNode::asBoolean)
+                .orElse(false);
+    }
+
+    List<String> texts(String name) {
+        return field(
+                        name,
+                        list -> list.isArray() && list.valueStream().allMatch(JsonNode::isTextual),
+                        "a list of strings")
+                .map(list -> list.valueStream().map(JsonNode::asText).toList())
+                .orElse(List.of());
+    }
+
+    private Optional<JsonNode> field(String name, Predicate<JsonNode> fits, String expected) {
+        Optional<JsonNode> value = Optional.ofNullable(object.get(name)).filter(node -> !node.isNull());
+        if (value.isPresent() && !fits.test(value.get())) {
+            throw Exchange.invalid("\"" + name + "\" must be " + expected + ".");
+        }
+        return value;
+    }
+
+    private static JsonNode parse(Bytes body) throws IOException {
+        if (body.length() > BYTES) {
+            throw new BraidException(ErrorCode.TOO_LARGE, "This request's body may have " + BYTES + " bytes.");
+        }
+        try {
+            return Json.mapper()
+                    .reader()
+                    .with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+                    .readTree(body.array(), body.offset(), body.length());
+        } catch (JsonProcessingException e) {
+            throw Exchange.invalid("Not valid JSON (" + Json.explain(e) + ").");
+        }
+    }
+
+    private static BraidException missing(String name) {
+        return Exchange.invalid("The field \"" + name + "\" is required.");
+    }
+}

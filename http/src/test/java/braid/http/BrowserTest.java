@@ -1,0 +1,142 @@
+package braid.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import braid.local.Tools;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Test;
+
+/** A real browser, on a page that the test serves and to which the page reports. */
+final class BrowserTest extends DoorFixture {
+    private static final String REPORTER = """
+            <script>
+              let reports = Promise.resolve();
+              const report = (text) => reports = reports.then(() => fetch("/report", {method: "POST", body: text}));
+              const show = (change) => report(change.value);
+            </script>
+            """;
+
+    private final HttpServer site = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    private final BlockingQueue<String> reports = new LinkedBlockingQueue<>();
+    private volatile String page = "";
+
+    BrowserTest() throws IOException {
+        site.createContext("/", this::serve);
+        site.start();
+    }
+
+    @Override
+    Map<String, String> settings() {
+        return Map.of("http.origins", origin("127.0.0.1"));
+    }
+
+    @AfterAll
+    void stopSite() {
+        site.stop(0);
+    }
+
+    @Test
+    void theManualsPageResumesByItselfAfterItsNodeWasKilled() throws Exception {
+        String example = ManualTest.examples("html", curl.address(), table).get(0);
+        try (Browser browser = open("127.0.0.1", example + "<script>orders.onopen = () => report('open')</script>")) {
+            assertThat(browser.next(1)).containsExactly("open");
+            curl.post(changes, lines(0, 20)).ok();
+            List<String> shown = browser.next(20);
+            cluster.kill(0);
+            node(1).post(changes, lines(20, 40)).ok();
+            cluster.start(0);
+            while (shown.size() < 40) {
+                browser.next(1).stream()
+                        .filter(report -> !report.equals("open"))
+                        .forEach(shown::add);
+            }
+            assertThat(shown).isEqualTo(saved());
+        }
+    }
+
+    @Test
+    void aPageOfAnotherOriginCanNeitherWriteNorRead() throws Exception {
+        String script = """
+                <script type="module">
+                  await fetch("URL", {method: "POST", mode: "no-cors", body: '{"key": "k", "value": "v"}'});
+                  report(await fetch("URL?wait=0s").then(() => "read", () => "refused"));
+                </script>
+                """;
+        try (Browser browser = open("localhost", script.replace("URL", "http://" + curl.address() + changes))) {
+            assertThat(browser.next(1)).containsExactly("refused");
+            assertThat(saved()).isEmpty();
+        }
+    }
+
+    private Browser open(String host, String content) throws IOException {
+        assumeTrue(Tools.has("chromium"));
+        page = REPORTER + content;
+        reports.clear();
+        List<String> command = new ArrayList<>(List.of(
+                "chromium",
+                "--headless",
+                "--disable-gpu",
+                "--disable-quic",
+                "--no-first-run",
+                "--disable-background-networking",
+                "--disable-component-update",
+                "--disable-sync",
+                "--no-proxy-server",
+                "--host-resolver-rules=MAP localhost 127.0.0.1, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+                "--user-data-dir=" + Files.createTempDirectory(folder, "profile")));
+        if (System.getProperty("user.name").equals("root")) {
+            command.add("--no-sandbox"); // It does not start as root otherwise.
+        }
+        command.add(origin(host));
+        ProcessBuilder chromium =
+                new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(Redirect.DISCARD);
+        chromium.environment().put("TMPDIR", folder.toString());
+        return new Browser(chromium.start(), reports);
+    }
+
+    private String origin(String host) {
+        return "http://" + host + ":" + site.getAddress().getPort();
+    }
+
+    private void serve(HttpExchange exchange) throws IOException {
+        try (exchange) {
+            if (exchange.getRequestMethod().equals("POST")) {
+                reports.add(new String(exchange.getRequestBody().readAllBytes(), UTF_8));
+            }
+            exchange.getResponseHeaders().set("Content-Type", "text/html");
+            exchange.sendResponseHeaders(200, 0);
+            exchange.getResponseBody().write(page.getBytes(UTF_8));
+        }
+    }
+
+    private record Browser(Process process, BlockingQueue<String> reports) implements AutoCloseable {
+        List<String> next(int count) throws InterruptedException {
+            List<String> taken = new ArrayList<>();
+            while (taken.size() < count) {
+                taken.add(reports.take());
+            }
+            return taken;
+        }
+
+        @Override
+        public void close() {
+            List<ProcessHandle> helpers = process.descendants().toList();
+            process.destroyForcibly().onExit().join();
+            helpers.forEach(ProcessHandle::destroyForcibly);
+        }
+    }
+}
