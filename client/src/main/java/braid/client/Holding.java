@@ -26,6 +26,7 @@ final class Holding {
     private @Nullable Cursor delivered;
     private @Nullable Cursor done;
     private @Nullable Batch lastWithChanges;
+    private long busyThrough = -1;
 
     Holding(Grant grant) {
         this.grant = grant;
@@ -40,6 +41,7 @@ final class Holding {
     void onDelivered(Batch batch) {
         if (!batch.isEmpty()) {
             lastWithChanges = batch;
+            busyThrough = batch.end().stamp();
         }
         delivered = batch.cursor();
         if (batch.holdsStream()) {
@@ -70,7 +72,7 @@ final class Holding {
     }
 
     Report report() {
-        return new Report(grant.stream(), grant.epoch(), tenure, progress(), waitingAt);
+        return new Report(grant.stream(), grant.epoch(), tenure, progress(), waitingAt, busyThrough);
     }
 
     /** Once the last change is done, so are the empty batches after it, without the consumer having to save them. */

@@ -88,13 +88,15 @@ public final class GroupProtocol implements Vocabulary.Protocol {
      *
      * @param done everything up to here is processed; null until the stream is opened
      * @param waitingAt the hand-off at which the stream is held
+     * @param busyThrough the worker has been given no change above this stamp
      */
     public record Report(
             int stream,
             long epoch,
             Tenure tenure,
             @Nullable Cursor done,
-            @Nullable HandOff waitingAt) {}
+            @Nullable HandOff waitingAt,
+            long busyThrough) {}
 
     public enum Tenure {
         HELD,

@@ -107,7 +107,7 @@ final class Coordinator {
         });
         boolean overdue = sessions.values().stream()
                 .anyMatch(session -> session.isExpired() || session.contestedTicks() >= TAKEOVER_TICKS);
-        if (overdue || ++ticksSinceWrite >= CHECKPOINT_TICKS) {
+        if (overdue || (++ticksSinceWrite >= CHECKPOINT_TICKS && isWorthACheckpoint(group))) {
             writeIfChanged();
         }
     }
@@ -198,6 +198,16 @@ final class Coordinator {
         Session holder = sessions.get(seat.holder());
         return isContested(group, seat)
                 && (group.kind() == Kind.OWN_CURSORS || (holder != null && holder.contestedTicks() >= TAKEOVER_TICKS));
+    }
+
+    /**
+     * A checkpoint moves its shard's stamp, and so other groups' cursors: saving those would keep an idle cluster busy
+     * for ever. But a prefix feed's cursor must move past other keys' changes, or it would expire with them.
+     */
+    private boolean isWorthACheckpoint(GroupRecord group) {
+        Feed feed = context.catalog().feed(group.feed().id());
+        return reports.areOfChangesAfter(group)
+                || (feed != null && !feed.prefixes().isEmpty());
     }
 
     private void writeIfChanged() {

@@ -89,6 +89,14 @@ final class Reports {
         return false;
     }
 
+    /** Returns whether a checkpoint may lie before a change that has been delivered. */
+    boolean areOfChangesAfter(GroupRecord stored) {
+        return byStream.values().stream()
+                .anyMatch(heard -> heard.report.stream() < stored.seats().size()
+                        && isHeld(stored, heard.member, heard.report)
+                        && stored.seats().get(heard.report.stream()).position().stamp() <= heard.report.busyThrough());
+    }
+
     /** Returns the revision below which workers must report again now, or 0 if nobody waits for that. */
     long revisionWanted(GroupRecord stored) {
         boolean someoneWaits = stored.kind() == Kind.OWN_CURSORS

@@ -199,6 +199,18 @@ class MembershipTest {
         assertThat(syncs[0]).isBetween(3, 5);
     }
 
+    @Test
+    void idleGroupsStopWritingCheckpoints() {
+        team.hire();
+        new Team(rig, "billing", true).hire();
+        rig.writeRound();
+        rig.runFor(20_000);
+        long syncs = rig.host(0).disk().syncs();
+        rig.runFor(20_000);
+
+        assertThat(rig.host(0).disk().syncs()).isEqualTo(syncs);
+    }
+
     private Batch nextChanges(GroupWorker worker) {
         Batch[] batch = {null};
         rig.world.runUntil(() -> (batch[0] != null && !batch[0].isEmpty())
