@@ -1,5 +1,8 @@
 package braid.model;
 
+import braid.wire.ByteReader;
+import braid.wire.ByteWriter;
+
 /**
  * A point in the one order that all streams follow: (stamp, partition, sequence). A reader at a position has had every
  * change up to and including it. Sequence numbers start at 1.
@@ -15,6 +18,16 @@ public record Position(long stamp, long partition, long sequence) implements Com
     /** Returns the point after every change with this stamp, and after any hand-off at it. */
     public static Position passed(long stamp) {
         return new Position(stamp, PartitionIds.END, 1);
+    }
+
+    public static Position readFrom(ByteReader in) {
+        return new Position(in.readSigned(), in.readSigned(), in.readSigned());
+    }
+
+    public void writeTo(ByteWriter out) {
+        out.writeSigned(stamp);
+        out.writeSigned(partition);
+        out.writeSigned(sequence);
     }
 
     /** Returns the highest stamp of which nothing is left to read. */

@@ -1,6 +1,9 @@
 package braid.model;
 
+import braid.wire.ByteReader;
+import braid.wire.ByteWriter;
 import braid.wire.Bytes;
+import braid.wire.Fields;
 import java.util.Comparator;
 
 /**
@@ -17,6 +20,22 @@ public record Run(long stamp, long partition, long firstSequence, int count, Byt
         return a.partition != b.partition
                 ? Long.compare(a.partition, b.partition)
                 : Long.compare(a.firstSequence, b.firstSequence);
+    };
+
+    static final Fields<Run> FIELDS = new Fields<>() {
+        @Override
+        public void write(ByteWriter out, Run run) {
+            out.writeSigned(run.stamp);
+            out.writeSigned(run.partition);
+            out.writeSigned(run.firstSequence);
+            out.writeSigned(run.count);
+            out.writeSized(run.changes);
+        }
+
+        @Override
+        public Run read(ByteReader in) {
+            return new Run(in.readSigned(), in.readSigned(), in.readSigned(), (int) in.readSigned(), in.readSized());
+        }
     };
 
     public long lastSequence() {

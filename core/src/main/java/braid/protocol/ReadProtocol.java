@@ -3,10 +3,15 @@ package braid.protocol;
 import braid.link.LinkProtocol.Failure;
 import braid.link.Request;
 import braid.model.Feed;
+import braid.model.HandOff;
 import braid.model.Page;
 import braid.model.Position;
 import braid.model.View;
+import braid.wire.ByteReader;
+import braid.wire.ByteWriter;
+import braid.wire.Fields;
 import braid.wire.Message;
+import braid.wire.Records;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;
 import java.util.List;
@@ -56,7 +61,36 @@ public final class ReadProtocol implements Vocabulary.Protocol {
     public record Subscribe(int id, View view, Position after, int recoveries, int creditBytes) implements Message {}
 
     @Tag(37)
-    public record Deliver(int id, Page page) implements Message {}
+    public record Deliver(int id, Page page) implements Message {
+        static final Fields<Deliver> FIELDS = new Fields<>() {
+            @Override
+            public void write(ByteWriter out, Deliver deliver) {
+                Page page = deliver.page;
+                out.writeSigned(deliver.id);
+                page.from().writeTo(out);
+                page.to().writeTo(out);
+                Records.writeNullable(out, HandOff.class, page.handOff());
+                out.writeSigned(page.recoveries());
+                out.writeSigned(page.changes());
+                out.writeSigned(page.rawBytes());
+                out.writeSized(page.body());
+            }
+
+            @Override
+            public Deliver read(ByteReader in) {
+                return new Deliver(
+                        (int) in.readSigned(),
+                        new Page(
+                                Position.readFrom(in),
+                                Position.readFrom(in),
+                                Records.readNullable(in, HandOff.class),
+                                (int) in.readSigned(),
+                                (int) in.readSigned(),
+                                (int) in.readSigned(),
+                                in.readSized()));
+            }
+        };
+    }
 
     @Tag(38)
     public record Credit(int id, int bytes) implements Message {}

@@ -3,8 +3,12 @@ package braid.protocol;
 import braid.link.LinkProtocol.Failure;
 import braid.link.Request;
 import braid.model.BraidException;
+import braid.wire.ByteReader;
+import braid.wire.ByteWriter;
 import braid.wire.Bytes;
+import braid.wire.Fields;
 import braid.wire.Message;
+import braid.wire.Records;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;
 import java.util.List;
@@ -57,6 +61,31 @@ public final class WriteProtocol implements Vocabulary.Protocol {
      */
     public record Batch(
             int shard, long lane, long since, long number, long acknowledged, Bytes changes, boolean sparse) {
+        static final Fields<Batch> FIELDS = new Fields<>() {
+            @Override
+            public void write(ByteWriter out, Batch batch) {
+                out.writeSigned(batch.shard);
+                out.writeSigned(batch.lane);
+                out.writeSigned(batch.since);
+                out.writeSigned(batch.number);
+                out.writeSigned(batch.acknowledged);
+                out.writeSized(batch.changes);
+                out.writeByte(batch.sparse ? 1 : 0);
+            }
+
+            @Override
+            public Batch read(ByteReader in) {
+                return new Batch(
+                        (int) in.readSigned(),
+                        in.readSigned(),
+                        in.readSigned(),
+                        in.readSigned(),
+                        in.readSigned(),
+                        in.readSized(),
+                        in.readByte() != 0);
+            }
+        };
+
         public Batch(int shard, long lane, long since, long number, long acknowledged, Bytes changes) {
             this(shard, lane, since, number, acknowledged, changes, false);
         }
@@ -87,6 +116,29 @@ public final class WriteProtocol implements Vocabulary.Protocol {
             long stamp,
             long[] sequences,
             @Nullable Failure failure) {
+        static final Fields<Ack> FIELDS = new Fields<>() {
+            @Override
+            public void write(ByteWriter out, Ack ack) {
+                out.writeSigned(ack.shard);
+                out.writeSigned(ack.lane);
+                out.writeSigned(ack.number);
+                out.writeSigned(ack.stamp);
+                out.writeLongs(ack.sequences);
+                Records.writeNullable(out, Failure.class, ack.failure);
+            }
+
+            @Override
+            public Ack read(ByteReader in) {
+                return new Ack(
+                        (int) in.readSigned(),
+                        in.readSigned(),
+                        in.readSigned(),
+                        in.readSigned(),
+                        in.readLongs(),
+                        Records.readNullable(in, Failure.class));
+            }
+        };
+
         public static Ack refusing(Batch batch, BraidException why) {
             return new Ack(batch.shard, batch.lane, batch.number, 0, new long[0], Failure.of(why));
         }

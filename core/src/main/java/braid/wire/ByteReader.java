@@ -51,19 +51,27 @@ public final class ByteReader {
 
     public long readVarint() {
         long value = 0;
-        for (int shift = 0; shift < 64; shift += 7) {
-            int next = readByte();
+        for (int shift = 0; shift < 64 && position < limit; shift += 7) {
+            byte next = array[position++];
             value |= (long) (next & 0x7F) << shift;
-            if (next < 0x80) {
+            if (next >= 0) {
                 return value;
             }
         }
-        throw new MalformedException("A number is longer than ten bytes");
+        throw new MalformedException("A number is cut short, or longer than ten bytes");
     }
 
     public long readSigned() {
         long value = readVarint();
         return (value >>> 1) ^ -(value & 1);
+    }
+
+    public long[] readLongs() {
+        long[] values = new long[readLength()];
+        for (int i = 0; i < values.length; i++) {
+            values[i] = readSigned();
+        }
+        return values;
     }
 
     /** Reads a length, or a count of things that take a byte or more each, and checks that so much is left. */
@@ -98,7 +106,11 @@ public final class ByteReader {
 
     private void require(long length) {
         if (length < 0 || length > limit - position) {
-            throw new MalformedException("Expected " + length + " more bytes, but " + remaining() + " are left");
+            throw lacking(length);
         }
+    }
+
+    private MalformedException lacking(long length) {
+        return new MalformedException("Expected " + length + " more bytes, but " + remaining() + " are left");
     }
 }

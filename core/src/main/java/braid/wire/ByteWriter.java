@@ -66,6 +66,13 @@ public final class ByteWriter {
         writeVarint((value << 1) ^ (value >> 63));
     }
 
+    public void writeLongs(long[] values) {
+        writeVarint(values.length);
+        for (long value : values) {
+            writeSigned(value);
+        }
+    }
+
     public void writeRaw(byte[] source, int offset, int length) {
         reserve(length);
         System.arraycopy(source, offset, array, size, length);

@@ -1,5 +1,6 @@
 package braid.wire;
 
+import java.lang.reflect.Field;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.util.ArrayList;
@@ -40,21 +41,35 @@ final class Formats {
         } else if (type == String.class) {
             return new Plain("", (out, value) -> writeText(out, (String) value), Formats::readText);
         } else if (type == long[].class) {
-            return new Plain(new long[0], (out, value) -> writeLongs(out, (long[]) value), Formats::readLongs);
+            return new Plain(new long[0], (out, value) -> out.writeLongs((long[]) value), ByteReader::readLongs);
         } else if (type == int[].class) {
             return new Plain(
                     new int[0],
-                    (out, value) -> writeLongs(
-                            out, Arrays.stream((int[]) value).asLongStream().toArray()),
-                    in -> Arrays.stream(readLongs(in)).mapToInt(n -> (int) n).toArray());
+                    (out, value) -> out.writeLongs(
+                            Arrays.stream((int[]) value).asLongStream().toArray()),
+                    in -> Arrays.stream(in.readLongs()).mapToInt(n -> (int) n).toArray());
         } else if (type.isEnum()) {
             return enumOf(type.getEnumConstants());
         } else if (type.isRecord()) {
-            return new RecordFormat(type);
+            return recordFormat(type);
         } else if (type.isSealed()) {
             return new TaggedFormat(List.of(type.getPermittedSubclasses()));
         }
         throw new IllegalArgumentException("No format for " + type);
+    }
+
+    @SuppressWarnings("unchecked") // A record's own fields are only ever given that record.
+    private static Format recordFormat(Class<?> type) {
+        RecordFormat declared = new RecordFormat(type);
+        try {
+            Field own = type.getDeclaredField("FIELDS");
+            own.setAccessible(true);
+            return new HandFormat((Fields<Object>) own.get(null), declared.lengthWidth());
+        } catch (NoSuchFieldException none) {
+            return declared;
+        } catch (IllegalAccessException e) {
+            throw new IllegalStateException(e);
+        }
     }
 
     private static Format listOf(Format element) {
@@ -99,21 +114,6 @@ final class Formats {
 
     private static String readText(ByteReader in) {
         return in.readSized().text();
-    }
-
-    private static void writeLongs(ByteWriter out, long[] values) {
-        out.writeVarint(values.length);
-        for (long value : values) {
-            out.writeSigned(value);
-        }
-    }
-
-    private static long[] readLongs(ByteReader in) {
-        long[] values = new long[in.readLength()];
-        for (int i = 0; i < values.length; i++) {
-            values[i] = in.readSigned();
-        }
-        return values;
     }
 
     private record Plain(Object absent, BiConsumer<ByteWriter, Object> writer, Function<ByteReader, Object> reader)

@@ -13,7 +13,6 @@ final class RecordFormat implements Format {
     private final Field[] fields;
     private final Format[] formats;
     private final boolean[] nullable;
-    /** Room left for the length: more for records that may be large, whose content should not have to move. */
     private final int lengthWidth;
 
     RecordFormat(Class<?> type) {
@@ -30,9 +29,7 @@ final class RecordFormat implements Format {
                 fields[i].setAccessible(true);
                 formats[i] = Formats.of(components[i].getGenericType());
                 nullable[i] = components[i].getAnnotatedType().isAnnotationPresent(Nullable.class);
-                large |= types[i] == Bytes.class
-                        || types[i] == List.class
-                        || (formats[i] instanceof RecordFormat inner && inner.lengthWidth > 1);
+                large |= types[i] == Bytes.class || types[i] == List.class || formats[i].lengthWidth() > 1;
             }
             constructor = type.getDeclaredConstructor(types);
             constructor.setAccessible(true);
@@ -40,6 +37,11 @@ final class RecordFormat implements Format {
             throw new IllegalArgumentException("Cannot encode " + type, e);
         }
         lengthWidth = large ? 3 : 1;
+    }
+
+    @Override
+    public int lengthWidth() {
+        return lengthWidth;
     }
 
     @Override

@@ -1,5 +1,7 @@
 package braid.wire;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * Encodes records by their declaration, so that a message or a stored structure is defined in one place.
  *
@@ -29,5 +31,16 @@ public final class Records {
 
     public static <T> T read(ByteReader in, Class<T> type) {
         return type.cast(Formats.of(type).read(in));
+    }
+
+    public static <T> void writeNullable(ByteWriter out, Class<T> type, @Nullable T value) {
+        out.writeByte(value == null ? 0 : 1);
+        if (value != null) {
+            write(out, type, value);
+        }
+    }
+
+    public static <T> @Nullable T readNullable(ByteReader in, Class<T> type) {
+        return in.readByte() == 0 ? null : read(in, type);
     }
 }

@@ -5,40 +5,63 @@ import static java.util.Objects.requireNonNull;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** One of several records: its {@link Tag}, then the record. */
 final class TaggedFormat implements Format {
-    private final Map<Class<?>, Integer> tags = new HashMap<>();
-    private final Map<Integer, Class<?>> types = new HashMap<>();
+    private final Map<Class<?>, Choice> byType = new HashMap<>();
+    private final Map<Integer, Choice> byTag = new HashMap<>();
 
-    TaggedFormat(List<Class<?>> choices) {
-        for (Class<?> type : choices) {
-            Tag tag = requireNonNull(type.getAnnotation(Tag.class), () -> type + " has no tag");
-            tags.put(type, tag.value());
-            Class<?> other = types.put(tag.value(), type);
-            if (other != null && other != type) {
-                throw new IllegalArgumentException(type + " has the same tag as " + other);
+    /** Its format is made on first use, since a process uses few of the messages that it knows. */
+    private static final class Choice {
+        final int tag;
+        final Class<?> type;
+        private volatile @Nullable Format format;
+
+        Choice(Class<?> type) {
+            this.type = type;
+            this.tag = requireNonNull(type.getAnnotation(Tag.class), () -> type + " has no tag")
+                    .value();
+        }
+
+        Format format() {
+            Format known = format;
+            if (known == null) {
+                known = Formats.of(type);
+                format = known;
+            }
+            return known;
+        }
+    }
+
+    TaggedFormat(List<Class<?>> types) {
+        for (Class<?> type : types) {
+            Choice choice = new Choice(type);
+            byType.put(type, choice);
+            Choice other = byTag.put(choice.tag, choice);
+            if (other != null && other.type != type) {
+                throw new IllegalArgumentException(type + " has the same tag as " + other.type);
             }
         }
     }
 
     @Override
     public void write(ByteWriter out, Object value) {
-        Integer tag = tags.get(value.getClass());
-        if (tag == null) {
+        Choice choice = byType.get(value.getClass());
+        if (choice == null) {
             throw new IllegalArgumentException(value.getClass() + " is not in this vocabulary");
         }
-        out.writeVarint(tag);
-        Formats.of(value.getClass()).write(out, value);
+        out.writeVarint(choice.tag);
+        choice.format().write(out, value);
     }
 
     @Override
     public Object read(ByteReader in) {
         int tag = (int) in.readVarint();
-        Class<?> type = types.get(tag);
-        if (type == null) {
+        Choice choice = byTag.get(tag);
+        if (choice == null) {
             throw new MalformedException("Unknown tag " + tag);
         }
-        return Formats.of(type).read(in);
+        return choice.format().read(in);
     }
 }

@@ -44,6 +44,6 @@ public record NodeConfig(
      * @param ringBytes the memory for pages that wait for slower subscribers
      */
     public record Tuning(long tickMicros, int windowBytes, int windowsPerFile, int pageBytes, long ringBytes) {
-        public static final Tuning DEFAULT = new Tuning(0, 1 << 20, 64, 256 << 10, 48 << 20);
+        public static final Tuning DEFAULT = new Tuning(0, 1 << 20, 64, 256 << 10, 96 << 20);
     }
 }

@@ -4,6 +4,7 @@ import braid.merge.PageSource;
 import braid.model.BraidException;
 import braid.model.Page;
 import braid.model.Position;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -14,9 +15,16 @@ import java.util.function.Function;
  * historical reading differ only in where their flow is.
  */
 final class Flow implements PageSource.Sink {
+    /** Pages that everyone has had are kept this long, for those who reconnect. */
     private static final long KEEP_PAGES_MICROS = 2_000_000;
 
+    private static final long RECENT_MICROS = 500_000;
+    private static final long MAX_YIELD_MICROS = 5_000_000;
+
     final Topic topic;
+    /** All flows of the topic, this one included. */
+    final List<Flow> siblings;
+
     final Ring ring;
     final long openedAt;
     private final Flows flows;
@@ -27,10 +35,15 @@ final class Flow implements PageSource.Sink {
 
     private long takenAt;
     private boolean answered;
+    /** The weight of taken pages for which the source has not been released. */
+    private int withheld;
 
-    Flow(Flows flows, Topic topic, Position start, Function<PageSource.Sink, PageSource> sources) {
+    private long yieldingSince = Long.MAX_VALUE;
+
+    Flow(Flows flows, Topic topic, List<Flow> siblings, Position start, Function<PageSource.Sink, PageSource> sources) {
         this.flows = flows;
         this.topic = topic;
+        this.siblings = siblings;
         this.ring = new Ring(start);
         this.taken = start;
         this.openedAt = flows.now();
@@ -48,7 +61,7 @@ final class Flow implements PageSource.Sink {
     }
 
     List<Subscriber> subscribers() {
-        return List.copyOf(subscribers);
+        return new ArrayList<>(subscribers);
     }
 
     void add(Subscriber subscriber) {
@@ -71,12 +84,35 @@ final class Flow implements PageSource.Sink {
         while (taken.isBefore(position)) {
             Page page = ring.after(taken);
             if (page == null || position.isBefore(page.to())) {
-                return;
+                break;
             }
             taken = page.to();
             takenAt = flows.now();
-            source.release(page.weight());
+            withheld += page.weight();
         }
+        goOn();
+    }
+
+    /** Releases the source, unless it is better to wait a little for a flow that is catching up with this one. */
+    void goOn() {
+        if (withheld == 0) {
+            return;
+        }
+        if (flows.isBeingCaughtUp(this)) {
+            yieldingSince = Math.min(yieldingSince, flows.now());
+            if (flows.now() - yieldingSince < MAX_YIELD_MICROS) {
+                return;
+            }
+        } else {
+            yieldingSince = Long.MAX_VALUE;
+        }
+        source.release(withheld);
+        withheld = 0;
+    }
+
+    /** Returns whether it is moving, and as fast as its source allows. */
+    boolean isRacing() {
+        return flows.now() - takenAt < RECENT_MICROS && subscribers.stream().anyMatch(Subscriber::canSend);
     }
 
     /** Returns whether pages have been waiting since a moment, with no subscriber able to take them. */
@@ -89,7 +125,12 @@ final class Flow implements PageSource.Sink {
     /** Drops old pages. Those who still needed them fall off, and find another flow when they can take more. */
     void trim() {
         Position start = ring.start();
-        ring.trim(flows.ringBytes(), flows.now() - KEEP_PAGES_MICROS, taken);
+        Position slowest = taken;
+        for (Subscriber subscriber : subscribers) {
+            slowest = subscriber.position().isBefore(slowest) ? subscriber.position() : slowest;
+        }
+        ring.dropThrough(slowest, Long.MAX_VALUE, flows.now() - KEEP_PAGES_MICROS);
+        ring.dropThrough(taken, flows.ringBytes(), Long.MIN_VALUE);
         if (start.isBefore(ring.start())) {
             for (Subscriber subscriber : subscribers()) {
                 if (subscriber.position().isBefore(ring.start())) {
@@ -101,7 +142,9 @@ final class Flow implements PageSource.Sink {
 
     void pump() {
         subscribers().forEach(Subscriber::pump);
-        trim();
+        if (ring.bytes() > flows.ringBytes()) {
+            trim();
+        }
     }
 
     @Override

@@ -7,6 +7,7 @@ import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Page;
 import braid.model.Position;
+import braid.model.Stamps;
 import braid.peer.NodeContext;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -20,12 +21,14 @@ import java.util.Set;
  * So a reader that falls behind gets a history read of its own, and shares the live pages again once it has caught up.
  *
  * <p>Memory stays bounded however many readers stall: the rings share one budget, a flow that nobody takes from is
- * closed, and those that trail another of their view are limited in number and take turns.
+ * closed, and those that trail another of their view are limited in number and take turns. Work stays bounded too:
+ * trailing flows that are near each other form a convoy, or sixty teams set back by one hiccup would each read history.
  */
 final class Flows {
     private static final int MAX_TRAILING = 48;
     private static final long MAX_RING_BYTES = 8 << 20;
     private static final long TURN_MICROS = 1_000_000;
+    private static final long CONVOY_STAMPS = Stamps.ofMillis(60_000);
     private static final long SWEEP_MICROS = 250_000;
 
     /** Makes the source of a new flow. */
@@ -96,10 +99,22 @@ final class Flows {
         if (flow.topic.relayed()) {
             // A worker takes many streams on one connection; waiting for the others makes it one write a tick.
             due.add(flow);
-            gather.heard(flow.topic);
+            gather.heard(flow);
         } else {
             flow.pump();
         }
+    }
+
+    /** Returns whether a flow trails, and another is racing toward it from not far behind. */
+    boolean isBeingCaughtUp(Flow flow) {
+        List<Flow> siblings = flow.siblings;
+        Position start = flow.ring.start();
+        return siblings.size() > 2
+                && isTrailing(flow)
+                && siblings.stream()
+                        .anyMatch(other -> other.ring.head().isBefore(start)
+                                && start.stamp() - other.ring.head().stamp() < CONVOY_STAMPS
+                                && other.isRacing());
     }
 
     void onDelivered(Topic topic, Page page) {
@@ -147,15 +162,16 @@ final class Flows {
             return;
         }
         Position from = first.position();
-        Flow flow = new Flow(this, first.topic, from, sink -> sources.create(feed, first.topic, from, sink));
+        List<Flow> siblings = byTopic.computeIfAbsent(first.topic, topic -> new ArrayList<>());
+        Flow flow = new Flow(this, first.topic, siblings, from, sink -> sources.create(feed, first.topic, from, sink));
         all.add(flow);
-        byTopic.computeIfAbsent(flow.topic, topic -> new ArrayList<>()).add(flow);
+        siblings.add(flow);
         first.moveTo(flow);
         flow.open();
     }
 
     private void joinSiblings(Flow flow) {
-        List<Flow> siblings = byTopic.getOrDefault(flow.topic, List.of());
+        List<Flow> siblings = flow.siblings;
         if (siblings.size() > 1) {
             for (Flow other : List.copyOf(siblings)) {
                 if (other != flow && all.contains(other) && all.contains(flow)) {
@@ -201,6 +217,7 @@ final class Flows {
         for (Flow flow : List.copyOf(all)) {
             joinSiblings(flow); // On a quiet stream no next page will do it, and each flow holds a place.
             flow.trim();
+            flow.goOn();
             if (flow.isStalledSince(turnBegan) || (flow.openedAt < turnBegan && isTrailing(flow) && waiting-- > 0)) {
                 flow.subscribers().forEach(Subscriber::fallOff);
             }
@@ -208,7 +225,6 @@ final class Flows {
     }
 
     private boolean isTrailing(Flow flow) {
-        return byTopic.getOrDefault(flow.topic, List.of()).stream()
-                .anyMatch(other -> flow.ring.head().isBefore(other.ring.start()));
+        return flow.siblings.stream().anyMatch(other -> flow.ring.head().isBefore(other.ring.start()));
     }
 }

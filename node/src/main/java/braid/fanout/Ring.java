@@ -4,17 +4,15 @@ import static braid.model.Invariants.check;
 
 import braid.model.Page;
 import braid.model.Position;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Consecutive pages of one view: everything after {@link #start()}, up to {@link #head()}. */
 final class Ring {
     private record Slot(Page page, long addedAt) {}
 
-    /** By each page's end. */
-    private final NavigableMap<Position, Slot> slots = new TreeMap<>();
+    private final List<Slot> slots = new ArrayList<>();
 
     private Position start;
     private Position head;
@@ -43,7 +41,7 @@ final class Ring {
 
     void add(Page page, long now) {
         check(!head.isBefore(page.from()) && head.isBefore(page.to()), "A page does not follow on", head, page);
-        slots.put(page.to(), new Slot(page, now));
+        slots.add(new Slot(page, now));
         head = page.to();
         bytes += page.weight();
     }
@@ -51,20 +49,32 @@ final class Ring {
     /** Returns the page that continues from a position that the ring covers, or null at its head. */
     @Nullable
     Page after(Position position) {
-        Map.Entry<Position, Slot> next = slots.higherEntry(position);
-        return next == null ? null : next.getValue().page;
+        if (!position.isBefore(head)) {
+            return null;
+        }
+        int low = 0;
+        int high = slots.size() - 1;
+        for (int probe = high - 1; low < high; probe = (low + high) / 2) { // Nearly always it is the newest.
+            if (position.isBefore(slots.get(probe).page.to())) {
+                high = probe;
+            } else {
+                low = probe + 1;
+            }
+        }
+        return slots.get(low).page;
     }
 
-    /** Drops the oldest pages while they are too many or too old, but none that ends after {@code keepAfter}. */
-    void trim(long maxBytes, long addedBefore, Position keepAfter) {
-        for (var oldest = slots.firstEntry(); oldest != null; oldest = slots.firstEntry()) {
-            if (keepAfter.isBefore(oldest.getKey())
-                    || (bytes <= maxBytes && oldest.getValue().addedAt >= addedBefore)) {
-                return;
+    /** Drops the oldest pages while they are too many or too old, but none that ends after {@code last}. */
+    void dropThrough(Position last, long maxBytes, long addedBefore) {
+        int dropped = 0;
+        for (; dropped < slots.size(); dropped++) {
+            Slot oldest = slots.get(dropped);
+            if (last.isBefore(oldest.page.to()) || (bytes <= maxBytes && oldest.addedAt >= addedBefore)) {
+                break;
             }
-            slots.pollFirstEntry();
-            start = oldest.getKey();
-            bytes -= oldest.getValue().page.weight();
+            start = oldest.page.to();
+            bytes -= oldest.page.weight();
         }
+        slots.subList(0, dropped).clear();
     }
 }

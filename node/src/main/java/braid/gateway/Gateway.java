@@ -1,6 +1,7 @@
 package braid.gateway;
 
 import braid.link.Dispatcher;
+import braid.link.Gather;
 import braid.link.Link;
 import braid.link.LinkProtocol;
 import braid.link.LinkProtocol.ReadBeat;
@@ -41,7 +42,7 @@ public final class Gateway {
 
     private final NodeContext context;
     private final Shards shards;
-    private final Pacer forwarding;
+    private final Gather forwarding;
     private final Pacer answering;
     private final List<Batch> waiting = new ArrayList<>();
     private final Map<Link, List<Ack>> answers = new LinkedHashMap<>();
@@ -57,7 +58,7 @@ public final class Gateway {
     public Gateway(NodeContext context, Shards shards) {
         this.context = context;
         this.shards = shards;
-        this.forwarding = new Pacer(context.loop(), context.beat()::micros, this::forward);
+        this.forwarding = new Gather(context.loop(), context::tickMicros, 3, this::forward);
         this.answering = new Pacer(context.loop(), context.beat()::micros, this::sendAnswers);
     }
 
@@ -102,8 +103,9 @@ public final class Gateway {
                 throw new BraidException(ErrorCode.INVALID_ARGUMENT, "Lane " + batch.lane() + " belongs to the nodes.");
             }
             lanes.put(key(batch.lane(), batch.shard()), writer);
-            submit(batch);
         }
+        waiting.addAll(batches);
+        forwarding.heard(writer);
     }
 
     /** Says who hears the answers on {@linkplain Batch#isPermanent permanent} lanes. */
@@ -114,13 +116,12 @@ public final class Gateway {
     /** Passes a batch on with the next tick. A part of this node calls it for a permanent lane. */
     public void submit(Batch batch) {
         waiting.add(batch);
-        long tick = context.tickMicros();
-        forwarding.setTick(tick, Math.min(tick / 3, 3_000)); // Writers send at phase 0.
-        answering.setTick(tick, tick * 9 / 10);
-        forwarding.request();
+        forwarding.heard(this);
     }
 
     private void forward() {
+        long tick = context.tickMicros();
+        answering.setTick(tick, tick * 9 / 10); // Just before the writers' next batches.
         Map<Integer, Integer> leaders = new HashMap<>();
         Map<Integer, List<Batch>> byLeader = new TreeMap<>();
         for (Batch batch : waiting) {

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * same. The home shard's fence keeps it from running past a hand-off that it has not heard of.
  */
 public final class Merger implements PageSource {
-    private static final int STRAND_BYTES_IN_ALL = 2 << 20;
+    private static final int STRAND_BYTES_IN_ALL = 1 << 20;
     private static final int MIN_STRAND_BYTES = 64 << 10;
     static final long HEARTBEAT_MICROS = 1_000_000;
 

@@ -39,7 +39,7 @@ final class Lanes {
     }
 
     /** For each lane, least recently used first, the receipts that its writer may lack, and always the last. */
-    private final LinkedHashMap<Long, ArrayDeque<Receipt>> lanes = new LinkedHashMap<>();
+    private final LinkedHashMap<Long, ArrayDeque<Receipt>> lanes = new LinkedHashMap<>(16, 0.75f, true);
     /** No forgotten lane had a batch saved above this stamp. */
     private long forgottenThrough;
 
@@ -81,6 +81,12 @@ final class Lanes {
         if (receipts != null && batch.number() <= last) {
             return answerRepeat(batch, receipts);
         }
+        if (!batch.sparse() && batch.acknowledged() > last) {
+            return refusal(
+                    batch,
+                    ErrorCode.WRITER_FORGOTTEN,
+                    "The shard was recovered by force, and has lost writes that it had acknowledged to this writer.");
+        }
         if (!batch.sparse() && batch.number() != last + 1) {
             return refusal(
                     batch,
@@ -98,16 +104,16 @@ final class Lanes {
 
     /** Records a batch as saved. The caller fills in {@code sequences} before the entry is done. */
     Ack save(Batch batch, long stamp, long[] sequences) {
-        ArrayDeque<Receipt> receipts = lanes.remove(batch.lane());
+        ArrayDeque<Receipt> receipts = lanes.get(batch.lane());
         if (receipts == null) {
             receipts = new ArrayDeque<>(4);
             forgetIdle(stamp);
+            lanes.put(batch.lane(), receipts);
         }
         while (!receipts.isEmpty() && receipts.getFirst().number <= batch.acknowledged()) {
             receipts.removeFirst();
         }
         receipts.add(new Receipt(batch.number(), stamp, batch.changes().checksum(), sequences));
-        lanes.put(batch.lane(), receipts);
         return new Ack(batch.shard(), batch.lane(), batch.number(), stamp, sequences, null);
     }
 

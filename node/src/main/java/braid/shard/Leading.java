@@ -24,7 +24,7 @@ final class Leading {
 
     Leading(NodeContext context) {
         this.context = context;
-        this.gather = new Gather(context.loop(), context::tickMicros, 8, this::flush);
+        this.gather = new Gather(context.loop(), context::tickMicros, 4, this::flush);
     }
 
     /** Flushes a proposer once the other gateways have been heard. */

@@ -13,8 +13,8 @@ import java.util.function.Consumer;
  * ones, so that one kind's bursts do not show up in another's waits.
  */
 final class ClientLoops implements AutoCloseable {
-    private static final double WRITES_EACH = 100_000;
-    private static final double DELIVERIES_EACH = 1_500_000;
+    private static final double WRITES_EACH = 40_000;
+    private static final double DELIVERIES_EACH = 800_000;
 
     private final Consumer<Throwable> onFailure;
     private final Pool writers;
