@@ -44,6 +44,7 @@ final class SimReader {
     private final Map<Integer, Reading> readings = new TreeMap<>();
     private Consumer<Reading> declareStart;
     private boolean firstLayout;
+    private @Nullable SimNode pinnedTo;
     private @Nullable Reader reader;
     private @Nullable BraidException failure;
     private int limit = Integer.MAX_VALUE;
@@ -92,6 +93,7 @@ final class SimReader {
     }
 
     SimReader via(SimNode node) {
+        pinnedTo = node;
         options.via(node.address());
         return this;
     }
@@ -151,10 +153,12 @@ final class SimReader {
         return cursors.get(cursors.size() - 1);
     }
 
-    /** Returns whether it has ended, or has come past every acknowledged write of its streams. */
+    /** Returns whether it has come past every acknowledged write of its streams, or has a good reason not to. */
     boolean isCaughtUp() {
         Feed now = cluster.feed(feed.id());
-        return closed || (reader != null && readings.values().stream().allMatch(reading -> reading.isCaughtUp(now)));
+        return closed
+                || (pinnedTo != null && pinnedTo.leaving)
+                || (reader != null && readings.values().stream().allMatch(reading -> reading.isCaughtUp(now)));
     }
 
     @Override
