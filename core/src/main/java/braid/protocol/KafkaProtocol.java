@@ -12,12 +12,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the Kafka door needs beyond the client library. Tags 210 to 224.
  *
- * <p>The shards are divided into a few <em>sections</em>. One node is the broker of each, and Kafka clients are sent to
- * it for all the streams that have their home there. A client with neighbouring streams then needs one connection and
- * one request a tick. Only the division is fixed: any node gives the same answers.
+ * <p>The shards of each district are divided into a few <em>sections</em>. Each has an intake for producers' batches,
+ * and a <em>broker</em>: a node to which Kafka clients are sent. Only the division is fixed, since any node gives the
+ * same answers.
  */
 public final class KafkaProtocol implements Vocabulary.Protocol {
-    private static final int SECTIONS = 4;
+    public static final int SECTIONS_PER_DISTRICT = 4;
+
     private static final int MAX_SECTION_SHARDS = 24;
 
     /** The most that the batches of one {@link Produce} may weigh. A shard's registers must hold twice this. */
@@ -25,7 +26,7 @@ public final class KafkaProtocol implements Vocabulary.Protocol {
 
     /** Returns the shards in each section but the last. Intakes are stored by it, so it must never change. */
     public static int sectionSize(int shards) {
-        return Math.min(MAX_SECTION_SHARDS, (shards + SECTIONS - 1) / SECTIONS);
+        return Math.min(MAX_SECTION_SHARDS, (shards - 1) / SECTIONS_PER_DISTRICT + 1);
     }
 
     /** Asks who serves Kafka clients now. Refused by a node that reaches no other. */

@@ -6,6 +6,7 @@ import braid.model.Feed;
 import braid.protocol.KafkaProtocol;
 import braid.protocol.KafkaProtocol.Brokers;
 import braid.protocol.KafkaProtocol.FindBrokers;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,19 @@ final class Directory {
 
     static int sectionOf(Feed feed, int stream) {
         return feed.homes().get(stream) / KafkaProtocol.sectionSize(feed.shards());
+    }
+
+    /**
+     * Returns the node to which a client is sent for a section: the same for the whole district, so that a client needs
+     * one connection and one request a tick, whichever partitions it has. Clients differ by their {@code lot}.
+     */
+    static int leaderOf(Brokers brokers, int section, int lot) {
+        List<KafkaProtocol.Broker> choice = brokers.bySection().stream()
+                .skip(section - section % KafkaProtocol.SECTIONS_PER_DISTRICT)
+                .limit(KafkaProtocol.SECTIONS_PER_DISTRICT)
+                .distinct()
+                .toList();
+        return choice.get(Math.floorMod(lot, choice.size())).node();
     }
 
     static KafkaProtocol.Broker coordinatorOf(Brokers brokers, String group) {

@@ -23,7 +23,7 @@ import java.util.concurrent.CompletableFuture;
 final class Outbox {
     private static final long MAX_UNSAVED_BYTES = 64 << 20;
 
-    /** Time enough for an intake to commit its round before the gateways send. */
+    /** Time enough to reach the intakes before they make their rounds. */
     private static final long LEAD_MICROS = 3_000;
 
     private static final class Load {

@@ -6,7 +6,6 @@ import braid.host.real.Address;
 import braid.link.Futures;
 import braid.model.Feed;
 import braid.protocol.KafkaProtocol;
-import braid.protocol.KafkaProtocol.Brokers;
 import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.KafkaProtocol.Offset;
 import java.util.ArrayList;
@@ -26,6 +25,7 @@ import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePart
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.apache.kafka.common.utils.Utils;
 
 /** Says which topics there are, who serves their partitions, and where those begin and end. */
 final class Topics {
@@ -45,10 +45,14 @@ final class Topics {
                                 .setHost(address.host())
                                 .setPort(address.port()));
             }
-            return topics(call, brokers).thenApply(topics -> {
-                reply.topics().addAll(topics);
-                return reply;
-            });
+            // The same on every node and connection, or each new answer would move the client.
+            int lot = Utils.murmur2(
+                    Utils.utf8(call.connection().host() + "/" + call.header().clientId()));
+            return topics(call, section -> Directory.leaderOf(brokers, section, lot))
+                    .thenApply(topics -> {
+                        reply.topics().addAll(topics);
+                        return reply;
+                    });
         });
     }
 
@@ -65,7 +69,7 @@ final class Topics {
 
     /** Asking for a topic never creates it: a table is for good, and consumers with a misspelt name ask too. */
     private static CompletableFuture<List<MetadataResponseTopic>> topics(
-            Call<MetadataRequestData> call, Brokers brokers) {
+            Call<MetadataRequestData> call, IntUnaryOperator leaderOfSection) {
         List<MetadataRequestTopic> asked = call.request().topics();
         if (asked == null || (asked.isEmpty() && call.version() == 0)) {
             return call.caller()
@@ -74,38 +78,40 @@ final class Topics {
                     .list()
                     .thenApply(feeds -> feeds.stream()
                             .filter(Caller::isTopic)
-                            .map(feed -> describe(feed, brokers))
+                            .map(feed -> describe(feed, leaderOfSection))
                             .toList());
         }
         return Futures.all(asked.stream()
                 .map(MetadataRequestTopic::name)
                 .distinct()
-                .map(name -> topic(call.caller(), name, brokers))
+                .map(name -> topic(call.caller(), name, leaderOfSection))
                 .toList());
     }
 
-    private static CompletableFuture<MetadataResponseTopic> topic(Caller caller, String name, Brokers brokers) {
+    private static CompletableFuture<MetadataResponseTopic> topic(
+            Caller caller, String name, IntUnaryOperator leaderOfSection) {
         if (Production.isHeartbeat(name)) {
-            return completedFuture(describe(name, 1, brokers, partition -> 0));
+            return completedFuture(describe(name, 1, leaderOfSection));
         }
         return Refusals.orElse(
-                caller.topic(name).thenApply(feed -> describe(feed, brokers)),
+                caller.topic(name).thenApply(feed -> describe(feed, leaderOfSection)),
                 why -> new MetadataResponseTopic()
                         .setName(name)
                         .setErrorCode(Refusals.ofTopic(why).code()));
     }
 
-    private static MetadataResponseTopic describe(Feed feed, Brokers brokers) {
-        return describe(feed.name(), Caller.partitionsOf(feed), brokers, stream -> Directory.sectionOf(feed, stream));
+    private static MetadataResponseTopic describe(Feed feed, IntUnaryOperator leaderOfSection) {
+        return describe(
+                feed.name(),
+                Caller.partitionsOf(feed),
+                stream -> leaderOfSection.applyAsInt(Directory.sectionOf(feed, stream)));
     }
 
     /** No leader epoch is given: offsets are never taken back, so clients have no truncation to look for. */
-    private static MetadataResponseTopic describe(
-            String name, int partitions, Brokers brokers, IntUnaryOperator sectionOf) {
+    private static MetadataResponseTopic describe(String name, int partitions, IntUnaryOperator leaderOf) {
         MetadataResponseTopic topic = new MetadataResponseTopic().setName(name);
         for (int partition = 0; partition < partitions; partition++) {
-            int leader =
-                    brokers.bySection().get(sectionOf.applyAsInt(partition)).node();
+            int leader = leaderOf.applyAsInt(partition);
             topic.partitions()
                     .add(new MetadataResponsePartition()
                             .setPartitionIndex(partition)

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.protocol.AdminProtocol.Shape;
-import braid.protocol.KafkaProtocol.FindBrokers;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Files;
@@ -19,6 +18,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
@@ -26,7 +26,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /**
- * Each client writes to a table and reads a feed over it, in a group, while a node is killed and the feed is
+ * Each client writes to a table and reads a feed over it, in a group, while nodes are killed and the feed is
  * reshuffled. A producer takes lines of {@code KEY VALUE}, and a consumer prints {@code PARTITION OFFSET KEY VALUE}.
  */
 class StockClientsTest {
@@ -85,13 +85,12 @@ class StockClientsTest {
 
     @ParameterizedTest
     @EnumSource
-    void writesAndReadsEachChangeOnceThroughAKilledNodeAndAReshuffle(Client client) throws Exception {
+    void writesAndReadsEachChangeOnceThroughKilledNodesAndReshuffles(Client client) throws Exception {
         String table = "table-" + client;
         String feed = "feed-" + client;
         List<String> produce = client.command("produce", cluster.servers(), table);
         cluster.createTable(table, 8);
         cluster.braid.await(cluster.braid.admin().createFeed(feed, List.of(table), 8));
-        int victim = coordinatorOf(feed); // It leads partitions and intakes too, as each of three nodes does.
         try {
             Process producer = start(produce, client);
             Process consumer = start(client.command("consume", cluster.servers(), feed), client);
@@ -99,11 +98,14 @@ class StockClientsTest {
             spawn(() -> consumer.inputReader(UTF_8).lines().forEach(lines::add));
 
             awaitProgress(client);
-            cluster.nodes.kill(victim);
-            awaitProgress(client);
-            cluster.braid.await(cluster.braid.admin().reshape(feed, new Shape.Share(0, 50, 5)));
-            cluster.braid.await(cluster.braid.admin().resize(feed, 3));
-            cluster.nodes.start(victim);
+            // Each in turn, so that the client loses its broker, its coordinator and every intake.
+            for (int node = 0; node < 3; node++) {
+                cluster.nodes.kill(node);
+                awaitProgress(client);
+                Shape shape = node == 0 ? new Shape.Share(0, 50, 5) : new Shape.Resize(node == 1 ? 3 : 10);
+                cluster.braid.await(cluster.braid.admin().reshape(feed, shape));
+                restoreCluster();
+            }
             awaitProgress(client);
 
             writing = false;
@@ -118,14 +120,13 @@ class StockClientsTest {
         } finally {
             writing = false;
             processes.forEach(Process::destroyForcibly);
-            cluster.nodes.start(victim);
-            cluster.braid.await(cluster.braid.admin().awaitReady());
+            restoreCluster();
         }
     }
 
-    private static int coordinatorOf(String group) {
-        return Directory.coordinatorOf(cluster.braid.await(cluster.braid.call(new FindBrokers())), group)
-                .node();
+    private static void restoreCluster() {
+        IntStream.range(0, 3).forEach(cluster.nodes::start);
+        cluster.braid.await(cluster.braid.admin().awaitReady());
     }
 
     private static void spawn(Runnable task) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import braid.host.Loop;
 import braid.link.Futures;
 import braid.link.LinkProtocol.Failure;
+import braid.link.Pacer;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.peer.NodeContext;
@@ -44,6 +45,9 @@ final class Intake {
     private static final int ROUND_BYTES = KafkaProtocol.PRODUCE_BYTES;
     private static final long WAITING_BYTES = 16 << 20;
 
+    /** A round that is made this long before a tick is committed by the time that the gateways send. */
+    private static final long LEAD_MICROS = 1_000;
+
     private static final long TIDY_MICROS = 1_000_000;
     private static final Outcome SAVED = new Outcome(null);
 
@@ -75,6 +79,7 @@ final class Intake {
     private final NodeContext context;
     private final Shard shard;
     private final Forwarder forwarder;
+    private final Pacer pacer;
     private final ArrayDeque<Submission> waiting = new ArrayDeque<>();
     private final ArrayDeque<OpenRound> open = new ArrayDeque<>();
     private final List<Round> finished = new ArrayList<>();
@@ -92,6 +97,7 @@ final class Intake {
         this.context = context;
         this.shard = shard;
         this.forwarder = new Forwarder(context.loop(), gateway);
+        this.pacer = new Pacer(context.loop(), context.beat()::micros, this::commitRound);
         this.producers = new Producers(shard);
         this.tidier = context.loop().every(TIDY_MICROS, this::tidy);
         load();
@@ -152,12 +158,20 @@ final class Intake {
             finished.add(done.round);
             done.submissions.forEach(each -> each.answer.complete(new Produced(each.outcomes)));
         }
-        if (!committing && !waiting.isEmpty() && open.size() < OPEN_ROUNDS) {
-            commitRound();
+        if (isRoundDue()) {
+            pacer.setTick(context.tickMicros(), context.tickMicros() - LEAD_MICROS);
+            pacer.request();
         }
     }
 
+    private boolean isRoundDue() {
+        return !committing && !waiting.isEmpty() && open.size() < OPEN_ROUNDS;
+    }
+
     private void commitRound() {
+        if (!isRoundDue()) {
+            return;
+        }
         // Stamps keep the numbers rising even after a forced recovery has taken the head back.
         long number = Math.max(lastNumber() + 1, shard.closedStamp());
         long oldest = open.isEmpty() ? number : open.peek().round.number;
