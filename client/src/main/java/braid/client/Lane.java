@@ -29,6 +29,7 @@ final class Lane {
     private static final int WINDOW_BYTES = 4 << 20;
     private static final long STALL_MICROS = 800_000;
     private static final int MAX_STALL_DOUBLINGS = 2;
+    private static final int QUICK_MOVES = 8;
     private static final long MIN_PAUSE_MICROS = 10_000;
     /** Well within the time for which a shard remembers a silent lane. */
     private static final long IDLE_MICROS = 300_000_000;
@@ -71,6 +72,8 @@ final class Lane {
     private long savedAt;
     private long waitingSince;
     private int silentStalls;
+    /** How many gateways have been left since the last progress. */
+    private int stalls;
 
     Lane(int shard, Loop loop, Route route, Outcomes outcomes, Runnable wantsToSend) {
         this.shard = shard;
@@ -174,8 +177,7 @@ final class Lane {
         if (now - waitingSince > STALL_MICROS << silentStalls) {
             // Silence may be overload, which resending at a steady rate would only feed.
             silentStalls = Math.min(silentStalls + 1, MAX_STALL_DOUBLINGS);
-            waitingSince = now;
-            route.moveOn();
+            leaveGateway();
             startOver(0);
         }
     }
@@ -240,12 +242,23 @@ final class Lane {
         savedAt = loop.nowMicros();
         waitingSince = savedAt;
         silentStalls = 0;
+        stalls = 0;
         route.onProgress();
+    }
+
+    private void leaveGateway() {
+        stalls++;
+        waitingSince = loop.nowMicros();
+        route.moveOn();
     }
 
     private void onRefused(BraidException why) {
         silentStalls = 0;
         if (why.isRetryable()) {
+            // The lane may have fled from a sound gateway to the very node that is cut off. That gets no second stall.
+            if (stalls > 0 && stalls <= QUICK_MOVES) {
+                leaveGateway();
+            }
             startOver(Math.max(MIN_PAUSE_MICROS, why.retryAfterMillis() * 1000L));
         } else {
             abandon(why);

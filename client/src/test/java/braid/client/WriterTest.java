@@ -130,6 +130,19 @@ class WriterTest {
     }
 
     @Test
+    void aLaneThatFleesToACutOffGatewayDoesNotStallThereAgain() {
+        world.await(writer.put("orders", "key", "1"));
+        String preferred = last().node;
+        long start = world.nowMicros();
+        answer = (node, batch) -> !node.equals(preferred)
+                ? refusal(batch, ErrorCode.UNAVAILABLE)
+                : world.nowMicros() - start < 850_000 ? null : save(batch);
+        world.await(writer.put("orders", "key", "2"));
+
+        assertThat(world.nowMicros() - start).isLessThan(1_200_000);
+    }
+
+    @Test
     void aKilledGatewayIsLeftAtOnce() {
         world.await(writer.put("orders", "key", "1"));
         world.host(last().node).kill();
