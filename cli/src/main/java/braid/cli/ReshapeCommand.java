@@ -2,13 +2,10 @@ package braid.cli;
 
 import braid.client.Admin;
 import braid.client.BraidClient;
-import braid.json.FeedView;
-import braid.model.Feed;
-import braid.model.Stamps;
+import braid.json.ReshapedView;
 import braid.protocol.AdminProtocol.Reshaped;
 import braid.protocol.AdminProtocol.Shape;
 import braid.protocol.AdminProtocol.Span;
-import braid.protocol.AdminProtocol.StreamChange;
 import braid.server.Values;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,14 +18,6 @@ import picocli.CommandLine.Parameters;
 
 /** The commands that give a feed a new layout. They differ only in how they ask for it. */
 abstract class ReshapeCommand extends ClientCommand {
-    private record Result(
-            FeedView feed,
-            boolean applied,
-            @Nullable String time,
-            long partitionsMoved,
-            @Nullable Integer kafkaPartitions,
-            List<StreamChange> streams) {}
-
     @Parameters(paramLabel = "FEED", description = "A feed or a table.")
     String name = "";
 
@@ -43,23 +32,15 @@ abstract class ReshapeCommand extends ClientCommand {
     final void run(BraidClient client) {
         Admin admin = client.admin();
         Reshaped reshaped = client.await(preview ? admin.previewReshape(name, shape()) : admin.reshape(name, shape()));
-        Feed feed = reshaped.feed();
-        boolean applied = reshaped.stamp() != Stamps.NONE;
-        Result result = new Result(
-                FeedView.of(feed),
-                applied,
-                applied ? Stamps.toInstant(reshaped.stamp()).toString() : null,
-                reshaped.partitionsMoved(),
-                feed.prefixes().isEmpty() ? feed.layouts().get(0).streams() : null,
-                reshaped.streams());
+        ReshapedView result = ReshapedView.of(reshaped);
         output().print(result, text(result));
     }
 
-    private String text(Result result) {
-        boolean measured = result.streams.stream().anyMatch(stream -> stream.changesBefore() > 0);
+    private String text(ReshapedView result) {
+        boolean measured = result.streams().stream().anyMatch(stream -> stream.changesBefore() > 0);
         List<String> headings = List.of("STREAM", "PARTITIONS BEFORE", "AFTER", "CHANGES BEFORE", "AFTER");
         int columns = measured ? headings.size() : headings.size() - 2;
-        List<? extends List<?>> rows = result.streams.stream()
+        List<? extends List<?>> rows = result.streams().stream()
                 .filter(stream -> measured || stream.partitionsBefore() != stream.partitionsAfter())
                 .map(stream -> List.of(
                                 stream.stream(),
@@ -70,18 +51,22 @@ abstract class ReshapeCommand extends ClientCommand {
                         .subList(0, columns))
                 .toList();
         String table = rows.isEmpty() ? "" : Output.table(headings.subList(0, columns), rows) + "\n";
-        String partitions = Words.count(result.partitionsMoved, "partition");
-        if (!result.applied && !preview) {
+        String partitions = Words.count(result.partitionsMoved(), "partition");
+        if (!result.applied() && !preview) {
             return table + "Nothing needs to move.";
         }
-        String kafka = result.kafkaPartitions == null
+        String kafka = result.kafkaPartitions() == null
                 ? ""
                 : "\nThe Kafka topic %s keeps the feed's first layout, with %s: Kafka clients cannot follow a move."
-                        .formatted(name, Words.count(result.kafkaPartitions, "partition"));
+                        .formatted(name, Words.count(result.kafkaPartitions(), "partition"));
         return table
-                + (result.applied
+                + (result.applied()
                         ? "Moved %s at %s. Feed %s has %s."
-                                .formatted(partitions, result.time, name, Words.count(result.feed.streams(), "stream"))
+                                .formatted(
+                                        partitions,
+                                        result.time(),
+                                        name,
+                                        Words.count(result.feed().streams(), "stream"))
                         : "This would move " + partitions + ". Nothing was changed.")
                 + kafka;
     }

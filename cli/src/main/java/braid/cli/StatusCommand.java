@@ -37,7 +37,11 @@ final class StatusCommand extends ClientCommand {
     @Override
     void run(BraidClient client) {
         ClusterStatus status = client.await(client.admin().status());
-        LocalCluster local = LocalCluster.isIn(folder.path) ? folder.cluster() : null;
+        LocalCluster local = status.nodes().stream()
+                .limit(1)
+                .flatMap(node -> LocalCluster.runningAt(node.address()).stream())
+                .findAny()
+                .orElse(null);
         output().print(StatusView.of(status, node -> local == null ? null : process(local, node)), text(status));
     }
 

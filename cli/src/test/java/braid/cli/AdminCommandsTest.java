@@ -60,9 +60,7 @@ class AdminCommandsTest {
         try (LocalCluster cluster = LocalCluster.up(folder, ClusterPlan.of(4))) {
             Shell shell = new Shell(cluster.servers());
             shell.run("node", "safe-to-stop", 3, "--wait", "30s").succeeded();
-            JsonNode node = json(shell, "cluster", "status", "--dir", folder)
-                    .get("nodes")
-                    .get(3);
+            JsonNode node = json(shell, "cluster", "status").get("nodes").get(3);
             assertThat(node.get("address").asText()).isEqualTo(cluster.address(3));
             assertThat(node.get("kafka").asText()).isEqualTo(cluster.kafkaAddress(3));
             assertThat(node.get("pid").asLong()).isEqualTo(cluster.pid(3).orElseThrow());

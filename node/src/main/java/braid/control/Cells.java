@@ -12,7 +12,8 @@ import java.util.stream.IntStream;
 
 /**
  * Places a new cluster's shards. Nodes form cells of three from different zones, and the last cell takes the one or two
- * left over. Each node leads a run of shards, and its cell follows, so most nodes have just two peers.
+ * left over. A cell holds a run of shards, so most nodes have just two peers. One of its nodes leads them all, from a
+ * different zone than in the cell before, except in a small cluster (see {@link Leaderships}).
  */
 final class Cells {
     static final int COPIES = 3;
@@ -23,13 +24,19 @@ final class Cells {
         List<Card> order = acrossZones(nodes);
         int[] followed = new int[order.size()];
         List<Holding> holdings = new ArrayList<>();
-        for (int leader = 0; leader < order.size(); leader++) {
+        for (int at = 0; at < order.size(); at++) {
+            int cell = at / COPIES;
+            boolean inFullCell = cell < order.size() / COPIES - 1 || order.size() % COPIES == 0;
+            int leader = inFullCell && Leaderships.formsBundles(order.size()) ? cell * COPIES + cell % COPIES : at;
             List<Integer> replicas = replicasLedBy(leader, order, followed);
-            int end = (int) ((leader + 1L) * shards / order.size());
+            int end = (int) ((at + 1L) * shards / order.size());
             while (holdings.size() < end) {
                 holdings.add(Holding.at(holdings.size(), replicas));
             }
         }
+        Leaderships.evenOut(
+                        List.copyOf(holdings), nodes.stream().map(Card::node).toList(), nodes.size())
+                .forEach(holding -> holdings.set(holding.shard(), holding));
         return holdings;
     }
 

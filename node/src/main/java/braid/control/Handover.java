@@ -9,7 +9,6 @@ import braid.peer.NodeContext;
 import braid.replication.ReplicaStatus;
 import braid.replication.Replicas;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
@@ -83,14 +82,12 @@ final class Handover {
         }
     }
 
-    /** Neighbouring shards go to different successors, so that neither takes the whole load. */
+    /** Shards that were led together stay together. */
     private void passOn(ReplicaStatus replica) {
-        List<Integer> fit = replica.members().voters().stream()
+        catalog.replicasOf(replica.shard()).stream()
                 .filter(node -> isFit(replica, node))
-                .toList();
-        if (!fit.isEmpty()) {
-            replicas.transferLeadership(replica.shard(), fit.get(Math.floorMod(replica.shard(), fit.size())));
-        }
+                .findFirst()
+                .ifPresent(node -> replicas.transferLeadership(replica.shard(), node));
     }
 
     private boolean isFit(ReplicaStatus leader, int node) {

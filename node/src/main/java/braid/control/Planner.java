@@ -19,8 +19,7 @@ import java.util.function.IntPredicate;
 
 /**
  * Decides which replicas move next. First it restores three copies in different zones, then it evens out the replicas,
- * and when nothing moves any more, the preferred leaders. A shard changes one replica at a time, and only a few shards
- * move at once.
+ * and when nothing moves any more, the preferred leaders. Only a few replicas are copied at once.
  */
 final class Planner {
     private static final int COPIES_TO_ONE_NODE = 2;
@@ -71,10 +70,12 @@ final class Planner {
                 takers.stream().sorted(Comparator.comparingInt(this::load)).toList()) {
             boolean offered = load(taker) + 2 <= fullest;
             while (offered && hasRoomForMove() && canReceive(taker)) {
-                offered = share(taker);
+                offered = shareWholeOrPart(taker);
             }
         }
-        return moving > 0 || !changes.isEmpty() ? changes : Leaderships.evenOut(holdings.values(), takers);
+        return moving > 0 || !changes.isEmpty()
+                ? changes
+                : Leaderships.evenOut(holdings.values(), takers, members.size());
     }
 
     private void repair(Holding holding) {
@@ -82,9 +83,8 @@ final class Planner {
         int leaving =
                 nodes.stream().filter(node -> !isServing(node)).findFirst().orElse(NONE);
         boolean lacksCopy = leaving != NONE || nodes.size() < Cells.COPIES;
-        boolean strandedTarget =
-                holding.isMoving() && leaving != NONE && !holding.replicas().contains(leaving);
-        if (!isLed.test(holding.shard()) || (!strandedTarget && (holding.isMoving() || !hasRoomForMove()))) {
+        boolean mayStart = holding.isMoving() ? leaving != NONE : hasRoomForMove();
+        if (!mayStart || !isLed.test(holding.shard())) {
             return;
         }
         if (!lacksCopy) {
@@ -109,6 +109,36 @@ final class Planner {
                 .orElse(NONE);
     }
 
+    /** Three nodes that all lack replicas become a cell and take whole shards, which leaves every other cell whole. */
+    private boolean shareWholeOrPart(int taker) {
+        List<Integer> cell = new ArrayList<>(List.of(taker));
+        while (cell.size() < Math.min(Cells.COPIES, takers.size())) {
+            cell.add(takers.stream()
+                    .filter(node -> !cell.contains(node))
+                    .min(Comparator.<Integer>comparingLong(node -> inZoneOf(node, cell))
+                            .thenComparingLong(node -> load(node) + NEW_PEER_COST * newPeers(node, cell)))
+                    .orElseThrow());
+        }
+        int enough = cell.stream().mapToInt(this::load).max().orElseThrow() + 2;
+        Holding whole = holdings.values().stream()
+                .filter(holding -> isSettled(holding)
+                        && holding.replicas().stream().allMatch(node -> load(node) >= enough)
+                        && zones(holding.replicas()) <= zones(cell))
+                .min(Comparator.<Holding>comparingInt(holding -> -holding.replicas().stream()
+                                .mapToInt(this::load)
+                                .sum())
+                        .thenComparingInt(holding -> distance(taker, holding.shard())))
+                .orElse(null);
+        if (whole == null) {
+            return share(taker);
+        }
+        boolean ready = cell.stream().allMatch(this::canReceive);
+        if (ready) {
+            start(whole, cell);
+        }
+        return ready;
+    }
+
     /** Moves a replica to a node from the fullest that has at least two more, if the zones allow. */
     private boolean share(int taker) {
         record Offer(Holding holding, int giver) {}
@@ -129,11 +159,16 @@ final class Planner {
 
     private boolean mayGive(Holding holding, int giver, int taker) {
         List<Integer> staying = without(holding.replicas(), giver);
-        return !holding.isMoving()
+        return isSettled(holding)
                 && !holding.replicas().contains(taker)
-                && inZoneOf(taker, staying) <= inZoneOf(giver, staying)
+                && inZoneOf(taker, staying) <= inZoneOf(giver, staying);
+    }
+
+    private boolean isSettled(Holding holding) {
+        return holding.shard() != Catalog.SHARD
+                && !holding.isMoving()
                 && isLed.test(holding.shard())
-                && staying.stream().allMatch(node -> isServing(node) && isFit.test(node));
+                && holding.replicas().stream().allMatch(node -> isServing(node) && isFit.test(node));
     }
 
     /** The successor takes the place of the one that leaves, also as the preferred leader. */
@@ -143,8 +178,12 @@ final class Planner {
             target.add(successor);
         } else {
             target.set(target.indexOf(leaving), successor);
-            shardsOf(leaving).remove(holding.shard());
         }
+        start(holding, target);
+    }
+
+    private void start(Holding holding, List<Integer> target) {
+        holding.wanted().forEach(node -> shardsOf(node).remove(holding.shard()));
         // An earlier target may have become a voter, so it counts as a replica until the shard has arrived.
         Holding next = new Holding(holding.shard(), holding.nodes(), target);
         enter(next);
@@ -191,6 +230,10 @@ final class Planner {
         return nodes.stream()
                 .filter(other -> zoneOf(other).equals(zoneOf(node)))
                 .count();
+    }
+
+    private long zones(List<Integer> nodes) {
+        return nodes.stream().map(this::zoneOf).distinct().count();
     }
 
     private String zoneOf(int node) {

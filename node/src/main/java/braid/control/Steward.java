@@ -34,12 +34,17 @@ final class Steward {
     /** When what the catalog wants waits for a node that is down, only another survey can tell that it is back. */
     private static final long BLOCKED_MICROS = 2_000_000;
 
+    /** Nodes are usually added together, and make a better cell if they are planned for together. */
+    private static final long GATHER_MICROS = 3_000_000;
+
     private static final int REMOVE_RETRY_MILLIS = 250;
 
     private final NodeContext context;
     private final CatalogCopy catalog;
     private final Editor editor;
     private final Surveyor surveyor;
+    private int nodesSeen = Integer.MAX_VALUE;
+    private long gatherUntil = Long.MIN_VALUE;
     private long plannedVersion = Stamps.NONE;
     private long planAgainAt = Long.MAX_VALUE;
 
@@ -68,7 +73,13 @@ final class Steward {
     /** A cluster with nothing to do costs a comparison a round, and no message. */
     private CompletableFuture<?> round() {
         long now = context.loop().nowMicros();
-        if (!catalog.charter().formed() || (catalog.version() == plannedVersion && now < planAgainAt)) {
+        if (catalog.nodes() > nodesSeen) {
+            gatherUntil = now + GATHER_MICROS;
+        }
+        nodesSeen = catalog.nodes();
+        if (!catalog.charter().formed()
+                || now < gatherUntil
+                || (catalog.version() == plannedVersion && now < planAgainAt)) {
             return completedFuture(null);
         }
         plannedVersion = catalog.version();

@@ -122,17 +122,19 @@ class NodesTest {
         assertAllKept();
     }
 
-    @Test
-    void moveToANodeThatDiesIsRedirected() {
-        cluster.start(6);
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void moveToNodesThatDieIsRedirected(int count) {
+        int[] added = IntStream.range(6, 6 + count).toArray();
+        IntStream.of(added).forEach(cluster::start);
         cluster.world.runUntil(() -> cluster.copy(0).holdings().stream().anyMatch(Holding::isMoving));
-        cluster.kill(6);
+        cluster.kill(added);
 
         cluster.awaitStatus(now -> now.shards().stream()
                 .allMatch(shard -> shard.movingTo().isEmpty()
-                        && !shard.replicas().contains(6)
+                        && shard.replicas().stream().allMatch(node -> node < 6)
                         && shard.waitingFor().isEmpty()));
-        cluster.await(admin.remove(6));
+        IntStream.of(added).forEach(node -> cluster.await(admin.remove(node)));
         assertThreeZonesEach(cluster.awaitReady());
         assertAllKept();
     }

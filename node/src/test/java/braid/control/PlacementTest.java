@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -31,10 +32,34 @@ class PlacementTest {
         form(nodes, node -> "z" + node % zones);
 
         assertThat(members.keySet()).allMatch(node -> peersOf(node) <= (nodes % 3 == 0 ? 2 : 4));
-        assertThat(members.keySet()).allMatch(node -> leads(node) == 2);
+        assertThat(members.keySet()).allMatch(node -> nodes < 12 ? leads(node) == 2 : bundlesLed(node) <= 1);
         assertThat(holdings.values()).allMatch(holding -> zonesOf(holding) == Math.min(3, zones));
         settle();
         assertThat(copied).isLessThanOrEqualTo(nodes % 3 == 0 || zones == 1 ? 0 : 12);
+    }
+
+    @Test
+    void eachCellOfALargeClusterHasOneLeaderAndTheZonesTakeTurns() {
+        form(45, node -> "z" + node % 3);
+
+        assertOneLeaderForEachSetOfNodes();
+        assertThat(List.of(0, 1, 2))
+                .allMatch(zone -> members.keySet().stream()
+                                .filter(node -> node % 3 == zone)
+                                .mapToLong(this::leads)
+                                .sum()
+                        == 30);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 6})
+    void nodesAddedInThreesBecomeCellsOfTheirOwn(int added) {
+        form(48, node -> "z" + node % 3);
+        IntStream.range(48, 48 + added).forEach(node -> join(node, "z" + node % 3));
+        settle();
+
+        assertThat(members.keySet()).allMatch(node -> peersOf(node) == 2 && load(node) >= 5);
+        assertOneLeaderForEachSetOfNodes();
     }
 
     @Test
@@ -91,13 +116,14 @@ class PlacementTest {
             }
             settle();
 
+            assertOneLeaderForEachSetOfNodes();
             List<Member> serving =
                     members.values().stream().filter(Member::takesReplicas).toList();
             assertThat(holdings.values()).allMatch(holding -> zonesOf(holding) == 3);
             assertThat(members.values()).allMatch(member -> member.takesReplicas() || load(member.node()) == 0);
             for (Member one : serving) {
                 assertThat(peersOf(one.node())).isLessThanOrEqualTo(14);
-                assertThat(serving).allMatch(other -> leads(one.node()) - leads(other.node()) <= 2);
+                assertThat(bundlesLed(one.node())).isLessThanOrEqualTo(3);
                 assertThat(serving)
                         .filteredOn(
                                 other -> other.card().zone().equals(one.card().zone()))
@@ -145,6 +171,19 @@ class PlacementTest {
 
     private long leads(int node) {
         return heldBy(node).filter(holding -> holding.replicas().get(0) == node).count();
+    }
+
+    private long bundlesLed(int node) {
+        return heldBy(node)
+                .map(Holding::replicas)
+                .filter(replicas -> replicas.get(0) == node)
+                .distinct()
+                .count();
+    }
+
+    private void assertOneLeaderForEachSetOfNodes() {
+        assertThat(holdings.values().stream().map(Holding::replicas).distinct().map(TreeSet::new))
+                .doesNotHaveDuplicates();
     }
 
     private long peersOf(int node) {
