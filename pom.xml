@@ -169,6 +169,13 @@
     </build>
 
     <profiles>
+        <!-- The tests with Debezium and Flink. -->
+        <profile>
+            <id>peers</id>
+            <modules>
+                <module>kafka-peers</module>
+            </modules>
+        </profile>
         <!-- The formatter check, Error Prone and NullAway. -Dquick leaves them out. -->
         <profile>
             <id>checks</id>
