@@ -9,13 +9,13 @@
             <source>${project.build.directory}/braid.jar</source>
             <outputDirectory>lib</outputDirectory>
         </file>
-        <file>
-            <source>../release/bin/braid</source>
-            <outputDirectory>bin</outputDirectory>
-            <fileMode>0755</fileMode>
-        </file>
     </files>
     <fileSets>
+        <fileSet>
+            <directory>../release/bin</directory>
+            <outputDirectory>bin</outputDirectory>
+            <fileMode>0755</fileMode>
+        </fileSet>
         <fileSet>
             <directory>../release</directory>
             <outputDirectory>.</outputDirectory>

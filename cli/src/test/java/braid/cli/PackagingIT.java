@@ -32,6 +32,7 @@ final class PackagingIT {
                 mkdir bin && ln -s "$PWD/un packed/bin/braid" bin
                 export PATH=$PWD/bin:$PATH LC_ALL=C
                 trap 'braid cluster down >/dev/null 2>&1 || true' EXIT
+                'un packed/bin/braid-prepare' && test -s 'un packed/lib/braid.jar.jsa'
                 braid --version
                 source <(braid completion) && complete -p braid
                 """

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 /** A change that is to be written, and is within the limits. A delete has no value. */
 public record ChangeInput(Bytes key, @Nullable Bytes value, List<Header> headers) {
     public ChangeInput {
-        ChangeFormat.write(new ByteWriter(), key, value, headers);
+        ChangeFormat.write(
+                new ByteWriter(key.length() + (value == null ? 0 : value.length()) + 32), key, value, headers);
     }
 
     /** Returns roughly the memory that the change takes. */

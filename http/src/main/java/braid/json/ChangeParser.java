@@ -1,7 +1,5 @@
 package braid.json;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Header;
@@ -11,9 +9,6 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
-import java.nio.CharBuffer;
-import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
@@ -141,12 +136,11 @@ public final class ChangeParser {
     }
 
     private static Bytes utf8(String string) {
-        try {
-            ByteBuffer bytes = UTF_8.newEncoder().encode(CharBuffer.wrap(string.toCharArray()));
-            return new Bytes(bytes.array(), bytes.arrayOffset(), bytes.limit());
-        } catch (CharacterCodingException e) {
-            throw invalid("A \\u escape is half of a surrogate pair, which is not text. Send such bytes as base64.");
+        Bytes bytes = Bytes.utf8(string);
+        if (bytes.text().equals(string)) {
+            return bytes;
         }
+        throw invalid("A \\u escape is half of a surrogate pair, which is not text. Send such bytes as base64.");
     }
 
     private static Bytes once(String field, @Nullable Bytes earlier, Bytes bytes) {

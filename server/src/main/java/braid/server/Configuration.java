@@ -18,6 +18,8 @@ import java.util.Optional;
  */
 public final class Configuration {
     private static final String BYTE_ORDER_MARK = "\uFEFF";
+    /** Comes with text that is pasted from a web page. */
+    private static final String NO_BREAK_SPACE = "\u00A0";
 
     private record Line(int number, String value) {}
 
@@ -61,8 +63,10 @@ public final class Configuration {
     }
 
     private void add(int number, String text) {
-        String line =
-                text.replace(BYTE_ORDER_MARK, "").replaceFirst("(^|\\s)#.*", "").strip();
+        String line = text.replace(BYTE_ORDER_MARK, "")
+                .replace(NO_BREAK_SPACE, " ")
+                .replaceFirst("(^|\\s)#.*", "")
+                .strip();
         if (line.isEmpty()) {
             return;
         }

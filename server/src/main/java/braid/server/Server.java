@@ -22,7 +22,7 @@ import java.util.concurrent.CompletionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A running node with its doors. It has no orderly shutdown, because it must survive a crash anyway. */
+/** A running node with its doors. It may be killed at any moment. */
 public final class Server implements AutoCloseable {
     /** Is in the line that is logged once all ports are open. */
     public static final String STARTED = "has started";
@@ -83,6 +83,7 @@ public final class Server implements AutoCloseable {
 
     @Override
     public void close() {
+        failure.cancel(false);
         try (host) {
             for (Closeable door : doors) {
                 door.close();
@@ -99,6 +100,7 @@ public final class Server implements AutoCloseable {
                 boolean switched = file.get(Settings.FAULT_SWITCH).orElse(false);
                 Node node = Node.start(switched ? FaultSwitch.fit(host) : host, config);
                 ProcessCounters.addTo(node.context().counters());
+                Farewell.arrange(node, host.loop(), failure);
                 started.complete(node);
             } catch (IOException e) {
                 host.loop().fail(e);

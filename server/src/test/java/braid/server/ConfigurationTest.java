@@ -64,7 +64,8 @@ final class ConfigurationTest {
 
     @Test
     void aFileAsPeopleSaveItMeansTheSame() throws IOException {
-        String untidy = "\uFEFF# Node 0\r\n\r\n\tid=0  \r\ndata = \"d\" # here\r\n cluster.founders =127.0.0.1:7400";
+        String untidy =
+                "\uFEFF# Node 0\r\n\r\n\tid=\u00A00  \r\ndata = \"d\" # here\r\n cluster.founders =127.0.0.1:7400";
         assertThat(config(untidy)).isEqualTo(config(LEAST));
         assertThat(read(untidy).require(Settings.DATA)).isEqualTo(Path.of("d"));
     }
