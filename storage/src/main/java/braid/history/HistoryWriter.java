@@ -4,6 +4,7 @@ import braid.host.Disk;
 import braid.wire.Bytes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.regex.Pattern;
 
@@ -65,6 +66,8 @@ final class HistoryWriter {
                 disk.syncFolder();
             }
             return StoredFile.unended(start, file.size());
+        } catch (NoSuchFileException trimmedMeanwhile) {
+            throw new DamageException(start, HistoryFile.name(shard, start), trimmedMeanwhile);
         } catch (IOException e) {
             // Even if the cause is a full disk: the kernel may have dropped the pages, so a retry would prove nothing.
             throw new UncheckedIOException("Could not sync " + HistoryFile.name(shard, start), e);
