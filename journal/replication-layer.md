@@ -70,9 +70,10 @@ have lost nothing. Counting logs would leave a new shard waiting for the operato
 
 One more of the 25,000 lost an entry in a shard with two voters. It passes since these fixes, and was not traced.
 
-With all the fixes, seeds 0 to 29,999 lose nothing, and one does not heal. In seed 23032, a voter has an empty log from
-the time that it was joining, the other voter has restarted, and a former member no longer answers. The last fix above
-then keeps the shard waiting for a forced recovery. This is still open.
+With those fixes, seeds 0 to 29,999 lost nothing, and one did not heal. In seed 23032, a voter had an empty log from the
+time that it was joining, the other voter had restarted, and a former member no longer answered. The last fix above then
+kept the shard waiting for a forced recovery. Such a replica is now made anew once the catalog names it as a voter. Since
+then all 30,000 pass.
 
 Two guesses were wrong:
 

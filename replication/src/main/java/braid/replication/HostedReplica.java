@@ -77,6 +77,17 @@ final class HostedReplica implements Replica {
         return installing || fetchDue != null;
     }
 
+    /**
+     * Returns whether this replica was made to join and has nothing, though it has since become a voter. The voters
+     * that it was told of may be long gone, and it would wait for them for ever.
+     */
+    boolean hasOutlivedItsInvitation(Members now) {
+        return raft.lastEntry().index() == 0
+                && !isInstalling()
+                && !members().isVoter(node.self())
+                && now.isVoter(node.self());
+    }
+
     void flushLog() {
         if (touched) {
             touched = false;

@@ -111,6 +111,9 @@ public final class Replicas {
         HostedReplica replica = byShard.get(shard);
         if (replica == null) {
             absences.create(shard, HardState.blank(0, neverLed, members));
+        } else if (replica.hasOutlivedItsInvitation(members)) {
+            remove(shard);
+            absences.create(shard, HardState.blank(0, false, members));
         } else if (!neverLed) {
             replica.touch().onKnownToHaveBeenLed();
         }
