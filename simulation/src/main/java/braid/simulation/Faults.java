@@ -28,6 +28,7 @@ final class Faults {
         POWER_CUT_IN_MID_JOB,
         POWER_CUT_EVERYWHERE,
         KILL,
+        ORDERLY_STOP,
         PAUSE,
         ISOLATION,
         CUT,
@@ -54,6 +55,7 @@ final class Faults {
             Kind.POWER_CUT_IN_MID_JOB,
             Kind.POWER_CUT_EVERYWHERE,
             Kind.KILL,
+            Kind.ORDERLY_STOP,
             Kind.FAILED_SYNC,
             Kind.EMPTY_DISK,
             Kind.OLD_DISK,
@@ -99,7 +101,23 @@ final class Faults {
     }
 
     void strike() {
-        Kind kind = cluster.pick(kinds);
+        strike(cluster.pick(kinds));
+    }
+
+    /** Strikes while the cluster is still forming, when no shard could yet make up for a disk that loses data. */
+    void strikeAtTheFounding() {
+        strike(cluster.pick(List.of(
+                Kind.POWER_CUT,
+                Kind.POWER_CUT_IN_MID_JOB,
+                Kind.POWER_CUT_EVERYWHERE,
+                Kind.KILL,
+                Kind.PAUSE,
+                Kind.SPLIT,
+                Kind.RESETS,
+                Kind.FULL_DISK)));
+    }
+
+    private void strike(Kind kind) {
         SimNode node = victim(kind);
         long micros = random.nextLong(1, 1L << random.nextInt(longestLog2 - 5, longestLog2));
         log.accept("%s: %s for %d ms".formatted(kind, node.name(), micros / 1000));
@@ -157,6 +175,7 @@ final class Faults {
             case POWER_CUT_EVERYWHERE ->
                 until(() -> cluster.nodes.forEach(each -> each.host.crash()), this::startAllRaggedly);
             case KILL -> until(host::kill, node::startIfDown);
+            case ORDERLY_STOP -> until(node::stop, node::restart);
             case PAUSE -> until(host::pause, host::resume);
             case ISOLATION -> until(() -> network.isolate(host.name()), reconnect);
             case CUT -> until(() -> network.cut(host.name(), other), reconnect);
@@ -172,7 +191,7 @@ final class Faults {
                         () -> network.intercept(null));
             case CLOCK_STEP -> until(() -> stepClock(node), () -> stepClock(node));
             case STALLED_DISK -> until(() -> disk.setStalled(true), () -> disk.setStalled(false));
-            case FULL_DISK -> until(() -> disk.fill(random.nextInt(4096)), disk::makeRoom);
+            case FULL_DISK -> until(() -> disk.fill(random.nextInt(1, 4096)), disk::makeRoom);
             case FAILED_SYNC -> until(disk::failNextSync, node::restart);
             case EMPTY_DISK -> until(() -> replaceDisk(null), node::startIfDown);
             case OLD_DISK ->

@@ -35,7 +35,8 @@ final class Operator {
         Feed feed = cluster.feed(feedId);
         int to = random.nextInt(feed.streams());
         int partition = random.nextInt(feed.tables().get(0).partitions());
-        Shape shape = switch (random.nextInt(4)) {
+        Shape shape = switch (random.nextInt(6)) {
+            case 2 -> new Shape.Rebalance(5);
             case 0 -> new Shape.Resize(random.nextInt(1, 9));
             case 1 -> new Shape.Move(feed.tables().get(0).name(), List.of(new Span(partition / 2, partition)), to);
             default -> new Shape.Share(random.nextInt(feed.streams()), cluster.pick(List.of(30, 100)), to);

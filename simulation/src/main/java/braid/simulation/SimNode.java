@@ -3,6 +3,7 @@ package braid.simulation;
 import static java.util.Objects.requireNonNull;
 
 import braid.config.NodeConfig;
+import braid.link.Futures;
 import braid.model.BraidException;
 import braid.node.Node;
 import braid.testing.SimDisk;
@@ -64,6 +65,13 @@ final class SimNode {
                 throw new UncheckedIOException(e);
             }
         });
+    }
+
+    /** Hands its leaderships away and exits, as on SIGTERM. */
+    void stop() {
+        host.loop()
+                .execute(() -> Futures.whenDone(
+                        host.loop(), node().control().prepareToStop(), done -> host.kill(), host.loop()::fail));
     }
 
     void destroy() {

@@ -23,6 +23,7 @@ import java.util.stream.IntStream;
 public final class Simulation {
     private static final int WRITES = 1_000;
     private static final int MIN_FAULTS = 3;
+    private static final long FOUNDING_MICROS = 400_000;
 
     /**
      * What a run that passed has done.
@@ -54,6 +55,12 @@ public final class Simulation {
         log.accept(cluster.plan.toString());
         world.network().setLatency(50, pick(400, 400, 3_000, 20_000));
         cluster.nodes.forEach(node -> node.host.disk().setSyncTime(Duration.ofMillis(pick(1, 1, 1, 5, 40))));
+        Faults faults = new Faults(cluster, clients, log);
+        if (random.nextInt(6) == 0) {
+            scatter(pick(1, 4), FOUNDING_MICROS, faults::strikeAtTheFounding);
+            world.runFor(FOUNDING_MICROS);
+            faults.heal();
+        }
         List<Table> tables = List.of(
                 cluster.createTable("orders", pick(1, 7, 60, 3_000), ""),
                 cluster.createTable("stock", pick(3, 50), "/"));
@@ -65,7 +72,6 @@ public final class Simulation {
         List<Browser> browsers = List.of(new Browser(cluster), new Browser(cluster));
         browsers.forEach(browser -> clients.add(browser.host));
         read(changes, IntStream.range(0, changes.streams()).boxed().toList()).open();
-        Faults faults = new Faults(cluster, clients, log);
 
         long stormMicros = random.nextLong(2_000_000, 9_000_000);
         List<Long> bursts = traffic.schedule(WRITES, stormMicros);

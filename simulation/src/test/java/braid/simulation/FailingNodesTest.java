@@ -3,10 +3,13 @@ package braid.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.model.Cursor;
+import braid.protocol.AdminProtocol.ShardStatus;
+import braid.protocol.AdminProtocol.Stalled;
 import braid.simulation.SimCluster.Plan;
 import braid.simulation.check.Write;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -51,6 +54,8 @@ class FailingNodesTest extends Story {
             pass(5);
             assertThat(live.changes.size()).as("after %d s", second + 5).isGreaterThanOrEqualTo(sent);
         }
+        assertThat(world.await(cluster.operator.admin().status()).problems())
+                .anyMatch(problem -> problem.toLowerCase(Locale.ROOT).contains("node " + blocker.id()));
         blocker.host.disk().setStalled(false);
         network.heal();
         pass(3);
@@ -74,6 +79,13 @@ class FailingNodesTest extends Story {
         pass(5);
         assertThat(flowing.changes).contains(free);
         assertThat(stuck.isAcknowledged()).isFalse();
+        ShardStatus status = world.await(cluster.operator.admin().status()).shards().stream()
+                .filter(shard -> shard.shard() == 0)
+                .findAny()
+                .orElseThrow();
+        assertThat(status.waitingFor())
+                .containsExactlyInAnyOrder(lost.get(0).id(), lost.get(1).id());
+        assertThat(status.stalls()).contains(new Stalled("changes", List.of(0)));
         lost.forEach(node -> node.host.resume());
         assertThat(await(() -> stalled.changes.contains(stuck))).isLessThan(Duration.ofSeconds(2));
     }
