@@ -230,8 +230,7 @@ final class Lane {
         }
         ByteWriter changes = new ByteWriter(size);
         for (PendingWrite write : writes) {
-            changes.writeVarint(write.partitionId);
-            changes.writeRaw(write.change);
+            write.moveInto(changes);
         }
         bytesInFlight += changes.size();
         long acknowledged = lastNumber - inFlight.size();

@@ -20,7 +20,8 @@ final class PendingWrite {
 
     final CompletableFuture<Saved> result = new CompletableFuture<>();
     final String table;
-    final Bytes change;
+    private final int weight;
+    private Bytes change;
     long partitionId;
     int shard = UNPLACED;
     /** The shard whose share of the buffer this write was counted against. */
@@ -34,6 +35,7 @@ final class PendingWrite {
         ChangeFormat.write(out, key, value, headers);
         this.table = table;
         this.change = out.view();
+        this.weight = change.array().length + OBJECT_BYTES;
     }
 
     void placeIn(Table found) {
@@ -49,7 +51,14 @@ final class PendingWrite {
         return change.length() + FRAMING_BYTES;
     }
 
+    /** Adds the write to a batch, which from then on has the only copy. */
+    void moveInto(ByteWriter batch) {
+        batch.writeVarint(partitionId);
+        batch.writeRaw(change);
+        change = Bytes.EMPTY;
+    }
+
     int weight() {
-        return change.length() + OBJECT_BYTES;
+        return weight;
     }
 }
