@@ -28,6 +28,8 @@ final class SimulateCommand extends BraidCommand {
         if (runs < 1 || threads < 1) {
             throw invalid("--runs and --threads must be at least 1.");
         }
+        // Nodes under faults have much to say. Their loggers read this when they are made.
+        System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.braid", "off");
         PrintStream err = terminal().err();
         Campaign.Totals totals = Campaign.run(seed, runs, threads, runs == 1 ? err::println : line -> {}, failure -> {
             err.printf("FAILED: braid simulate --runs 1 --seed %d%n", failure.seed());

@@ -54,6 +54,7 @@ public final class Simulation {
     private Result run() {
         log.accept(cluster.plan.toString());
         world.network().setLatency(50, pick(400, 400, 3_000, 20_000));
+        world.network().setBufferBytes(pick(1_000, 16_000, 1 << 20));
         cluster.nodes.forEach(node -> node.host.disk().setSyncTime(Duration.ofMillis(pick(1, 1, 1, 5, 40))));
         Faults faults = new Faults(cluster, clients, log);
         if (random.nextInt(6) == 0) {
@@ -158,7 +159,8 @@ public final class Simulation {
         };
         Tuning tuning =
                 tuning(pick(600, 3_000, 20_000), pick(1, 3, 8), pick(1, 500, 256 << 10), pick(1_000, 20_000, 1 << 20));
-        return new Plan(pick(5, 5, 5, 6, 7), pick(2, 3, 4, 6), policy, tuning);
+        boolean large = random.nextInt(30) == 0;
+        return new Plan(large ? 12 : pick(5, 5, 5, 6, 7), large ? 12 : pick(2, 3, 4, 6), policy, tuning);
     }
 
     static Tuning tuning(int windowBytes, int windowsPerFile, int pageBytes, long ringBytes) {

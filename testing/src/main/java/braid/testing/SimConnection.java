@@ -16,8 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One end of a simulated connection, with what it has sent that has not arrived. Messages travel encoded. */
 final class SimConnection implements Connection {
-    private static final int UNWRITABLE_BYTES = 1 << 20;
-    private static final int WRITABLE_BYTES = 256 << 10;
 
     /** Whatever is sent in one instant arrives in one. */
     private record Packet(long sentAt, long dueAt, List<Runnable> arrivals) {}
@@ -125,7 +123,7 @@ final class SimConnection implements Connection {
         network.count(frame.length());
         world.record(frame.checksum());
         unreadBytes += frame.length();
-        writable &= unreadBytes < UNWRITABLE_BYTES;
+        writable &= unreadBytes < network.bufferBytes();
         enqueue(() -> {
             onRead(frame.length());
             Listener receiver = other().listener;
@@ -137,7 +135,7 @@ final class SimConnection implements Connection {
 
     private void onRead(int bytes) {
         unreadBytes -= bytes;
-        if (!writable && unreadBytes <= WRITABLE_BYTES) {
+        if (!writable && unreadBytes <= network.bufferBytes() / 4) {
             writable = true;
             process.execute(() -> {
                 if (listener != null) {

@@ -37,6 +37,7 @@ public final class SimNetwork {
     private @Nullable Interceptor interceptor;
     private long minLatencyMicros = 50;
     private long maxLatencyMicros = 400;
+    private int bufferBytes = 1 << 20;
     private long messagesSent;
     private long bytesSent;
 
@@ -48,6 +49,11 @@ public final class SimNetwork {
     public void setLatency(long minMicros, long maxMicros) {
         minLatencyMicros = minMicros;
         maxLatencyMicros = maxMicros;
+    }
+
+    /** Sets how much a connection holds unread before it stops being writable. */
+    public void setBufferBytes(int bytes) {
+        bufferBytes = bytes;
     }
 
     /** Makes all that a machine sends or receives from now on this much later. */
@@ -130,6 +136,10 @@ public final class SimNetwork {
 
     public long bytesSent() {
         return bytesSent;
+    }
+
+    int bufferBytes() {
+        return bufferBytes;
     }
 
     void bind(String address, SimHost host) {
