@@ -7,7 +7,7 @@
         <version>0.1.0</version>
     </parent>
     <artifactId>braid-kafka-peers</artifactId>
-    <description>Tests of the Kafka door with Debezium and Flink. A large download, so it is built only with -Ppeers.</description>
+    <description>Tests of the Kafka door with Debezium, Flink and Kafka's own tools. A large download, so it is built only with -Ppeers.</description>
 
     <properties>
         <flink.version>2.2.1</flink.version>
@@ -29,6 +29,12 @@
         <dependency>
             <groupId>org.apache.kafka</groupId>
             <artifactId>connect-runtime</artifactId>
+            <version>4.4.0</version>
+            <scope>test</scope>
+        </dependency>
+        <dependency>
+            <groupId>org.apache.kafka</groupId>
+            <artifactId>kafka-tools</artifactId>
             <version>4.4.0</version>
             <scope>test</scope>
         </dependency>

@@ -18,6 +18,7 @@ final class Claims {
     record Claim(Feed feed, long end) {}
 
     private final Map<TopicPartition, CompletableFuture<Claim>> byPartition = new HashMap<>();
+    private final Map<TopicPartition, Long> identities = new HashMap<>();
 
     /** Returns a claim whose end is at or above an offset, or a refusal. A refusal is given once, then asked again. */
     CompletableFuture<Claim> of(Call<?> call, TopicPartition name, long offset) {
@@ -25,7 +26,7 @@ final class Claims {
         if (claim == null) {
             claim = call.caller()
                     .topic(name.topic(), name.partition())
-                    .thenCompose(feed -> confirm(call, feed, name, offset));
+                    .thenCompose(feed -> confirm(call, requireSame(feed, name, offset), name, offset));
         } else if (claim.isDone() && !claim.isCompletedExceptionally() && isBeyond(call, claim.join(), name, offset)) {
             claim = confirm(call, claim.join().feed, name, offset);
         }
@@ -35,6 +36,16 @@ final class Claims {
 
     void forget(TopicPartition name) {
         byPartition.remove(name);
+    }
+
+    private Feed requireSame(Feed feed, TopicPartition name, long offset) {
+        if (offset > 0 && identities.getOrDefault(name, feed.identity()) != feed.identity()) {
+            throw new BraidException(
+                    ErrorCode.CURSOR_FOREIGN,
+                    "The feed was dropped, and another has its name. Read that from offset 0, or restart the consumer.");
+        }
+        identities.put(name, feed.identity());
+        return feed;
     }
 
     private static boolean isBeyond(Call<?> call, Claim claim, TopicPartition name, long offset) {

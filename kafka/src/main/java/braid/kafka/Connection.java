@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.jspecify.annotations.Nullable;
@@ -70,7 +71,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         return channel.isActive();
     }
 
-    /** Lets the next request start before the present one is answered. */
+    /** Lets a following produce request start before the present one is answered. */
     void letNextStart() {
         exclusive = null;
         advance();
@@ -123,7 +124,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         advancing = true;
         try {
             sendReplies();
-            while (exclusive == null && !waiting.isEmpty() && (channel.isWritable() || !isOpen())) {
+            while (!waiting.isEmpty() && mayStart(waiting.peek())) {
                 start(waiting.remove());
                 sendReplies();
             }
@@ -134,6 +135,13 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         } finally {
             advancing = false;
         }
+    }
+
+    /** Only writes overlap. A fetch's reply borrows from the cache, so it must not wait behind another. */
+    private boolean mayStart(ByteBuffer frame) {
+        boolean overlaps =
+                exclusive == null && frame.remaining() >= Short.BYTES && frame.getShort(0) == ApiKeys.PRODUCE.id;
+        return (started.isEmpty() || overlaps) && (channel.isWritable() || !isOpen());
     }
 
     private void start(ByteBuffer frame) {

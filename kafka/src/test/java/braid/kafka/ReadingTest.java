@@ -19,6 +19,7 @@ import java.util.stream.LongStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.AfterAll;
@@ -123,6 +124,25 @@ class ReadingTest {
             consumer.assign(List.of(new TopicPartition("short", 0)));
             consumer.seek(new TopicPartition("short", 0), 11);
             assertThatThrownBy(() -> TestCluster.take(consumer, 1)).isInstanceOf(TopicAuthorizationException.class);
+        }
+    }
+
+    @Test
+    void runningConsumerDoesNotCarryItsOffsetIntoANewFeedOfTheSameName() throws Exception {
+        cluster.createTable("source", 1);
+        cluster.write("source", 0, 10);
+        cluster.braid.await(cluster.braid.admin().createFeed("twice", List.of("source"), 1));
+        try (Wire wire = new Wire(cluster.nodes.kafkaAddress(0))) {
+            assertThat(wire.fetch("twice", 5, 1).errorCode()).isZero();
+            cluster.braid.await(cluster.braid.admin().dropFeed("twice"));
+            cluster.braid.await(cluster.braid.admin().createFeed("twice", List.of("source"), 1));
+            cluster.write("source", 10, 20);
+            short error = Errors.UNKNOWN_TOPIC_OR_PARTITION.code();
+            while (error == Errors.UNKNOWN_TOPIC_OR_PARTITION.code()) {
+                error = wire.fetch("twice", 10, 1).errorCode();
+            }
+            assertThat(Errors.forCode(error)).isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED);
+            assertThat(wire.fetch("twice", 0, 1).records().sizeInBytes()).isPositive();
         }
     }
 

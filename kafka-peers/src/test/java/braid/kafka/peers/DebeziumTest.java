@@ -85,16 +85,7 @@ class DebeziumTest extends Peers {
                 "plugin.discovery=service_load",
                 "offset.flush.interval.ms=1000");
         Path connector = configure("debezium.properties", "database.port=" + postgres.port);
-        connect = new ProcessBuilder(
-                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                        "-XX:TieredStopAtLevel=1",
-                        "-cp",
-                        System.getProperty("java.class.path"),
-                        "org.apache.kafka.connect.cli.ConnectStandalone",
-                        worker.toString(),
-                        connector.toString())
-                .directory(folder.toFile())
-                .redirectErrorStream(true)
+        connect = java("org.apache.kafka.connect.cli.ConnectStandalone", worker.toString(), connector.toString())
                 .redirectOutput(Redirect.appendTo(folder.resolve("connect.log").toFile()))
                 .start();
     }

@@ -10,6 +10,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -42,6 +43,17 @@ abstract class Peers {
 
     String kafkaServers() {
         return IntStream.range(0, 3).mapToObj(nodes::kafkaAddress).collect(Collectors.joining(","));
+    }
+
+    /** Prepares a JVM with this one's class path. */
+    ProcessBuilder java(String... arguments) {
+        ProcessBuilder java = new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-XX:TieredStopAtLevel=1",
+                "-cp",
+                System.getProperty("java.class.path"));
+        java.command().addAll(List.of(arguments));
+        return java.directory(folder.toFile()).redirectErrorStream(true);
     }
 
     static int freePort() throws IOException {
