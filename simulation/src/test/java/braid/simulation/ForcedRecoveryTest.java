@@ -1,0 +1,90 @@
+package braid.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.client.Batch;
+import braid.client.BraidClient;
+import braid.client.Change;
+import braid.client.ReadOptions;
+import braid.client.Reader;
+import braid.client.Start;
+import braid.model.Cursor;
+import braid.model.ErrorCode;
+import braid.model.Header;
+import braid.wire.Bytes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A forced recovery breaks the first promise on purpose, so this story keeps its changes out of the checked history. */
+class ForcedRecoveryTest extends Story {
+    private static final List<Header> PADDING = List.of(new Header("padding", Bytes.of(new byte[500])));
+
+    @Test
+    void readersAreToldAndTheHistoryThatWasGivenUpNeverComesBack() {
+        start(6, 2, 20, 2);
+        String key = keyIn(1);
+        List<String> kept = put(key, "kept");
+        Cursor safe = last(read(stream()));
+        SimNode survivor = followerOf(1);
+        List<SimNode> others =
+                cluster.replicasOf(1).stream().filter(node -> node != survivor).toList();
+        network.isolate(survivor.name());
+        put(key, "lost");
+        Cursor unsafe = last(read(stream()));
+        others.forEach(node -> node.host.crash());
+        network.blackHoleConnections(survivor.name()); // Or what the cut has held back would still arrive.
+        network.heal();
+        pass(3);
+
+        world.await(cluster.operator.admin().recover(1));
+        List<String> later = put(key, "later");
+        assertRefused(ErrorCode.CURSOR_UNSAFE, () -> read(stream().from(Start.after(unsafe))));
+        assertThat(read(stream().from(Start.after(safe))))
+                .extracting(Change::valueText)
+                .isEqualTo(later);
+
+        others.forEach(SimNode::restart);
+        kept.addAll(later);
+        for (int round = 0; round < 5; round++) {
+            for (SimNode node : cluster.nodes) {
+                assertThat(read(stream().via(node.address())))
+                        .extracting(Change::valueText)
+                        .isEqualTo(kept);
+            }
+            pass(1);
+        }
+    }
+
+    private static ReadOptions stream() {
+        return ReadOptions.feed("changes").streams(1).untilNow();
+    }
+
+    /** Writes enough to end several history files, through a writer of its own. */
+    private List<String> put(String key, String label) {
+        BraidClient client = cluster.client(cluster.newHost(label));
+        List<String> values = new ArrayList<>();
+        IntStream.range(0, 100).forEach(i -> values.add(label + i));
+        values.forEach(
+                value -> world.await(client.writer().put("orders", Bytes.utf8(key), Bytes.utf8(value), PADDING)));
+        return values;
+    }
+
+    private List<Change> read(ReadOptions options) {
+        List<Change> changes = new ArrayList<>();
+        try (Reader reader = world.await(cluster.operator.openReader(options))) {
+            await(() -> {
+                for (Batch batch = reader.poll(); batch != null; batch = reader.poll()) {
+                    changes.addAll(batch.changes());
+                }
+                return reader.isFinished();
+            });
+        }
+        return changes;
+    }
+
+    private static Cursor last(List<Change> changes) {
+        return changes.get(changes.size() - 1).cursor();
+    }
+}
