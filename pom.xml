@@ -17,6 +17,7 @@
         <module>storage</module>
         <module>node</module>
         <module>server</module>
+        <module>authority</module>
         <module>local</module>
         <module>http</module>
         <module>kafka</module>

@@ -12,6 +12,11 @@
     <dependencies>
         <dependency>
             <groupId>braid</groupId>
+            <artifactId>braid-authority</artifactId>
+            <version>${project.version}</version>
+        </dependency>
+        <dependency>
+            <groupId>braid</groupId>
             <artifactId>braid-server</artifactId>
             <version>${project.version}</version>
         </dependency>

@@ -42,6 +42,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
             DeleteCommand.class,
             TailCommand.class,
             GroupCommand.class,
+            SecurityCommand.class,
+            TokenCommand.class,
             BenchCommand.class,
             DemoCommand.class,
             CompletionCommand.class,
@@ -62,6 +64,22 @@ public final class Braid {
             description = "Any nodes of the cluster. Default: BRAID_SERVER, or 127.0.0.1:7400.")
     @Nullable
     String servers;
+
+    @Option(
+            names = "--ca",
+            paramLabel = "FILE",
+            scope = ScopeType.INHERIT,
+            description = "A secured cluster's ca.pem. Default: BRAID_CA.")
+    @Nullable
+    String ca;
+
+    @Option(
+            names = "--token-file",
+            paramLabel = "FILE",
+            scope = ScopeType.INHERIT,
+            description = "The file with your token. Default: BRAID_TOKEN_FILE, or the token in BRAID_TOKEN.")
+    @Nullable
+    String tokenFile;
 
     @Option(names = "--json", scope = ScopeType.INHERIT, description = "Print data and errors as JSON.")
     boolean json;

@@ -1,7 +1,10 @@
 package braid.cli;
 
+import braid.host.tls.Credentials;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Model.CommandSpec;
@@ -33,6 +36,14 @@ abstract class BraidCommand implements Callable<Integer> {
 
     String servers() {
         return givenServers().or(() -> variable("BRAID_SERVER")).orElse(DEFAULT_SERVER);
+    }
+
+    /** Returns what the options, or else the environment, give for a secured cluster. */
+    final Credentials credentials() {
+        Map<String, String> given = new HashMap<>(terminal().environment());
+        Optional.ofNullable(root().ca).ifPresent(file -> given.put(Credentials.CA, file));
+        Optional.ofNullable(root().tokenFile).ifPresent(file -> given.put(Credentials.TOKEN_FILE, file));
+        return Credentials.from(given);
     }
 
     final Optional<String> variable(String name) {

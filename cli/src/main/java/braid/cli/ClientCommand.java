@@ -26,7 +26,7 @@ abstract class ClientCommand extends BraidCommand {
         }
         BraidClient client = BraidClient.builder()
                 .servers(servers())
-                .token(variable("BRAID_TOKEN").orElse(""))
+                .credentials(credentials())
                 .build();
         try {
             run(client);

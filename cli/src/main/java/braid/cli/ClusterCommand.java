@@ -86,6 +86,9 @@ final class ClusterCommand {
         @Option(names = "--set", paramLabel = "NAME=VALUE", description = "A line for every node's configuration file.")
         Map<String, String> settings = new LinkedHashMap<>();
 
+        @Option(names = "--secure", description = "Give a new cluster TLS and a first token.")
+        boolean secure;
+
         @Override
         public Integer call() {
             boolean again = LocalCluster.isIn(folder.path);
@@ -93,11 +96,18 @@ final class ClusterCommand {
                 throw invalid(
                         "--set is for a new cluster. Edit the files " + folder.path + "/node*/braid.conf instead.");
             }
+            if (again && secure && !folder.cluster().authority().exists()) {
+                throw invalid("--secure is for a new cluster, and " + folder.path + " holds one without security.");
+            }
             int count = nodes != null ? nodes : again ? folder.cluster().size() : DEFAULT_NODES;
             int first = port != null ? port : again ? ClusterPlan.ANY_PORT : DEFAULT_PORT;
             LocalCluster cluster = LocalCluster.up(
                     folder.path,
-                    ClusterPlan.of(count).withPort(first).withSettings(settings).detach());
+                    ClusterPlan.of(count)
+                            .withPort(first)
+                            .withSettings(settings)
+                            .withSecurity(secure)
+                            .detach());
             String text = "%s up in %s.\nNode 0 is at %s, with HTTP at %s and Kafka at %s.\n"
                     .formatted(
                             count == 1 ? "One node is" : count + " nodes are",
@@ -105,6 +115,9 @@ final class ClusterCommand {
                             cluster.address(0),
                             cluster.httpAddress(0),
                             cluster.kafkaAddress(0));
+            if (cluster.authority().exists()) {
+                text += "For its first token: " + SecurityCommand.exportsFor(cluster.authority()) + "\n";
+            }
             boolean found = servers().equals(cluster.address(0));
             return report(cluster, found ? text : text + "To use it: export BRAID_SERVER=" + cluster.address(0));
         }

@@ -3,6 +3,7 @@ package braid.client;
 import braid.host.Loop;
 import braid.host.Network;
 import braid.host.real.NettyLoop;
+import braid.host.tls.Credentials;
 import braid.link.Request;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -53,9 +54,15 @@ public final class BraidClient implements AutoCloseable {
         this.writer = new Writer(gate, nodes, builder.writeBufferBytes, builder.waitsWhenFull);
     }
 
-    /** Returns a client of the cluster that has any of these nodes: {@code host:port,...}. It dials on first use. */
+    /**
+     * Returns a client of the cluster that has any of these nodes: {@code host:port,...}. It dials on first use, with the
+     * {@linkplain Credentials#from credentials that the environment names}.
+     */
     public static BraidClient connect(String servers) {
-        return builder().servers(servers).build();
+        return builder()
+                .servers(servers)
+                .credentials(Credentials.from(System.getenv()))
+                .build();
     }
 
     public static Builder builder() {
@@ -91,6 +98,10 @@ public final class BraidClient implements AutoCloseable {
 
     public Groups groups() {
         return new Groups(this);
+    }
+
+    public Tokens tokens() {
+        return new Tokens(this);
     }
 
     /** Looks up a table or a feed. */
@@ -158,6 +169,7 @@ public final class BraidClient implements AutoCloseable {
     /** The settings of a client. */
     public static final class Builder {
         private List<String> servers = List.of();
+        private Credentials credentials = Credentials.NONE;
         private String token = "";
         private Duration timeout = Duration.ofSeconds(15);
         private long writeBufferBytes = 64 << 20;
@@ -177,6 +189,13 @@ public final class BraidClient implements AutoCloseable {
             return servers(String.join(",", addresses));
         }
 
+        /** Connects to a secured cluster. A {@linkplain #loop shared loop} must be made with their network. */
+        public Builder credentials(Credentials given) {
+            credentials = given;
+            return token(given.token());
+        }
+
+        /** Sets the token alone, for a {@linkplain #loop shared loop} whose network has TLS. */
         public Builder token(String credential) {
             token = credential;
             return this;
@@ -214,8 +233,12 @@ public final class BraidClient implements AutoCloseable {
             if (loop != null && network != null) {
                 return new BraidClient(this, loop, network, null);
             }
+            if (!token.isEmpty() && credentials.equals(Credentials.NONE)) {
+                throw Credentials.onlyOverTls();
+            }
             CompletableFuture<BraidClient> built = new CompletableFuture<>();
-            NettyLoop own = new NettyLoop("braid-client", bug -> built.join().onBug(bug));
+            NettyLoop own = new NettyLoop(
+                    "braid-client", credentials.network(), bug -> built.join().onBug(bug));
             built.complete(new BraidClient(this, own, own.network(), own));
             return built.join();
         }

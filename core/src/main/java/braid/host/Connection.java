@@ -24,6 +24,9 @@ public interface Connection {
     /** Returns false while so much is queued that senders of bulk data should wait. */
     boolean isWritable();
 
+    /** Says that nothing more that arrives is wanted, so that none of it need be decoded or kept. */
+    default void ignoreInput() {}
+
     /** Closes the connection, after an attempt to deliver what was sent. */
     void close();
 }

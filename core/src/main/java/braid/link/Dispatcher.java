@@ -2,29 +2,39 @@ package braid.link;
 
 import static braid.model.Invariants.check;
 
+import braid.link.LinkProtocol.Hello;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.wire.Message;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Leads each incoming message to the handler of its type. */
 public final class Dispatcher {
-    /** Decides whether a link may send a message at all, and throws a {@link BraidException} if not. */
+    /** Stands between the links and the handlers. It refuses as they do, with a {@link BraidException}. */
     public interface Guard {
-        void admit(Link link, Message message);
+        /** Sees a link's greeting, before any of its messages. */
+        default void greet(Link link, Hello hello) {}
+
+        default void deliver(Link link, Message message, Consumer<Message> handler) {
+            handler.accept(message);
+        }
+
+        default CompletableFuture<? extends Message> answer(
+                Link link, Message request, Function<Message, CompletableFuture<? extends Message>> handler) {
+            return handler.apply(request);
+        }
     }
 
     private final Map<Class<?>, BiConsumer<Link, Message>> listeners = new HashMap<>();
     private final Map<Class<?>, BiFunction<Link, Message, CompletableFuture<? extends Message>>> servers =
             new HashMap<>();
-    private final List<Guard> guards = new ArrayList<>();
+    private Guard guard = new Guard() {};
 
     /** Handles messages that want no reply. Throwing a {@link BraidException} closes the link. */
     public <M extends Message> void on(Class<M> type, BiConsumer<Link, M> handler) {
@@ -39,31 +49,34 @@ public final class Dispatcher {
         check(earlier == null, "A request has two handlers", type);
     }
 
-    /** Adds a guard that sees every message and request before its handler. */
-    public void guard(Guard guard) {
-        guards.add(guard);
+    /** Sets the guard, which sees every message and request, also those that have no handler. */
+    public void guard(Guard only) {
+        guard = only;
+    }
+
+    void greet(Link link, Hello hello) {
+        guard.greet(link, hello);
     }
 
     void deliver(Link link, Message message) {
-        admitted(link, message, listeners.get(message.getClass())).accept(link, message);
+        guard.deliver(link, message, passed -> handlerOf(passed, listeners).accept(link, passed));
     }
 
     CompletableFuture<? extends Message> answer(Link link, Message request) {
         try {
-            return admitted(link, request, servers.get(request.getClass())).apply(link, request);
+            return guard.answer(
+                    link, request, passed -> handlerOf(passed, servers).apply(link, passed));
         } catch (BraidException refusal) {
             return CompletableFuture.failedFuture(refusal);
         }
     }
 
-    private <H> H admitted(Link link, Message message, @Nullable H handler) {
+    private static <H> H handlerOf(Message message, Map<Class<?>, H> handlers) {
+        H handler = handlers.get(message.getClass());
         if (handler == null) {
             throw new BraidException(
                     ErrorCode.INVALID_ARGUMENT,
                     "Unexpected " + message.getClass().getSimpleName() + ".");
-        }
-        for (Guard guard : guards) {
-            guard.admit(link, message);
         }
         return handler;
     }

@@ -49,6 +49,7 @@ public final class Link {
     private @Nullable Connection connection;
     private @Nullable Hello remote;
     private @Nullable BraidException closed;
+    private boolean doomed;
     private long lastCall;
     private int requestsOpen;
     private int sweepsSinceSent;
@@ -134,6 +135,13 @@ public final class Link {
         close(reason);
     }
 
+    /** Hears nothing more, and refuses the link once the reason, or the failure to find one, is known. */
+    public void refuseWhenKnown(CompletableFuture<BraidException> reason) {
+        doomed = true;
+        requireNonNull(connection).ignoreInput();
+        Futures.whenDone(links.loop, reason, this::refuse, this::refuse);
+    }
+
     void close(BraidException reason) {
         if (closed != null) {
             return;
@@ -175,12 +183,13 @@ public final class Link {
     }
 
     private void receive(long call, Message message) {
-        if (call < 0) {
+        if (call < 0 && remote != null) {
             onReply(calls.remove(-call), message);
         } else if (message instanceof Failure failure) {
             close(failure.toException());
         } else if (remote == null) {
             remote = greeted(message);
+            links.dispatcher.greet(this, remote);
         } else if (call > 0) {
             onRequest(call, message);
         } else if (!(message instanceof Ping)) {
@@ -192,6 +201,9 @@ public final class Link {
         Hello own = links.hello();
         if (!(message instanceof Hello other)) {
             throw new BraidException(ErrorCode.INVALID_ARGUMENT, "A connection must start with a greeting.");
+        }
+        if (other.node() < LinkProtocol.CLIENT) {
+            throw new BraidException(ErrorCode.INVALID_ARGUMENT, "There is no node " + other.node() + ".");
         }
         if (other.version() < own.oldestVersion() || own.version() < other.oldestVersion()) {
             throw new BraidException(
@@ -239,7 +251,7 @@ public final class Link {
         public void onMessage(Envelope envelope) {
             sweepsSinceHeard = 0;
             try {
-                if (closed == null) {
+                if (closed == null && !doomed) {
                     receive(envelope.call(), envelope.message());
                 }
             } catch (BraidException refusal) {

@@ -24,6 +24,12 @@ public final class LinkProtocol implements Vocabulary.Protocol {
         public static Hello of(long cluster, int node, String token) {
             return new Hello(VERSION, OLDEST_VERSION, cluster, node, token);
         }
+
+        /** Leaves out the token. */
+        @Override
+        public String toString() {
+            return "Hello[version=%d, cluster=%x, node=%d]".formatted(version, cluster, node);
+        }
     }
 
     /** Sent when there was nothing else to send, so that silence means trouble. */

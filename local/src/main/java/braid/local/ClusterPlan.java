@@ -11,18 +11,24 @@ import java.util.function.IntFunction;
  * @param settings for each node, more lines of its configuration file, which may replace the usual ones
  * @param javaOptions more options for every node's JVM
  * @param detached whether the nodes outlive the process that starts them
+ * @param secured whether a new cluster gets certificates and a first token
  */
 public record ClusterPlan(
-        int nodes, int port, IntFunction<Map<String, String>> settings, List<String> javaOptions, boolean detached) {
+        int nodes,
+        int port,
+        IntFunction<Map<String, String>> settings,
+        List<String> javaOptions,
+        boolean detached,
+        boolean secured) {
     public static final int ANY_PORT = 0;
 
     /** Returns a plan for nodes on free ports that end with this process, however it ends. */
     public static ClusterPlan of(int nodes) {
-        return new ClusterPlan(nodes, ANY_PORT, node -> Map.of(), List.of(), false);
+        return new ClusterPlan(nodes, ANY_PORT, node -> Map.of(), List.of(), false, false);
     }
 
     public ClusterPlan withPort(int first) {
-        return new ClusterPlan(nodes, first, settings, javaOptions, detached);
+        return new ClusterPlan(nodes, first, settings, javaOptions, detached, secured);
     }
 
     public ClusterPlan withSettings(Map<String, String> forAll) {
@@ -30,14 +36,18 @@ public record ClusterPlan(
     }
 
     public ClusterPlan withSettings(IntFunction<Map<String, String>> byNode) {
-        return new ClusterPlan(nodes, port, byNode, javaOptions, detached);
+        return new ClusterPlan(nodes, port, byNode, javaOptions, detached, secured);
     }
 
     public ClusterPlan withJavaOptions(List<String> options) {
-        return new ClusterPlan(nodes, port, settings, options, detached);
+        return new ClusterPlan(nodes, port, settings, options, detached, secured);
     }
 
     public ClusterPlan detach() {
-        return new ClusterPlan(nodes, port, settings, javaOptions, true);
+        return new ClusterPlan(nodes, port, settings, javaOptions, true, secured);
+    }
+
+    public ClusterPlan withSecurity(boolean wanted) {
+        return new ClusterPlan(nodes, port, settings, javaOptions, detached, wanted);
     }
 }

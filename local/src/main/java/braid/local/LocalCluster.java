@@ -1,8 +1,10 @@
 package braid.local;
 
+import braid.authority.Authority;
 import braid.client.BraidClient;
 import braid.host.real.Address;
 import braid.host.real.FolderLock;
+import braid.host.tls.Credentials;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.server.Settings;
@@ -32,6 +34,7 @@ public final class LocalCluster implements AutoCloseable {
 
     private static final Duration PATIENCE = Duration.ofMinutes(2);
     private static final Duration READY_ATTEMPT = Duration.ofSeconds(1);
+    private static final String SECURITY = "local-security";
     private static final long POLL_NANOS = 10_000_000;
 
     private final Path folder;
@@ -111,6 +114,16 @@ public final class LocalCluster implements AutoCloseable {
 
     public Path folder() {
         return folder;
+    }
+
+    /** Returns the cluster's certificates and first token, which exist if it is secured. */
+    public Authority authority() {
+        return new Authority(folder.resolve(SECURITY));
+    }
+
+    /** Returns what a client needs to do everything. */
+    public Credentials credentials() {
+        return authority().exists() ? authority().firstCredentials() : Credentials.NONE;
     }
 
     public int size() {
@@ -200,8 +213,11 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Waits until every node is up and trusted, and every shard has its preferred leader. */
     public void awaitReady() {
-        try (BraidClient client =
-                BraidClient.builder().servers(servers()).timeout(READY_ATTEMPT).build()) {
+        try (BraidClient client = BraidClient.builder()
+                .servers(servers())
+                .credentials(credentials())
+                .timeout(READY_ATTEMPT)
+                .build()) {
             long deadline = System.nanoTime() + PATIENCE.toNanos();
             while (true) {
                 try {
@@ -209,6 +225,10 @@ public final class LocalCluster implements AutoCloseable {
                     return;
                 } catch (BraidException notReady) {
                     nodes.forEach(LocalNode::requireNoCrash);
+                    if (notReady.code() == ErrorCode.UNAUTHENTICATED
+                            && authority().exists()) {
+                        return; // The first token was revoked, so there is no way to ask.
+                    }
                     if (!notReady.isRetryable() || System.nanoTime() - deadline > 0) {
                         throw notReady;
                     }
@@ -234,6 +254,9 @@ public final class LocalCluster implements AutoCloseable {
     private void bringUp() throws IOException {
         Runtime.getRuntime().addShutdownHook(onExit);
         if (nodes.isEmpty()) {
+            if (plan.secured()) {
+                authority().provide(List.of(Ports.HOST), List.of("localhost"));
+            }
             create(
                     plan.nodes(),
                     plan.port() == ClusterPlan.ANY_PORT ? Ports.findFree(plan.nodes()) : plan.port(),
@@ -262,6 +285,10 @@ public final class LocalCluster implements AutoCloseable {
             settings.put(Settings.LISTEN.name(), addressOf(id, port));
             settings.put(Settings.FOUNDERS.name(), addresses(Settings.foundersOf(firstSize), port));
             settings.put(Settings.SIZE.name(), Integer.toString(firstSize));
+            if (authority().exists()) {
+                Path files = folder.relativize(authority().host(Ports.HOST).path());
+                settings.put(Settings.SECURITY.name(), "../" + files);
+            }
             settings.putAll(plan.settings().apply(id));
             LocalNode node = new LocalNode(folder, id);
             node.create(settings);
@@ -303,7 +330,9 @@ public final class LocalCluster implements AutoCloseable {
 
     private void deleteFiles(boolean withFolder) {
         nodes.forEach(node -> Folders.delete(node.folder()));
-        Stream.of(Launcher.OPTIONS_FILE, FolderLock.FILE).map(folder::resolve).forEach(Folders::delete);
+        Stream.of(Launcher.OPTIONS_FILE, FolderLock.FILE, SECURITY)
+                .map(folder::resolve)
+                .forEach(Folders::delete);
         if (withFolder) {
             Folders.deleteIfEmpty(folder);
         }

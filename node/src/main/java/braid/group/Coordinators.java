@@ -81,25 +81,31 @@ final class Coordinators implements Shards.Observer {
                     .thenCompose(feed -> advance(of(shards.led(shard.id()), name), advance, feed, forward.caller()));
         }
         Coordinator coordinator = of(shard, name);
+        String caller = forward.caller();
+        Edits.checkOwner(coordinator.register.stored(), name, caller);
         if (request instanceof Sync sync) {
             return coordinator.sync(sync);
         } else if (request instanceof SeekGroup seek) {
             return manage(
-                    coordinator, group -> Edits.seek(group, seek), (before, after) -> seek.preview() ? before : after);
+                    coordinator,
+                    caller,
+                    group -> Edits.seek(group, seek),
+                    (before, after) -> seek.preview() ? before : after);
         } else if (request instanceof DropGroup drop) {
             return manage(
                     coordinator,
+                    caller,
                     group -> Edits.inactive(group, name),
                     (before, after) -> drop.preview() ? before : null);
         } else if (request instanceof ReadKafkaGroup) {
-            return read(coordinator, group -> kafkaOf(group, name));
+            return read(coordinator, caller, group -> kafkaOf(group, name));
         } else if (request instanceof WriteKafkaGroup write) {
             return coordinator
                     .register
-                    .edit(group -> Edits.writeKafka(group, name, write.value(), forward.caller()))
+                    .edit(group -> Edits.writeKafka(group, name, write.value(), caller))
                     .thenApply(written -> write.value().at(write.value().revision() + 1));
         }
-        return show(coordinator);
+        return show(coordinator, caller);
     }
 
     /** A consumer can see a resize before this node's copy of the catalog does. */
@@ -132,11 +138,15 @@ final class Coordinators implements Shards.Observer {
 
     /** Answers with the group as {@code shown} gives it, and stores what {@code outcome} picks. */
     private CompletableFuture<GroupStatus> manage(
-            Coordinator coordinator, Function<@Nullable GroupRecord, GroupRecord> shown, Outcome outcome) {
+            Coordinator coordinator,
+            String caller,
+            Function<@Nullable GroupRecord, GroupRecord> shown,
+            Outcome outcome) {
         List<GroupStatus> status = new ArrayList<>();
         return coordinator
                 .register
                 .edit(group -> {
+                    Edits.checkOwner(group, coordinator.name, caller);
                     GroupRecord result = shown.apply(group);
                     status.add(statusOf(coordinator, result));
                     return outcome.keep(group, result);
@@ -144,21 +154,22 @@ final class Coordinators implements Shards.Observer {
                 .thenApply(written -> status.get(0));
     }
 
-    private CompletableFuture<GroupStatus> show(Coordinator coordinator) {
+    private CompletableFuture<GroupStatus> show(Coordinator coordinator, String caller) {
         CompletableFuture<Void> reported = new CompletableFuture<>();
         coordinator.askForReports();
         context.loop().schedule(coordinator.isIdle() ? 0 : REPORT_MICROS, () -> reported.complete(null));
         return reported.thenCompose(done -> {
             Coordinator present = of(shards.led(coordinator.shard.id()), coordinator.name);
-            return read(present, group -> statusOf(present, Edits.existing(group, present.name)));
+            return read(present, caller, group -> statusOf(present, Edits.existing(group, present.name)));
         });
     }
 
-    private static <T> CompletableFuture<T> read(Coordinator coordinator, Function<@Nullable GroupRecord, T> reader) {
-        return coordinator
-                .register
-                .edit(group -> group)
-                .thenApply(current -> reader.apply(coordinator.register.stored()));
+    private static <T> CompletableFuture<T> read(
+            Coordinator coordinator, String caller, Function<@Nullable GroupRecord, T> reader) {
+        return coordinator.register.edit(group -> group).thenApply(current -> {
+            Edits.checkOwner(coordinator.register.stored(), coordinator.name, caller);
+            return reader.apply(coordinator.register.stored());
+        });
     }
 
     private GroupStatus statusOf(Coordinator coordinator, GroupRecord group) {

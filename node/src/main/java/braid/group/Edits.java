@@ -47,6 +47,7 @@ final class Edits {
                         && member.sessionMillis() <= GroupProtocol.MAX_SESSION_MILLIS,
                 "The worker's id, kind or session timeout is not valid.");
         GroupRecord group = present != null ? present : create(join.group(), join.kind(), join.start(), feed, caller);
+        checkOwner(group, join.group(), caller);
         checkKind(group, join.group(), join.kind());
         checkFeed(group, join.group(), feed.identity());
         return group.member(member.id()) != null
@@ -58,6 +59,7 @@ final class Edits {
     static GroupRecord advance(@Nullable GroupRecord present, Advance advance, Feed feed, String caller) {
         String name = advance.group();
         GroupRecord group = present != null ? present : create(name, Kind.CHECKPOINTS, advance.start(), feed, caller);
+        checkOwner(group, name, caller);
         checkKind(group, name, Kind.CHECKPOINTS);
         checkFeed(group, name, feed.identity());
         List<Seat> seats = group.seatsFor(feed);
@@ -95,6 +97,7 @@ final class Edits {
     }
 
     static GroupRecord writeKafka(@Nullable GroupRecord present, String name, KafkaGroup value, String caller) {
+        checkOwner(present, name, caller);
         if (present != null) {
             checkKind(present, name, Kind.KAFKA);
         }
@@ -137,6 +140,19 @@ final class Edits {
                                                     == group.feed().identity()
                                             && done.position().stamp() >= 0)),
                     "A report is not of a stream of the group.");
+        }
+    }
+
+    /** A group from before its cluster had tokens has no owner, and an admin's request names none. */
+    static void checkOwner(@Nullable GroupRecord group, String name, String caller) {
+        if (group != null
+                && !group.owner().isEmpty()
+                && !caller.isEmpty()
+                && !group.owner().equals(caller)) {
+            throw new BraidException(
+                    ErrorCode.FORBIDDEN,
+                    "Group '%s' belongs to '%s', and this token to '%s'. Use another name."
+                            .formatted(name, group.owner(), caller));
         }
     }
 

@@ -3,6 +3,7 @@ package braid.group;
 import braid.group.CoordinatorProtocol.Forward;
 import braid.group.CoordinatorProtocol.ListInShard;
 import braid.link.Futures;
+import braid.link.Link;
 import braid.link.Request;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -25,21 +26,25 @@ import braid.wire.Bytes;
 import braid.wire.Message;
 import java.util.Comparator;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 
 /** Takes clients' requests about groups, on any node, and passes each to its group's coordinator. */
 public final class Groups {
     private final NodeContext context;
     private final LagMeter lagMeter;
+    private final BiFunction<Link, ToGroup, String> owners;
 
-    private Groups(NodeContext context) {
+    private Groups(NodeContext context, BiFunction<Link, ToGroup, String> owners) {
+        this.owners = owners;
         this.context = context;
         this.lagMeter = new LagMeter(context);
     }
 
-    public static void start(NodeContext context, Shards shards) {
+    /** Starts; {@code owners} gives the caller of each request, as {@link Forward} has it. */
+    public static void start(NodeContext context, Shards shards, BiFunction<Link, ToGroup, String> owners) {
         new Coordinators(context, shards).start();
-        Groups groups = new Groups(context);
+        Groups groups = new Groups(context, owners);
         groups.pass(Join.class);
         groups.pass(Sync.class);
         groups.pass(Advance.class);
@@ -57,21 +62,22 @@ public final class Groups {
     }
 
     private <R extends Message, Q extends Request<R> & ToGroup> void pass(Class<Q> type) {
-        context.dispatcher().serve(type, (link, request) -> this.<R, Q>forward(request));
+        context.dispatcher().serve(type, (link, request) -> this.<R, Q>forward(link, request));
     }
 
     private <Q extends Request<GroupStatus> & ToGroup> void passAndMeasure(Class<Q> type) {
         context.dispatcher()
                 .serve(
                         type,
-                        (link, request) -> this.<GroupStatus, Q>forward(request).thenCompose(lagMeter::measure));
+                        (link, request) ->
+                                this.<GroupStatus, Q>forward(link, request).thenCompose(lagMeter::measure));
     }
 
     @SuppressWarnings("unchecked") // A request's type says what answers it.
-    private <R extends Message, Q extends Request<R> & ToGroup> CompletableFuture<R> forward(Q request) {
+    private <R extends Message, Q extends Request<R> & ToGroup> CompletableFuture<R> forward(Link link, Q request) {
         Edits.checkName("group", request.group());
-        return (CompletableFuture<R>)
-                context.leaders().call(new Forward(shardOf(request.group(), shards()), "", request));
+        return (CompletableFuture<R>) context.leaders()
+                .call(new Forward(shardOf(request.group(), shards()), owners.apply(link, request), request));
     }
 
     private CompletableFuture<GroupList> list() {

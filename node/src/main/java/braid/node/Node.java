@@ -1,5 +1,7 @@
 package braid.node;
 
+import braid.access.Access;
+import braid.access.Security;
 import braid.catalog.CatalogCopy;
 import braid.config.NodeConfig;
 import braid.control.Control;
@@ -11,14 +13,10 @@ import braid.host.Host;
 import braid.host.Loop;
 import braid.link.Beat;
 import braid.link.Dispatcher;
-import braid.link.Link;
 import braid.link.LinkProtocol.Hello;
-import braid.link.LinkProtocol.ReadBeat;
 import braid.link.Links;
 import braid.merge.Locator;
 import braid.merge.Mergers;
-import braid.model.BraidException;
-import braid.model.ErrorCode;
 import braid.partition.Storage;
 import braid.peer.Counters;
 import braid.peer.Inlets;
@@ -28,13 +26,12 @@ import braid.peer.Outlets;
 import braid.peer.Peers;
 import braid.protocol.StatsProtocol.GetStats;
 import braid.protocol.StatsProtocol.Stats;
-import braid.protocol.WriteProtocol.Written;
 import braid.shard.Shards;
 import braid.topic.Topics;
 import braid.upkeep.Upkeep;
-import braid.wire.Message;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One node. A change comes in at the {@link Gateway}, is saved by its shard in {@link Shards}, is braided into a stream
@@ -45,7 +42,7 @@ public final class Node {
     private final Shards shards;
     private final Control control;
 
-    private Node(Host host, NodeConfig config) throws IOException {
+    private Node(Host host, NodeConfig config, @Nullable Security security) throws IOException {
         Loop loop = host.loop();
         Dispatcher dispatcher = new Dispatcher();
         CatalogCopy catalog = new CatalogCopy(host, config);
@@ -54,7 +51,6 @@ public final class Node {
         Beat beat = new Beat(loop, () -> Districts.readBeat(context(), shards().all()));
         context = new NodeContext(
                 host, config, dispatcher, catalog, peers, new Leaders(loop, catalog, peers), beat, new Counters());
-        dispatcher.guard(Node::keepClientsOut);
 
         Storage storage = new Storage(host, config.tuning().windowsPerFile());
         Upkeep upkeep = new Upkeep(context);
@@ -67,8 +63,10 @@ public final class Node {
         Topics.start(context, shards, gateway);
         new Subscriptions(context, outlets, inlets, new Mergers(context, inlets)).start();
         upkeep.start(shards);
-        Groups.start(context, shards);
+        Access access = Access.start(context, security);
+        Groups.start(context, shards, access::ownerFor);
         control = Control.start(context, shards, catalog);
+        access.manageWith(control.editor());
 
         Counters counters = context.counters();
         counters.add("links", links::count);
@@ -84,7 +82,12 @@ public final class Node {
 
     /** Reads the disk and starts to listen. Call it on the host's loop; the node runs until the host stops. */
     public static Node start(Host host, NodeConfig config) throws IOException {
-        return new Node(host, config);
+        return start(host, config, null);
+    }
+
+    /** Does the same, and with {@code security} asks clients for tokens. The host's network must then have TLS. */
+    public static Node start(Host host, NodeConfig config, @Nullable Security security) throws IOException {
+        return new Node(host, config, security);
     }
 
     public NodeContext context() {
@@ -97,16 +100,5 @@ public final class Node {
 
     public Shards shards() {
         return shards;
-    }
-
-    /** Clients speak only the messages of {@code braid.protocol}; the rest are between nodes. */
-    private static void keepClientsOut(Link link, Message message) {
-        boolean forClients =
-                message.getClass().getPackage() == GetStats.class.getPackage() && !(message instanceof Written);
-        if (!forClients && !(message instanceof ReadBeat) && link.node() < 0) {
-            throw new BraidException(
-                    ErrorCode.FORBIDDEN,
-                    "Only a node may send " + message.getClass().getSimpleName() + ".");
-        }
     }
 }

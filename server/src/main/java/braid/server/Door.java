@@ -28,6 +28,7 @@ public interface Door {
             Address advertised,
             String nodeAddress,
             Configuration configuration,
+            Protection protection,
             Consumer<Throwable> onFailure) {
         /** Reports a bug. */
         public void fail(Throwable cause) {

@@ -35,14 +35,16 @@ public final class Server implements AutoCloseable {
     private final List<Closeable> doors = new ArrayList<>();
     private final Configuration file;
     private final NodeConfig config;
+    private final Protection protection;
     private final RealHost host;
 
     private Server(Configuration file) {
         this.file = file;
         this.config = Settings.nodeConfig(file);
+        this.protection = Protection.of(file);
         NetworkOptions network = NetworkOptions.DEFAULT.withMaxConnections(Settings.maxConnectionsIn(file));
         Path data = file.resolve(file.require(Settings.DATA));
-        this.host = RealHost.start("node", data, network, failure::completeExceptionally);
+        this.host = RealHost.start("node", data, protection.secure(network), failure::completeExceptionally);
     }
 
     /** Runs the node of a configuration file, as a local cluster does; users have {@code braid node run}. */
@@ -98,7 +100,7 @@ public final class Server implements AutoCloseable {
         host.loop().execute(() -> {
             try {
                 boolean switched = file.get(Settings.FAULT_SWITCH).orElse(false);
-                Node node = Node.start(switched ? FaultSwitch.fit(host) : host, config);
+                Node node = Node.start(switched ? FaultSwitch.fit(host) : host, config, protection.security());
                 ProcessCounters.addTo(node.context().counters());
                 Farewell.arrange(node, host.loop(), failure);
                 started.complete(node);
@@ -118,7 +120,13 @@ public final class Server implements AutoCloseable {
             if (address.isPresent()) {
                 Address advertised = settings.advertisedIn(file).orElseThrow();
                 doors.add(door.open(new Door.Context(
-                        config.id(), address.get(), advertised, own, file, failure::completeExceptionally)));
+                        config.id(),
+                        address.get(),
+                        advertised,
+                        own,
+                        file,
+                        protection,
+                        failure::completeExceptionally)));
             }
         }
     }

@@ -38,6 +38,7 @@ public final class Settings {
     public static final Setting<List<String>> HTTP_ORIGINS = define("http.origins", Values::origins);
     public static final DoorSettings KAFKA = defineDoor("kafka", 2);
     public static final Setting<Integer> MAX_CONNECTIONS = define("max.connections", Values.between(16, 1_000_000));
+    public static final Setting<Path> SECURITY = define("security", Values::path);
     public static final Setting<Boolean> INSECURE = define("insecure", Values::flag);
     public static final Setting<Duration> TICK = define("tuning.tick", Values::positiveDuration);
     public static final Setting<Long> RING = define("tuning.ring", Values::bytes);

@@ -37,7 +37,7 @@ final class Frames {
             out.clear();
             out.writeFixed(0, LENGTH_BYTES);
             Vocabulary.write(out, envelope);
-            out.setFixed(0, checkLength(out.size() - LENGTH_BYTES), LENGTH_BYTES);
+            out.setFixed(0, checkLength(out.size() - LENGTH_BYTES, Limits.FRAME_BYTES), LENGTH_BYTES);
             return out.view();
         }
     }
@@ -52,6 +52,11 @@ final class Frames {
         private int length;
         private byte[] frame = Bytes.EMPTY.array();
         private int filled;
+        private int limit = Limits.FRAME_BYTES;
+
+        void setLimit(int frameBytes) {
+            limit = frameBytes;
+        }
 
         /** Returns the next envelope, or null once the input is used up. Throws {@link MalformedException}. */
         @Nullable
@@ -92,17 +97,17 @@ final class Frames {
             while (lengthRead < LENGTH_BYTES && in.isReadable()) {
                 length = (length << 8) | in.readUnsignedByte();
                 if (++lengthRead == LENGTH_BYTES) {
-                    checkLength(length);
+                    checkLength(length, limit);
                 }
             }
             return lengthRead == LENGTH_BYTES;
         }
     }
 
-    private static int checkLength(int length) {
-        if (length < 0 || length > Limits.FRAME_BYTES) {
+    private static int checkLength(int length, int limit) {
+        if (length < 0 || length > limit) {
             throw new MalformedException(
-                    "a frame has " + Integer.toUnsignedString(length) + " bytes; the limit is " + Limits.FRAME_BYTES);
+                    "a frame has " + Integer.toUnsignedString(length) + " bytes; the limit is " + limit);
         }
         return length;
     }

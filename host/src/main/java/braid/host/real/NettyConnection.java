@@ -1,8 +1,13 @@
 package braid.host.real;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import braid.host.Connection;
+import braid.link.LinkProtocol.Failure;
+import braid.link.LinkProtocol.Hello;
+import braid.model.BraidException;
+import braid.model.Limits;
 import braid.wire.Bytes;
 import braid.wire.Envelope;
 import braid.wire.MalformedException;
@@ -48,6 +53,7 @@ final class NettyConnection implements Connection {
     private State state = State.OPEN;
     private long backlogBytes;
     private boolean blocked;
+    private boolean deaf;
     private boolean flushWanted;
     private int writesOpen;
 
@@ -71,6 +77,9 @@ final class NettyConnection implements Connection {
             return false;
         }
         channel = socket;
+        if (Doorstep.hasTls(socket)) {
+            decoder.setLimit(Doorstep.FRAME_BYTES);
+        }
         socket.pipeline().addLast(new Events());
         return true;
     }
@@ -95,6 +104,11 @@ final class NettyConnection implements Connection {
     @Override
     public boolean isWritable() {
         return !blocked;
+    }
+
+    @Override
+    public void ignoreInput() {
+        deaf = true;
     }
 
     @Override
@@ -154,6 +168,9 @@ final class NettyConnection implements Connection {
         if (cause instanceof Error fatal) {
             loop.fail(fatal);
         }
+        if (cause instanceof BraidException refusal) {
+            tellLater(heard -> heard.onMessage(new Envelope(0, Failure.of(refusal))));
+        }
         // Netty's messages run like "finishConnect(..) failed with error(-111): Connection refused: /127.0.0.1:7400".
         String message = requireNonNullElse(cause.getMessage(), "closed");
         abort(message.replaceFirst("^\\w+\\(\\.\\.\\) failed[^:]*: ", "").replaceFirst(": \\S*/\\S+$", ""));
@@ -198,7 +215,7 @@ final class NettyConnection implements Connection {
     }
 
     private void receive(ByteBuf in) {
-        while (state == State.OPEN && listener != null) {
+        while (state == State.OPEN && listener != null && !deaf) {
             Envelope envelope;
             try {
                 envelope = decoder.next(in);
@@ -206,11 +223,25 @@ final class NettyConnection implements Connection {
                 abort(String.valueOf(garbage.getMessage()));
                 return;
             }
-            if (envelope == null) {
+            if (envelope == null || (envelope.message() instanceof Hello hello && !believes(hello))) {
                 return;
             }
             Listener heard = listener;
             loop.run(() -> heard.onMessage(envelope));
+        }
+    }
+
+    private boolean believes(Hello hello) {
+        try {
+            Doorstep.checkClaim(requireNonNull(channel), hello);
+            decoder.setLimit(Limits.FRAME_BYTES);
+            return true;
+        } catch (BraidException impostor) {
+            Envelope refusal = new Envelope(0, Failure.of(impostor));
+            ignoreInput();
+            send(refusal);
+            tellLater(heard -> heard.onMessage(refusal));
+            return false;
         }
     }
 

@@ -15,6 +15,10 @@ public record NetworkOptions(
         int maxConnections, Consumer<SocketChannel> onAccept, BiConsumer<SocketChannel, Address> onDial) {
     public static final NetworkOptions DEFAULT = new NetworkOptions(10_000, channel -> {}, (channel, address) -> {});
 
+    public NetworkOptions withHandlers(Consumer<SocketChannel> accepted, BiConsumer<SocketChannel, Address> dialled) {
+        return new NetworkOptions(maxConnections, accepted, dialled);
+    }
+
     public NetworkOptions withMaxConnections(int limit) {
         return new NetworkOptions(limit, onAccept, onDial);
     }

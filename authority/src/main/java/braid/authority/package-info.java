@@ -1,0 +1,5 @@
+/** Makes a cluster's certificates and its first token, as files. No node runs it. Depends on {@code braid.host.tls}. */
+@NullMarked
+package braid.authority;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,26 @@
+package braid.access;
+
+import braid.control.Editor;
+import braid.link.Dispatcher;
+import braid.link.Link;
+import braid.peer.NodeContext;
+import braid.protocol.GroupProtocol.ToGroup;
+import org.jspecify.annotations.Nullable;
+
+/** A node's guard, as the rest of the node sees it. */
+public interface Access extends Dispatcher.Guard {
+    /** Starts to guard a node, which without {@code security} asks for no token. */
+    static Access start(NodeContext context, @Nullable Security security) {
+        Access access = security == null ? new OpenGuard() : TokenGuard.start(context, security);
+        context.dispatcher().guard(access);
+        return access;
+    }
+
+    /** Starts to answer the requests that manage tokens. */
+    default void manageWith(Editor editor) {}
+
+    /** Returns the owner on whose behalf a link asks, or the empty string if the group may be anyone's. */
+    default String ownerFor(Link link, ToGroup request) {
+        return "";
+    }
+}

@@ -1,0 +1,134 @@
+package braid.access;
+
+import braid.catalog.Catalog;
+import braid.link.LinkProtocol.ReadBeat;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.model.Feed;
+import braid.model.Right;
+import braid.model.Right.Level;
+import braid.model.Token;
+import braid.protocol.AdminProtocol;
+import braid.protocol.GroupProtocol;
+import braid.protocol.KafkaProtocol;
+import braid.protocol.ReadProtocol;
+import braid.protocol.SecurityProtocol;
+import braid.protocol.StatsProtocol;
+import braid.protocol.WriteProtocol;
+import braid.wire.Message;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import java.util.function.ToIntFunction;
+
+/** The right that each of a client's messages needs. One that is not listed here is refused, whatever the token. */
+final class Rights {
+    private final Catalog catalog;
+    private final Map<Class<?>, BiFunction<Token, Message, CompletableFuture<Void>>> rules = new HashMap<>();
+
+    Rights(Catalog catalog) {
+        this.catalog = catalog;
+
+        // These tell of the cluster, or of what the connection has been allowed already.
+        forAnyToken(WriteProtocol.GetRoutes.class, WriteProtocol.OpenLane.class, ReadBeat.class);
+        forAnyToken(ReadProtocol.Credit.class, ReadProtocol.Await.class, ReadProtocol.Unsubscribe.class);
+        forAnyToken(AdminProtocol.GetTicket.class, AdminProtocol.GetStatus.class, AdminProtocol.CheckReady.class);
+        forAnyToken(KafkaProtocol.FindBrokers.class, KafkaProtocol.NewProducer.class);
+        forAnyToken(StatsProtocol.GetStats.class, SecurityProtocol.WhoAmI.class);
+
+        // The guard cuts these down to what the token has a right to.
+        forAnyToken(WriteProtocol.Write.class, KafkaProtocol.Produce.class);
+        forAnyToken(AdminProtocol.ListFeeds.class, GroupProtocol.ListGroups.class);
+
+        // Only a group's coordinator knows its owner, and refuses everyone else.
+        forAnyToken(GroupProtocol.Sync.class, GroupProtocol.ShowGroup.class);
+        forAnyToken(GroupProtocol.SeekGroup.class, GroupProtocol.DropGroup.class);
+        forAnyToken(GroupProtocol.ReadKafkaGroup.class, GroupProtocol.WriteKafkaGroup.class);
+
+        onFeed(Level.READ, ReadProtocol.FindRelays.class, ReadProtocol.FindRelays::feed);
+        onFeed(Level.READ, ReadProtocol.Locate.class, ReadProtocol.Locate::feed);
+        onFeed(Level.READ, ReadProtocol.Subscribe.class, asked -> asked.view().feed());
+        onFeed(Level.READ, KafkaProtocol.FindOffset.class, KafkaProtocol.FindOffset::feed);
+        onFeed(Level.READ, GroupProtocol.Join.class, GroupProtocol.Join::feed);
+        onFeed(Level.READ, GroupProtocol.Advance.class, GroupProtocol.Advance::feed);
+        onFeed(Level.ADMIN, AdminProtocol.DropFeed.class, AdminProtocol.DropFeed::feed);
+
+        byName(ReadProtocol.Describe.class, (token, asked) -> require(token, Level.SEE, asked.name()));
+        byName(AdminProtocol.Reshape.class, (token, asked) -> require(token, Level.ADMIN, asked.feed()));
+        byName(AdminProtocol.CreateTable.class, (token, asked) -> require(token, Level.ADMIN, asked.name()));
+        byName(AdminProtocol.CreateFeed.class, (token, asked) -> {
+            require(token, Level.ADMIN, asked.name());
+            asked.tables().forEach(table -> require(token, Level.READ, table));
+        });
+
+        forClusterAdmins(AdminProtocol.DrainNode.class, AdminProtocol.RemoveNode.class);
+        forClusterAdmins(AdminProtocol.RecoverShard.class, SecurityProtocol.CreateToken.class);
+        forClusterAdmins(SecurityProtocol.ListTokens.class, SecurityProtocol.RevokeToken.class);
+    }
+
+    /** Completes, at once unless a feed is new to this node, if the token may send the message. */
+    CompletableFuture<Void> check(Token token, Message message) {
+        var rule = rules.get(message.getClass());
+        try {
+            if (rule == null) {
+                throw onlyForNodes(message);
+            }
+            return rule.apply(token, message);
+        } catch (BraidException refusal) {
+            return CompletableFuture.failedFuture(refusal);
+        }
+    }
+
+    static BraidException onlyForNodes(Message message) {
+        return new BraidException(
+                ErrorCode.FORBIDDEN,
+                "Only a node may send " + message.getClass().getSimpleName() + ".");
+    }
+
+    static BraidException forbidden(Token token, Level level, String name) {
+        String right = level == Level.SEE ? "any" : "the " + level.name().toLowerCase(Locale.ROOT);
+        return new BraidException(
+                ErrorCode.FORBIDDEN,
+                "Token '%s' does not have %s right on '%s'. An admin can make one that does with 'braid token create'."
+                        .formatted(token.name(), right, name));
+    }
+
+    private static void require(Token token, Level level, String name) {
+        if (!token.may(level, name)) {
+            throw forbidden(token, level, name);
+        }
+    }
+
+    private void forAnyToken(Class<?>... types) {
+        for (Class<?> type : types) {
+            byName(type, (token, message) -> {});
+        }
+    }
+
+    private void forClusterAdmins(Class<?>... types) {
+        for (Class<?> type : types) {
+            byName(type, (token, message) -> require(token, Level.ADMIN, Right.EVERY_NAME));
+        }
+    }
+
+    private <M> void byName(Class<M> type, BiConsumer<Token, M> check) {
+        rules.put(type, (token, message) -> {
+            check.accept(token, type.cast(message));
+            return CompletableFuture.completedFuture(null);
+        });
+    }
+
+    /** A feed's id is never reused, and its name never changes, so an old copy of the catalog gives no wrong answer. */
+    private <M> void onFeed(Level level, Class<M> type, ToIntFunction<M> feedId) {
+        rules.put(
+                type,
+                (token, message) -> token.mayEverywhere(level)
+                        ? CompletableFuture.completedFuture(null)
+                        : catalog.requireFeed(feedId.applyAsInt(type.cast(message)))
+                                .thenApply(Feed::name)
+                                .thenAccept(name -> require(token, level, name)));
+    }
+}

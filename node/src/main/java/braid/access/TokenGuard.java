@@ -1,0 +1,187 @@
+package braid.access;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import braid.control.Editor;
+import braid.link.Futures;
+import braid.link.Link;
+import braid.link.LinkProtocol;
+import braid.link.LinkProtocol.Failure;
+import braid.link.LinkProtocol.Hello;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.model.Right.Level;
+import braid.model.Token;
+import braid.peer.NodeContext;
+import braid.protocol.AdminProtocol.Feeds;
+import braid.protocol.GroupProtocol.DropGroup;
+import braid.protocol.GroupProtocol.GroupList;
+import braid.protocol.GroupProtocol.SeekGroup;
+import braid.protocol.GroupProtocol.ShowGroup;
+import braid.protocol.GroupProtocol.ToGroup;
+import braid.protocol.KafkaProtocol.Produce;
+import braid.protocol.ReadProtocol.Ended;
+import braid.protocol.ReadProtocol.Subscribe;
+import braid.protocol.SecurityProtocol.Identity;
+import braid.protocol.SecurityProtocol.WhoAmI;
+import braid.protocol.WriteProtocol.Write;
+import braid.wire.Message;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * Guards a secured node. A client's token is looked up once, at its greeting, in this node's copy of the catalog, so
+ * known tokens work while the catalog is down. Each change of the copy ends the links whose token it revokes.
+ */
+final class TokenGuard implements Access {
+    private record Client(Token token, Writes writes) {}
+
+    private final NodeContext context;
+    private final Tokens tokens;
+    private final Rights rights;
+    private final Map<Link, Client> clients = new LinkedHashMap<>();
+    private long refusals;
+
+    private TokenGuard(NodeContext context, Tokens tokens) {
+        this.context = context;
+        this.tokens = tokens;
+        this.rights = new Rights(context.catalog());
+    }
+
+    static TokenGuard start(NodeContext context, Security security) {
+        TokenGuard guard = new TokenGuard(context, new Tokens(context.catalog(), security));
+        context.dispatcher()
+                .serve(WhoAmI.class, (link, who) -> completedFuture(new Identity(guard.clientOf(link).token)));
+        context.catalog().onChange(guard::endRevoked);
+        context.counters().add("tokens_refused_total", () -> guard.refusals);
+        return guard;
+    }
+
+    @Override
+    public void manageWith(Editor editor) {
+        tokens.serve(editor);
+    }
+
+    @Override
+    public void greet(Link link, Hello hello) {
+        if (hello.node() != LinkProtocol.CLIENT) {
+            return;
+        }
+        if (hello.token().isEmpty()) {
+            throw refusal("This cluster needs a token. Give one with --token-file, BRAID_TOKEN_FILE or BRAID_TOKEN.");
+        }
+        String hash = Token.hashOf(hello.token());
+        Token token = tokens.find(hash);
+        if (token == null) {
+            link.refuseWhenKnown(context.catalog().refresh().thenApply(fresh -> afterRefresh(hash)));
+        } else if (token.revoked()) {
+            throw revoked(token);
+        } else {
+            clients.put(link, new Client(token, new Writes(context.catalog(), token)));
+            link.onClosed(reason -> clients.remove(link));
+        }
+    }
+
+    @Override
+    public void deliver(Link link, Message message, Consumer<Message> handler) {
+        if (link.node() != LinkProtocol.CLIENT) {
+            handler.accept(message);
+            return;
+        }
+        Client client = clientOf(link);
+        CompletableFuture<Void> check = rights.check(client.token, message);
+        if (check.isDone() && !check.isCompletedExceptionally()) {
+            handler.accept(message instanceof Write write ? client.writes.screen(link, write) : message);
+            return;
+        }
+        // A message that is allowed only later cannot be handled then, out of its order.
+        Consumer<BraidException> refuse = message instanceof Subscribe subscribe
+                ? why -> link.send(new Ended(subscribe.id(), Failure.of(why)))
+                : link::refuse;
+        Futures.whenDone(context.loop(), check, allowed -> refuse.accept(justLearnt("feed")), refuse);
+    }
+
+    @Override
+    public CompletableFuture<? extends Message> answer(
+            Link link, Message request, Function<Message, CompletableFuture<? extends Message>> handler) {
+        if (link.node() != LinkProtocol.CLIENT) {
+            return handler.apply(request);
+        }
+        Client client = clientOf(link);
+        return rights.check(client.token, request)
+                .thenCompose(allowed -> request instanceof Produce produce
+                        ? client.writes.screen(produce, handler).thenApply(Message.class::cast)
+                        : handler.apply(request).thenApply(reply -> visibleTo(client.token, reply)));
+    }
+
+    @Override
+    public String ownerFor(Link link, ToGroup request) {
+        if (link.node() != LinkProtocol.CLIENT) {
+            return "";
+        }
+        Token token = clientOf(link).token;
+        boolean anyGroup = request instanceof ShowGroup
+                ? token.mayEverywhere(Level.SEE)
+                : (request instanceof SeekGroup || request instanceof DropGroup) && token.mayEverywhere(Level.ADMIN);
+        return anyGroup ? "" : token.owner();
+    }
+
+    private static Message visibleTo(Token token, Message reply) {
+        if (reply instanceof Feeds all) {
+            return new Feeds(all.feeds().stream()
+                    .filter(feed -> token.may(Level.SEE, feed.name()))
+                    .toList());
+        }
+        if (reply instanceof GroupList all && !token.mayEverywhere(Level.SEE)) {
+            return new GroupList(all.groups().stream()
+                    .filter(group -> group.owner().equals(token.owner()))
+                    .toList());
+        }
+        return reply;
+    }
+
+    private Client clientOf(Link link) {
+        Client client = clients.get(link);
+        if (client == null) {
+            throw new BraidException(ErrorCode.UNAVAILABLE, "The connection has ended.");
+        }
+        return client;
+    }
+
+    private void endRevoked() {
+        Map<String, Boolean> validByHash = new LinkedHashMap<>();
+        new LinkedHashMap<>(clients).forEach((link, client) -> {
+            if (!validByHash.computeIfAbsent(client.token.hash(), this::isValid)) {
+                link.refuse(revoked(client.token));
+            }
+        });
+    }
+
+    private boolean isValid(String hash) {
+        Token token = tokens.find(hash);
+        return token != null && !token.revoked();
+    }
+
+    /** Nothing is kept for a stranger, so the holder of a token that was only new here must send it all again. */
+    private BraidException afterRefresh(String hash) {
+        return tokens.find(hash) != null
+                ? justLearnt("token")
+                : refusal("The token is not one of this cluster's. Check that it is whole, and for this cluster.");
+    }
+
+    private static BraidException justLearnt(String what) {
+        return new BraidException(ErrorCode.UNAVAILABLE, "This node has only just heard of the " + what + ".", 1);
+    }
+
+    private BraidException revoked(Token token) {
+        return refusal("Token '" + token.name() + "' was revoked. Ask an admin for another.");
+    }
+
+    private BraidException refusal(String message) {
+        refusals++;
+        return new BraidException(ErrorCode.UNAUTHENTICATED, message);
+    }
+}

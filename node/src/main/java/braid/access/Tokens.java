@@ -1,0 +1,134 @@
+package braid.access;
+
+import braid.catalog.Catalog;
+import braid.catalog.Kind;
+import braid.control.Draft;
+import braid.control.Editor;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.model.Right;
+import braid.model.Right.Level;
+import braid.model.Token;
+import braid.protocol.SecurityProtocol.CreateToken;
+import braid.protocol.SecurityProtocol.ListTokens;
+import braid.protocol.SecurityProtocol.RevokeToken;
+import braid.protocol.SecurityProtocol.TokenList;
+import braid.wire.Records;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** The tokens in the catalog. A revoked one stays, so that no late repeat of a request brings it back or hits another. */
+final class Tokens {
+    /** By hash. */
+    private static final Kind<Token> TOKEN = new Kind<>("token/", Token.class);
+
+    private static final Pattern NAME = Pattern.compile("[A-Za-z0-9_][A-Za-z0-9_.@-]{0,63}");
+    private static final Pattern NAMES = Pattern.compile("\\*|[A-Za-z0-9_.-]{1,128}\\*?");
+    private static final Pattern HASH = Pattern.compile("[0-9a-f]{64}");
+    private static final int MAX_RIGHTS = 256;
+    private static final int MAX_BYTES = 512 << 10;
+
+    private final Catalog catalog;
+    private final Security security;
+
+    Tokens(Catalog catalog, Security security) {
+        this.catalog = catalog;
+        this.security = security;
+    }
+
+    void serve(Editor editor) {
+        editor.serve(CreateToken.class, request -> editor.edit(draft -> create(draft, request.token())));
+        editor.serve(RevokeToken.class, request -> editor.edit(draft -> revoke(draft, request.name())));
+        editor.serve(ListTokens.class, request -> editor.decide(draft -> new TokenList(all())));
+    }
+
+    /** Returns the token with a hash, as this node's copy of the catalog has it. */
+    @Nullable
+    Token find(String hash) {
+        Token stored = catalog.get(TOKEN, hash);
+        if (stored != null) {
+            return stored;
+        }
+        if (hash.equals(security.first().hash())) {
+            return security.first();
+        }
+        return hash.equals(security.doors().hash()) ? security.doors() : null;
+    }
+
+    private List<Token> all() {
+        List<Token> tokens = new ArrayList<>(catalog.all(TOKEN, ""));
+        if (catalog.get(TOKEN, security.first().hash()) == null) {
+            tokens.add(security.first());
+        }
+        tokens.sort(Comparator.comparing(Token::name));
+        return tokens;
+    }
+
+    private void create(Draft draft, Token token) {
+        validate(token);
+        List<Token> all = all();
+        if (all.contains(token)) {
+            return;
+        }
+        if (all.stream()
+                .anyMatch(other ->
+                        other.name().equals(token.name()) || other.hash().equals(token.hash()))) {
+            throw new BraidException(
+                    ErrorCode.ALREADY_EXISTS,
+                    "There is or was a token '%s'. Choose another name, and give the same --owner to keep its groups."
+                            .formatted(token.name()));
+        }
+        if (all.stream().mapToInt(Tokens::bytesOf).sum() + bytesOf(token) > MAX_BYTES) {
+            throw new BraidException(
+                    ErrorCode.TOO_LARGE,
+                    "The tokens take %d KiB, their limit. Let the processes of one service share a token."
+                            .formatted(MAX_BYTES >> 10));
+        }
+        draft.put(TOKEN, token.hash(), token);
+    }
+
+    private void revoke(Draft draft, String name) {
+        List<Token> all = all();
+        List<Token> named =
+                all.stream().filter(token -> token.name().equals(name)).toList();
+        if (named.isEmpty()) {
+            throw new BraidException(ErrorCode.NOT_FOUND, "No token has that name. See 'braid token list'.");
+        }
+        if (all.stream().noneMatch(token -> !named.contains(token) && token.mayEverywhere(Level.ADMIN))) {
+            throw new BraidException(
+                    ErrorCode.CONFLICT,
+                    "'" + name + "' is the last token that can make others. First create one with --admin '*'.");
+        }
+        named.forEach(token -> draft.put(TOKEN, token.hash(), token.asRevoked()));
+    }
+
+    private static void validate(Token token) {
+        require(
+                NAME.matcher(token.name()).matches()
+                        && NAME.matcher(token.owner()).matches(),
+                "A token's name and owner have 1 to 64 of the letters A to Z, digits, '_', '.', '@' and '-', and start"
+                        + " with none of the last three.");
+        require(HASH.matcher(token.hash()).matches() && !token.revoked(), "A new token needs the hash of a secret.");
+        require(
+                !token.rights().isEmpty() && token.rights().size() <= MAX_RIGHTS,
+                "A token has 1 to " + MAX_RIGHTS + " rights. Give --read, --write, --admin or --see.");
+        for (Right right : token.rights()) {
+            require(
+                    NAMES.matcher(right.names()).matches(),
+                    "'" + right.names() + "' is neither the name of a table or feed, nor the start of one and a *.");
+        }
+    }
+
+    private static int bytesOf(Token token) {
+        return Records.encode(Token.class, token).length();
+    }
+
+    private static void require(boolean condition, String message) {
+        if (!condition) {
+            throw new BraidException(ErrorCode.INVALID_ARGUMENT, message);
+        }
+    }
+}

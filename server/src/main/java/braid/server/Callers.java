@@ -1,0 +1,161 @@
+package braid.server;
+
+import braid.host.real.NettyLoop;
+import braid.host.tls.Secrets;
+import braid.link.Dispatcher;
+import braid.link.Futures;
+import braid.link.Link;
+import braid.link.LinkProtocol;
+import braid.link.LinkProtocol.Hello;
+import braid.link.Links;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.model.Token;
+import braid.protocol.SecurityProtocol.Identity;
+import braid.protocol.SecurityProtocol.WhoAmI;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+
+/**
+ * What a door keeps for each token in use, such as a client that shows it. A door judges no token: it greets its node
+ * with it, and keeps that link open to hear of a revocation. Owned by the door's loop.
+ */
+public final class Callers<C extends Callers.Caller> {
+    private static final int MAX_UNCHECKED = 128;
+    private static final long CHECK_MICROS = 3_000_000;
+    private static final long UNUSED_MICROS = 60_000_000;
+
+    /** One token's way into the cluster. */
+    public interface Caller {
+        void close();
+    }
+
+    /** One use of a token, by a connection or a request. */
+    public record Visit<C>(CompletableFuture<C> caller, Runnable leave) {}
+
+    private final Door.Context context;
+    private final NettyLoop loop;
+    private final BiFunction<String, String, C> opener;
+    private final Map<String, Holder> byHash = new HashMap<>();
+    private int unchecked;
+
+    /** {@code opener} takes a token's secret and its owner, which are both empty in a cluster without security. */
+    public Callers(Door.Context context, NettyLoop loop, BiFunction<String, String, C> opener) {
+        this.context = context;
+        this.loop = loop;
+        this.opener = opener;
+        loop.every(UNUSED_MICROS / 2, () -> List.copyOf(byHash.values()).forEach(Holder::endIfUnused));
+    }
+
+    /** Starts to use a token. {@code onRevoked} is called if it ends after it was accepted, and before the visit does. */
+    public Visit<C> admit(String secret, Consumer<BraidException> onRevoked) {
+        if (!Secrets.isToken(secret)) {
+            return refused(
+                    ErrorCode.UNAUTHENTICATED, "That is not a token. One is 'braid_' and 64 hexadecimal digits.");
+        }
+        String hash = Token.hashOf(secret);
+        Holder holder = byHash.get(hash);
+        if (holder == null) {
+            if (unchecked >= MAX_UNCHECKED) {
+                return refused(ErrorCode.OVERLOADED, "This node is checking " + MAX_UNCHECKED + " new tokens already.");
+            }
+            holder = new Holder(hash, secret);
+            byHash.put(hash, holder);
+            holder.start();
+        }
+        return holder.visit(onRevoked);
+    }
+
+    private Visit<C> refused(ErrorCode code, String why) {
+        return new Visit<>(Futures.refused(code, why), () -> {});
+    }
+
+    private final class Holder {
+        private final String hash;
+        private final String secret;
+        private final Links links;
+        private final CompletableFuture<C> caller = new CompletableFuture<>();
+        private final Set<Consumer<BraidException>> visitors = new LinkedHashSet<>();
+        private long usedAt = loop.nowMicros();
+        private boolean ended;
+
+        Holder(String hash, String secret) {
+            this.hash = hash;
+            this.secret = secret;
+            this.links =
+                    new Links(loop, loop.network(), new Dispatcher(), () -> Hello.of(0, LinkProtocol.CLIENT, secret));
+        }
+
+        void start() {
+            unchecked++;
+            var unused = caller.whenComplete((accepted, refusal) -> unchecked--);
+            watch();
+        }
+
+        Visit<C> visit(Consumer<BraidException> onRevoked) {
+            visitors.add(onRevoked);
+            return new Visit<>(caller.copy(), () -> {
+                visitors.remove(onRevoked);
+                usedAt = loop.nowMicros();
+            });
+        }
+
+        void endIfUnused() {
+            if (visitors.isEmpty() && loop.nowMicros() - usedAt > UNUSED_MICROS) {
+                end(new BraidException(ErrorCode.CLOSED, "The token is not in use."));
+            }
+        }
+
+        /** A door that cannot tell whether a token still holds stops serving it. */
+        private void watch() {
+            Futures.whenDone(loop, Futures.retrying(loop, CHECK_MICROS, this::greet), this::onAccepted, this::end);
+        }
+
+        private CompletableFuture<Identity> greet() {
+            if (ended) {
+                return Futures.refused(ErrorCode.CLOSED, "The token is not in use.");
+            }
+            Link link = links.dial(context.nodeAddress());
+            return link.call(new WhoAmI()).whenComplete((identity, refusal) -> {
+                if (refusal == null) {
+                    link.onClosed(this::onLost);
+                } else {
+                    link.close();
+                }
+            });
+        }
+
+        private void onAccepted(Identity identity) {
+            if (!caller.isDone()) {
+                caller.complete(opener.apply(secret, identity.token().owner()));
+            }
+        }
+
+        private void onLost(BraidException why) {
+            if (why.isRetryable()) {
+                watch();
+            } else {
+                end(why);
+            }
+        }
+
+        private void end(BraidException why) {
+            if (ended) {
+                return;
+            }
+            ended = true;
+            byHash.remove(hash);
+            links.close();
+            if (!caller.completeExceptionally(why)) {
+                List.copyOf(visitors).forEach(visitor -> visitor.accept(why));
+                caller.join().close();
+            }
+        }
+    }
+}

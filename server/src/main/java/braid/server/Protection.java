@@ -1,0 +1,94 @@
+package braid.server;
+
+import braid.access.Security;
+import braid.host.real.Address;
+import braid.host.real.NetworkOptions;
+import braid.host.tls.NodeFolder;
+import braid.host.tls.NodeTls;
+import braid.host.tls.Secrets;
+import braid.model.Token;
+import braid.wire.Bytes;
+import io.netty.channel.Channel;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A process's security, or its lack of any, for its node and its doors. */
+public final class Protection {
+    private static final Logger LOG = LoggerFactory.getLogger(Protection.class);
+    private static final List<Settings.DoorSettings> DOORS = List.of(Settings.HTTP, Settings.KAFKA);
+
+    private final @Nullable NodeTls tls;
+    private final @Nullable Security security;
+    private final String doorsToken;
+
+    private Protection(@Nullable NodeTls tls, @Nullable Security security, String doorsToken) {
+        this.tls = tls;
+        this.security = security;
+        this.doorsToken = doorsToken;
+    }
+
+    /** Reads the node's certificates, and throws if it would be open to other machines without saying so. */
+    static Protection of(Configuration file) {
+        Optional<NodeFolder> folder = file.get(Settings.SECURITY).map(path -> new NodeFolder(file.resolve(path)));
+        if (folder.isEmpty()) {
+            requireLoopback(
+                    file, "without TLS and tokens. Set 'security' to this host's folder from 'braid security init'");
+        } else if (file.get(Settings.FAULT_SWITCH).orElse(false)) {
+            requireLoopback(file, "with a fault switch, which needs no token. Remove " + Settings.FAULT_SWITCH.name());
+        }
+        return folder.map(files -> secured(file, files)).orElseGet(() -> new Protection(null, null, ""));
+    }
+
+    public boolean isOn() {
+        return tls != null;
+    }
+
+    /** Returns the token with which a door reads on behalf of several callers. It never leaves the process. */
+    public String doorsToken() {
+        return doorsToken;
+    }
+
+    /** Returns the options for a loop whose connections go to nodes. */
+    public NetworkOptions secure(NetworkOptions plain) {
+        return tls == null ? plain : tls.secure(plain);
+    }
+
+    /** Prepares a connection that a door has accepted. {@code needsTls} is the answer to a caller without it. */
+    public void accept(Channel channel, String needsTls) {
+        if (tls != null) {
+            tls.acceptAtDoor(channel, Bytes.utf8(needsTls));
+        }
+    }
+
+    @Nullable
+    Security security() {
+        return security;
+    }
+
+    private static Protection secured(Configuration file, NodeFolder folder) {
+        List<Address> advertised = Stream.concat(
+                        Stream.of(Settings.advertisedIn(file)),
+                        DOORS.stream().flatMap(door -> door.advertisedIn(file).stream()))
+                .toList();
+        String doorsToken = Secrets.newToken();
+        Security security = Security.of(Secrets.read(folder.firstTokenHash()), Token.hashOf(doorsToken));
+        return new Protection(new NodeTls(folder, advertised), security, doorsToken);
+    }
+
+    private static void requireLoopback(Configuration file, String lackAndRemedy) {
+        Optional<Address> open = Stream.concat(
+                        Stream.of(Settings.listenIn(file)),
+                        DOORS.stream().flatMap(door -> door.listenIn(file).stream()))
+                .filter(address -> !address.resolve().getAddress().isLoopbackAddress())
+                .findFirst();
+        if (open.isPresent() && !file.get(Settings.INSECURE).orElse(false)) {
+            throw file.invalid("Other machines could reach %s %s, or on a network that you trust add 'insecure = true'."
+                    .formatted(open.get(), lackAndRemedy));
+        }
+        open.ifPresent(address -> LOG.warn("Insecure: anyone who reaches {} can harm this cluster", address));
+    }
+}
