@@ -36,8 +36,9 @@ final class DemoCommand extends BraidCommand {
         progress.println("Starting " + workload.nodes() + " nodes...");
         progress.flush();
         try (LocalNodes nodes = new LocalNodes(workload, LocalNodes.Options.DEFAULT);
-                BraidTarget target = new BraidTarget(
-                        workload, new BraidTarget.Access(nodes.servers(), "", "", 1, 0, false), nodes)) {
+                BraidTarget target =
+                        new BraidTarget(workload, new BraidTarget.Access(nodes.servers(), "", "", 1, 0, true), nodes)) {
+            progress.println("Watch it live at http://" + nodes.httpAddress(0) + "/");
             Report report = Run.conduct(workload, target, Crew.alone(), new ProgressPrinter(progress, true));
             output().print(report.json(), "\n" + report.summary());
             if (!report.isOk()) {

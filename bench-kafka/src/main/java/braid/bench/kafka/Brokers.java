@@ -30,14 +30,14 @@ final class Brokers implements Processes, AutoCloseable {
     private final int firstPort;
     private final Tuning tuning;
     private final Map<Integer, Process> running = new ConcurrentHashMap<>();
-    private final Thread onExit = new Thread(this::end);
+    private boolean ended;
 
     Brokers(Path folder, int count, int firstPort, Tuning tuning) {
         this.folder = folder;
         this.count = count;
         this.firstPort = firstPort;
         this.tuning = tuning;
-        Runtime.getRuntime().addShutdownHook(onExit);
+        Runtime.getRuntime().addShutdownHook(new Thread(this::close));
     }
 
     void start() throws IOException, InterruptedException {
@@ -102,12 +102,11 @@ final class Brokers implements Processes, AutoCloseable {
     }
 
     @Override
-    public void close() {
-        Runtime.getRuntime().removeShutdownHook(onExit);
-        end();
-    }
-
-    private void end() {
+    public synchronized void close() {
+        if (ended) {
+            return;
+        }
+        ended = true;
         running.values().forEach(Process::destroyForcibly);
         running.values().forEach(process -> process.onExit().join());
         Folders.delete(folder);

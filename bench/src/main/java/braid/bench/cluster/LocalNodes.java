@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class LocalNodes implements Processes, AutoCloseable {
     private final LocalCluster cluster;
     private final Set<Integer> shouldRun = new ConcurrentSkipListSet<>();
-    private final Thread onExit = new Thread(this::end);
+    private boolean ended;
     private volatile boolean keepsLogs;
     private volatile boolean keepsData;
 
@@ -66,11 +66,15 @@ public final class LocalNodes implements Processes, AutoCloseable {
             throw e;
         }
         IntStream.range(0, cluster.size()).forEach(shouldRun::add);
-        Runtime.getRuntime().addShutdownHook(onExit);
+        Runtime.getRuntime().addShutdownHook(new Thread(this::close));
     }
 
     public String servers() {
         return cluster.servers();
+    }
+
+    public String httpAddress(int node) {
+        return cluster.httpAddress(node);
     }
 
     /** Leaves the nodes' logs behind, and perhaps their data. Returns the folder that has them. */
@@ -124,12 +128,6 @@ public final class LocalNodes implements Processes, AutoCloseable {
         }
     }
 
-    @Override
-    public void close() {
-        Runtime.getRuntime().removeShutdownHook(onExit);
-        end();
-    }
-
     String address(int node) {
         return cluster.address(node);
     }
@@ -142,7 +140,12 @@ public final class LocalNodes implements Processes, AutoCloseable {
         return added;
     }
 
-    private void end() {
+    @Override
+    public synchronized void close() {
+        if (ended) {
+            return;
+        }
+        ended = true;
         cluster.close();
         if (!keepsLogs) {
             cluster.delete();

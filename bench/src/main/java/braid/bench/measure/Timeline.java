@@ -14,6 +14,7 @@ public final class Timeline {
     private static final int DIGITS = 2;
 
     private final TreeMap<Integer, Histogram> bySecond = new TreeMap<>();
+    private Histogram recent = new Histogram(DIGITS);
 
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
     static Timeline decode(Map<Integer, byte[]> encoded) {
@@ -49,7 +50,15 @@ public final class Timeline {
         return sum;
     }
 
+    /** Returns the delays that have been added since the last call. */
+    public synchronized Histogram takeRecent() {
+        Histogram taken = recent;
+        recent = new Histogram(DIGITS);
+        return taken;
+    }
+
     private synchronized void add(int second, Histogram delays) {
+        recent.add(delays);
         bySecond.computeIfAbsent(second, key -> new Histogram(DIGITS)).add(delays);
     }
 

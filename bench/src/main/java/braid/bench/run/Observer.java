@@ -2,7 +2,7 @@ package braid.bench.run;
 
 /** Hears how a run is going, from any thread. Figures are those of this generator alone. */
 public interface Observer {
-    /** The second that ended at {@code second}. The waits are those of the first set's writes due a second earlier. */
+    /** The second that ended at {@code second}. The waits are those of the first set's deliveries in it. */
     record Second(
             int second,
             long writes,

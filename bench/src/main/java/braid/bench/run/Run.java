@@ -193,7 +193,7 @@ public final class Run {
     }
 
     private Observer.Second describe(int second, Status before, Status now) {
-        Histogram waits = (waitsBySet.isEmpty() ? new Timeline() : waitsBySet.get(0)).between(second - 2, second - 1);
+        Histogram waits = (waitsBySet.isEmpty() ? new Timeline() : waitsBySet.get(0)).takeRecent();
         long deliveries = IntStream.range(0, setOfTeam.size())
                 .mapToLong(team -> Math.max(0, now.covered()[team] - before.covered()[team]) % Status.STOPPED)
                 .sum();
