@@ -44,6 +44,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             GroupCommand.class,
             SecurityCommand.class,
             TokenCommand.class,
+            DoctorCommand.class,
             BenchCommand.class,
             DemoCommand.class,
             CompletionCommand.class,

@@ -15,6 +15,11 @@ abstract class ClientCommand extends BraidCommand {
 
     abstract void run(BraidClient client) throws IOException;
 
+    /** Returns the exit code after a {@link #run} that threw nothing. */
+    int exitCode() {
+        return 0;
+    }
+
     @Override
     public final Integer call() throws IOException {
         if (Values.addresses(servers()).stream().noneMatch(ClientCommand::mayAnswer)) {
@@ -31,7 +36,7 @@ abstract class ClientCommand extends BraidCommand {
         try {
             run(client);
             client.close();
-            return 0;
+            return exitCode();
         } finally {
             client.abort();
         }

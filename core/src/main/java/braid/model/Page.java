@@ -13,10 +13,30 @@ import org.jspecify.annotations.Nullable;
  * @param handOff set on a page that holds nothing else
  * @param recoveries for the cursors of this page; see {@link Cursor#recoveries()}
  * @param body compressed runs, each: stamp less the one before, partition, first sequence, count, changes
+ * @param firstStamp of its oldest change, or 0; a relay measures the wait by it, without opening the body
  */
 public record Page(
-        Position from, Position to, @Nullable HandOff handOff, int recoveries, int changes, int rawBytes, Bytes body) {
+        Position from,
+        Position to,
+        @Nullable HandOff handOff,
+        int recoveries,
+        int changes,
+        int rawBytes,
+        Bytes body,
+        long firstStamp) {
     private static final int OVERHEAD_BYTES = 128;
+
+    /** Makes a page whose wait is not measured. */
+    public Page(
+            Position from,
+            Position to,
+            @Nullable HandOff handOff,
+            int recoveries,
+            int changes,
+            int rawBytes,
+            Bytes body) {
+        this(from, to, handOff, recoveries, changes, rawBytes, body, Stamps.NONE);
+    }
 
     /** Makes a page of runs that are in stream order. */
     public static Page of(Position from, Position to, int recoveries, List<Run> runs) {
@@ -37,7 +57,15 @@ public record Page(
             changes += run.count();
         }
         Bytes body = runs.isEmpty() ? Bytes.EMPTY : Compression.compress(out.view());
-        return new Page(from, to, null, recoveries, changes, out.size(), body);
+        return new Page(
+                from,
+                to,
+                null,
+                recoveries,
+                changes,
+                out.size(),
+                body,
+                runs.isEmpty() ? Stamps.NONE : runs.get(0).stamp());
     }
 
     public static Page of(HandOff handOff, int recoveries) {

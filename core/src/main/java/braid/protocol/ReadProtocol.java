@@ -74,6 +74,7 @@ public final class ReadProtocol implements Vocabulary.Protocol {
                 out.writeSigned(page.changes());
                 out.writeSigned(page.rawBytes());
                 out.writeSized(page.body());
+                out.writeSigned(page.firstStamp());
             }
 
             @Override
@@ -87,7 +88,8 @@ public final class ReadProtocol implements Vocabulary.Protocol {
                                 (int) in.readSigned(),
                                 (int) in.readSigned(),
                                 (int) in.readSigned(),
-                                in.readSized()));
+                                in.readSized(),
+                                in.readSigned()));
             }
         };
     }

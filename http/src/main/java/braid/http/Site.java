@@ -38,5 +38,6 @@ final class Site {
         new WriteRoutes(this).addTo(routes);
         new ReadRoutes(this).addTo(routes);
         AdminRoutes.addTo(routes);
+        MonitorRoutes.addTo(routes, this);
     }
 }

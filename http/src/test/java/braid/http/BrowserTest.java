@@ -11,7 +11,6 @@ import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -86,25 +85,7 @@ final class BrowserTest extends DoorFixture {
         assumeTrue(Tools.has("chromium"));
         page = REPORTER + content;
         reports.clear();
-        List<String> command = new ArrayList<>(List.of(
-                "chromium",
-                "--headless",
-                "--disable-gpu",
-                "--disable-quic",
-                "--no-first-run",
-                "--disable-background-networking",
-                "--disable-component-update",
-                "--disable-sync",
-                "--no-proxy-server",
-                "--host-resolver-rules=MAP localhost 127.0.0.1, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
-                "--user-data-dir=" + Files.createTempDirectory(folder, "profile")));
-        if (System.getProperty("user.name").equals("root")) {
-            command.add("--no-sandbox"); // It does not start as root otherwise.
-        }
-        command.add(origin(host));
-        ProcessBuilder chromium =
-                new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(Redirect.DISCARD);
-        chromium.environment().put("TMPDIR", folder.toString());
+        ProcessBuilder chromium = Chromium.with(folder, origin(host)).redirectOutput(Redirect.DISCARD);
         return new Browser(chromium.start(), reports);
     }
 

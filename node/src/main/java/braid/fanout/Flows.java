@@ -117,8 +117,9 @@ final class Flows {
                                 && other.isRacing());
     }
 
-    void onDelivered(Topic topic, Page page) {
-        if (topic.relayed()) {
+    void onDelivered(Subscriber subscriber, Page page) {
+        if (subscriber.topic.relayed()) {
+            context.counters().waits().record(page, subscriber.subscribedAt, wallMicros());
             deliveredChanges += page.changes();
             deliveredBytes += page.weight();
         }
@@ -149,6 +150,10 @@ final class Flows {
 
     int recoveries() {
         return context.catalog().recoveries().size();
+    }
+
+    long wallMicros() {
+        return context.loop().wallMicros();
     }
 
     long now() {

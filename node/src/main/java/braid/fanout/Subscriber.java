@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** One reader of one view. All that a node holds for it is its position and its credit. */
 final class Subscriber extends Outlet {
     final Topic topic;
+    final long subscribedAt;
     private final Flows flows;
     private Position position;
     private @Nullable Flow flow;
@@ -23,6 +24,7 @@ final class Subscriber extends Outlet {
         super(link, request.id(), request.creditBytes());
         this.flows = flows;
         this.topic = new Topic(request.view(), link.node() == LinkProtocol.CLIENT);
+        this.subscribedAt = flows.wallMicros();
         this.position = request.after();
     }
 
@@ -86,7 +88,7 @@ final class Subscriber extends Outlet {
     private void deliver(Page page) {
         answered = true;
         position = page.to();
-        flows.onDelivered(topic, page);
+        flows.onDelivered(this, page);
         send(new Deliver(id(), page), page.weight());
     }
 }

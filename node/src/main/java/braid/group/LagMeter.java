@@ -19,6 +19,7 @@ import braid.shard.ShardProtocol.Counted;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 
 /**
@@ -30,9 +31,15 @@ final class LagMeter {
     private static final long PRECISION = Stamps.ofMillis(500);
 
     private final NodeContext context;
+    private final Function<Count, CompletableFuture<Counted>> counter;
 
     LagMeter(NodeContext context) {
+        this(context, context.leaders()::call);
+    }
+
+    LagMeter(NodeContext context, Function<Count, CompletableFuture<Counted>> counter) {
         this.context = context;
+        this.counter = counter;
     }
 
     CompletableFuture<GroupStatus> measure(GroupStatus status) {
@@ -133,7 +140,7 @@ final class LagMeter {
     private CompletableFuture<Long> count(int shard, PartitionSet set, long stamp) {
         return set.isEmpty()
                 ? CompletableFuture.completedFuture(0L)
-                : context.leaders().call(new Count(shard, set, stamp)).thenApply(Counted::changes);
+                : counter.apply(new Count(shard, set, stamp)).thenApply(Counted::changes);
     }
 
     private static CompletableFuture<Long> sum(List<CompletableFuture<Long>> parts) {

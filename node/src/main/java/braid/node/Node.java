@@ -17,6 +17,7 @@ import braid.link.LinkProtocol.Hello;
 import braid.link.Links;
 import braid.merge.Locator;
 import braid.merge.Mergers;
+import braid.monitor.Monitor;
 import braid.partition.Storage;
 import braid.peer.Counters;
 import braid.peer.Inlets;
@@ -67,6 +68,7 @@ public final class Node {
         Groups.start(context, shards, access::ownerFor);
         control = Control.start(context, shards, catalog);
         access.manageWith(control.editor());
+        Monitor.start(context, shards, catalog, control);
 
         Counters counters = context.counters();
         counters.add("links", links::count);

@@ -12,10 +12,15 @@ import java.util.function.LongSupplier;
 /** The numbers that a node reports about itself. */
 public final class Counters {
     private final Map<String, LongSupplier> byName = new TreeMap<>();
+    private final Waits waits = new Waits();
 
     /** Adds a number, which will be read on the loop. */
     public void add(String name, LongSupplier value) {
         check(byName.put(name, value) == null, "Two counters have one name", name);
+    }
+
+    public Waits waits() {
+        return waits;
     }
 
     public List<Counter> read() {

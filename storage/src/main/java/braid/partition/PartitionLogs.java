@@ -7,6 +7,7 @@ import braid.history.History;
 import braid.history.Manifest;
 import braid.model.PartitionSet;
 import braid.model.Position;
+import braid.readiness.Activity;
 import braid.readiness.Harvest;
 import braid.readiness.LiveLogs;
 import braid.readiness.Visits;
@@ -112,6 +113,11 @@ public final class PartitionLogs {
     /** Returns whether seals are stuck behind a slow or full disk, so that writes should be refused. */
     public boolean isBackedUp() {
         return history.isBackedUp();
+    }
+
+    /** Returns which partitions have changed after a stamp, and how often. Reads no file. */
+    public Activity activityAfter(long stamp) {
+        return live.activityAfter(stamp);
     }
 
     /** Returns the stamp of the last change, or 0. */

@@ -85,6 +85,20 @@ public final class LiveLogs {
         return count - later.runs().stream().mapToLong(Run::count).sum();
     }
 
+    /** Returns the partitions that have changed after a stamp, at no cost for the others. */
+    public Activity activityAfter(long stamp) {
+        List<PartitionLog> ready = readiness.readyAfter(Position.endOf(stamp), PartitionSet.ALL);
+        long countedAfter = Math.max(stamp, forgottenThrough);
+        long first = runs.firstAfter(Position.endOf(countedAfter));
+        long[] changes = new long[ready.size()];
+        for (int i = 0; i < changes.length; i++) {
+            for (long run = ready.get(i).newestRun; run >= first; run = runs.previous(run)) {
+                changes[i] += runs.get(run).count();
+            }
+        }
+        return new Activity(ready.stream().mapToLong(log -> log.partition).toArray(), changes, countedAfter);
+    }
+
     /** Returns every partition's runs after a stamp, in stream order: the window to seal. */
     public List<Run> runsAfter(long stamp) {
         check(stamp >= forgottenThrough, "runs were forgotten before they were sealed", stamp, forgottenThrough);

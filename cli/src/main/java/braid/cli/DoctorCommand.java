@@ -1,0 +1,61 @@
+package braid.cli;
+
+import braid.client.BraidClient;
+import braid.json.FindingView;
+import braid.local.LocalCluster;
+import braid.protocol.MonitorProtocol.Diagnose;
+import braid.protocol.MonitorProtocol.Diagnosis;
+import braid.protocol.MonitorProtocol.Finding;
+import braid.protocol.MonitorProtocol.Severity;
+import java.util.List;
+import picocli.CommandLine.Command;
+
+@Command(
+        name = "doctor",
+        description = {
+            "Name the node, shard, hand-off or group that is holding something up, and the remedy.",
+            "It changes nothing. The exit code is 1 if it finds more than notes."
+        },
+        footer = {"  braid doctor", "  braid doctor --server db1:7400,db2:7400 --json"})
+final class DoctorCommand extends ClientCommand {
+    private record View(boolean ok, int nodes, int shards, int groups, List<FindingView> findings) {}
+
+    private boolean ok;
+
+    /** A local cluster is asked through all its nodes, since the first may be the one that is down. */
+    @Override
+    String servers() {
+        return LocalCluster.runningAt(super.servers())
+                .map(LocalCluster::servers)
+                .orElse(super.servers());
+    }
+
+    @Override
+    void run(BraidClient client) {
+        Diagnosis diagnosis = client.await(client.call(new Diagnose()));
+        List<Finding> findings = diagnosis.findings();
+        ok = findings.stream().allMatch(finding -> finding.severity() == Severity.NOTE);
+        List<FindingView> views = findings.stream().map(FindingView::of).toList();
+        output().print(new View(ok, diagnosis.nodes(), diagnosis.shards(), diagnosis.groups(), views), text(diagnosis));
+    }
+
+    @Override
+    int exitCode() {
+        return ok ? 0 : Braid.FAILED;
+    }
+
+    private String text(Diagnosis diagnosis) {
+        StringBuilder text = new StringBuilder();
+        for (Finding finding : diagnosis.findings()) {
+            text.append("%s: %s\n  %s\n  Remedy: %s\n\n"
+                    .formatted(finding.severity(), finding.subject(), finding.cause(), finding.remedy()));
+        }
+        return text.append("Examined %s, %s and %s.%s"
+                        .formatted(
+                                Words.count(diagnosis.nodes(), "node"),
+                                Words.count(diagnosis.shards(), "shard"),
+                                Words.count(diagnosis.groups(), "group"),
+                                ok ? " Nothing is held up." : ""))
+                .toString();
+    }
+}

@@ -1,0 +1,140 @@
+package braid.protocol;
+
+import braid.link.Request;
+import braid.protocol.AdminProtocol.ClusterStatus;
+import braid.protocol.GroupProtocol.GroupSummary;
+import braid.protocol.StatsProtocol.Counter;
+import braid.wire.Message;
+import braid.wire.Tag;
+import braid.wire.Vocabulary;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Watching a cluster: readiness, metrics, the page and the doctor. Tags 255 to 263. */
+public final class MonitorProtocol implements Vocabulary.Protocol {
+    /** Asks whether a node has caught up. Any other node passes the question on. */
+    @Tag(255)
+    public record GetReadiness(int node) implements Request<Readiness> {}
+
+    /** A sentence for each reason why the node is not ready; none if it is. */
+    @Tag(256)
+    public record Readiness(List<String> reasons) implements Message {}
+
+    /** Asks for a node's metrics. Any other node passes the question on. */
+    @Tag(257)
+    public record GetMetrics(int node) implements Request<Metrics> {}
+
+    /**
+     * A node's metrics.
+     *
+     * @param live the wait of changes that were saved while their reader was connected
+     * @param catchUp the wait of the others
+     * @param cluster null if it could not be gathered in time
+     */
+    @Tag(258)
+    public record Metrics(
+            List<Counter> counters,
+            Histogram live,
+            Histogram catchUp,
+            List<ReplicaMetrics> replicas,
+            @Nullable Summary cluster)
+            implements Message {}
+
+    /** Counts of times up to each bound and above the one before. The last count has no bound. */
+    public record Histogram(long[] boundsMillis, long[] counts, long sumMillis) {}
+
+    /** One replica. On a leader, {@code slowestFollowerEntries} is how much of the log that follower lacks. */
+    public record ReplicaMetrics(int shard, boolean leads, boolean serves, long slowestFollowerEntries) {}
+
+    /** What every node's metrics say about the whole cluster. The shards include the catalog. */
+    @Tag(259)
+    public record Summary(
+            int nodes, int nodesDown, int shardsWithoutLeader, int shardsShortOfACopy, List<GroupLag> groups)
+            implements Message {}
+
+    /**
+     * A group's lag over the streams on which it is known.
+     *
+     * @param millis the age of its oldest unprocessed change
+     * @param expiresInMillis the time that it has, at least, until retention removes that change; 0 once it has
+     * @param heldStreams the streams that wait at a hand-off
+     * @param problem if not empty, why the lag of some or all streams is not known
+     */
+    public record GroupLag(
+            GroupSummary group, long changes, long millis, long expiresInMillis, int heldStreams, String problem) {
+
+        /** Returns whether the lag says anything. A 0 over only some of the streams would pass for caught up. */
+        public boolean hasLag() {
+            return problem.isEmpty() || changes > 0;
+        }
+
+        public boolean hasExpiry() {
+            return expiresInMillis == 0 || (hasLag() && expiresInMillis < Long.MAX_VALUE);
+        }
+    }
+
+    /** Asks for all that the page shows. The answer may be a second old, and the lags in it some seconds more. */
+    @Tag(260)
+    public record GetOverview() implements Request<Overview> {}
+
+    /**
+     * The cluster at a glance. Every rate is in changes a second, over the last second.
+     *
+     * @param cellPartitions how many neighbouring partitions share a cell of the map
+     */
+    @Tag(261)
+    public record Overview(
+            ClusterStatus status,
+            List<NodeLoad> nodes,
+            int cellPartitions,
+            List<TableMap> tables,
+            List<FeedRates> feeds,
+            List<GroupLag> groups,
+            List<Finding> findings)
+            implements Message {}
+
+    /** A node that answered. Its rate is that of the shards that it leads. */
+    public record NodeLoad(int node, long rate, long freeBytes) {}
+
+    /** A table's busy cells, in rising order, and their rates. */
+    public record TableMap(String name, int partitions, long busyPartitions, int[] cells, long[] rates) {}
+
+    /** The rate of each stream of a table or feed. */
+    public record FeedRates(String name, boolean table, long[] rates) {}
+
+    /** Examines the cluster afresh. */
+    @Tag(262)
+    public record Diagnose() implements Request<Diagnosis> {}
+
+    /** What was looked at, and what was found, the gravest first. */
+    @Tag(263)
+    public record Diagnosis(int nodes, int shards, int groups, List<Finding> findings) implements Message {}
+
+    /** Something that is wrong, and what to do. {@code subject} is such as "node 2" or "group search". */
+    public record Finding(Severity severity, Ailment ailment, String subject, String cause, String remedy) {}
+
+    public enum Severity {
+        /** Writes or reads have stopped, or changes are about to be missed. */
+        CRITICAL,
+        WARNING,
+        /** It should pass by itself. */
+        NOTE
+    }
+
+    /** The kinds of finding. The names are stable. */
+    public enum Ailment {
+        NOT_FORMED,
+        NO_MAJORITY,
+        DISK_FULL,
+        NODE_DOWN,
+        DISK_LOW,
+        HISTORY_DAMAGED,
+        CLOCK_SKEW,
+        SHORT_OF_A_COPY,
+        GROUP_EXPIRED,
+        GROUP_NEAR_EXPIRY,
+        HAND_OFF_HELD,
+        GROUP_BEHIND,
+        LAG_UNKNOWN
+    }
+}

@@ -1,0 +1,146 @@
+package braid.http;
+
+import braid.protocol.MonitorProtocol.GroupLag;
+import braid.protocol.MonitorProtocol.Histogram;
+import braid.protocol.MonitorProtocol.Metrics;
+import braid.protocol.MonitorProtocol.ReplicaMetrics;
+import braid.protocol.MonitorProtocol.Summary;
+import braid.protocol.StatsProtocol.Counter;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Properties;
+import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.DoubleStream;
+
+/** A node's metrics in Prometheus's text format. What each one means is in {@code metrics.properties}. */
+final class Exposition {
+    static final String TYPE = PrometheusTextFormatWriter.CONTENT_TYPE;
+
+    private static final String PREFIX = "braid_";
+
+    private final Properties help = new Properties();
+    private final MetricSnapshots.Builder all = MetricSnapshots.builder();
+
+    private Exposition() throws IOException {
+        try (InputStream in = Objects.requireNonNull(Exposition.class.getResourceAsStream("metrics.properties"))) {
+            help.load(in);
+        }
+    }
+
+    static byte[] of(Metrics metrics) throws IOException {
+        Exposition exposition = new Exposition();
+        metrics.counters().forEach(exposition::add);
+        exposition.addWaits(metrics);
+        exposition.addReplicas(metrics.replicas());
+        Summary cluster = metrics.cluster();
+        exposition.gauge("cluster_known", cluster == null ? 0 : 1);
+        if (cluster != null) {
+            exposition.addCluster(cluster);
+            exposition.addGroups(cluster.groups());
+        }
+        ByteArrayOutputStream text = new ByteArrayOutputStream();
+        PrometheusTextFormatWriter.create().write(text, exposition.all.build());
+        return text.toByteArray();
+    }
+
+    /** Prometheus wants times in seconds, and adds the suffix of a counter itself. */
+    private void add(Counter counter) {
+        String name = counter.name().replace("_micros", "_seconds");
+        double value = name.equals(counter.name()) ? counter.value() : counter.value() / 1e6;
+        if (name.endsWith("_total")) {
+            all.metricSnapshot(CounterSnapshot.builder()
+                    .name(PREFIX + name.replaceFirst("_total$", ""))
+                    .help(help.getProperty(name))
+                    .dataPoint(CounterDataPointSnapshot.builder().value(value).build())
+                    .build());
+        } else {
+            gauge(name, value);
+        }
+    }
+
+    private void addWaits(Metrics metrics) {
+        all.metricSnapshot(HistogramSnapshot.builder()
+                .name(PREFIX + "wait_seconds")
+                .help(help.getProperty("wait_seconds"))
+                .dataPoint(pointOf(metrics.live(), "live"))
+                .dataPoint(pointOf(metrics.catchUp(), "catch_up"))
+                .build());
+    }
+
+    private static HistogramDataPointSnapshot pointOf(Histogram waits, String reading) {
+        double[] bounds = DoubleStream.concat(
+                        Arrays.stream(waits.boundsMillis()).mapToDouble(millis -> millis / 1e3),
+                        DoubleStream.of(Double.POSITIVE_INFINITY))
+                .toArray();
+        return HistogramDataPointSnapshot.builder()
+                .labels(Labels.of("reading", reading))
+                .classicHistogramBuckets(ClassicHistogramBuckets.of(bounds, waits.counts()))
+                .sum(waits.sumMillis() / 1e3)
+                .build();
+    }
+
+    private void addReplicas(List<ReplicaMetrics> replicas) {
+        Function<ReplicaMetrics, Labels> shard =
+                replica -> Labels.of("shard", replica.shard() < 0 ? "catalog" : Integer.toString(replica.shard()));
+        gauges("replica_leads", replicas, shard, replica -> replica.leads() ? 1 : 0);
+        gauges("replica_serves", replicas, shard, replica -> replica.serves() ? 1 : 0);
+        List<ReplicaMetrics> leaders =
+                replicas.stream().filter(ReplicaMetrics::leads).toList();
+        gauges("replication_lag_entries", leaders, shard, ReplicaMetrics::slowestFollowerEntries);
+    }
+
+    private void addCluster(Summary cluster) {
+        gauge("cluster_nodes", cluster.nodes());
+        gauge("cluster_nodes_down", cluster.nodesDown());
+        gauge("cluster_shards_without_leader", cluster.shardsWithoutLeader());
+        gauge("cluster_shards_short_of_a_copy", cluster.shardsShortOfACopy());
+    }
+
+    private void addGroups(List<GroupLag> groups) {
+        Function<GroupLag, Labels> name = lag -> Labels.of("group", lag.group().name());
+        List<GroupLag> known = groups.stream().filter(GroupLag::hasLag).toList();
+        List<GroupLag> found =
+                groups.stream().filter(lag -> !lag.group().feeds().isEmpty()).toList();
+        gauges("group_lag_known", groups, name, lag -> lag.problem().isEmpty() ? 1 : 0);
+        gauges("group_lag_changes", known, name, GroupLag::changes);
+        gauges("group_lag_seconds", known, name, lag -> lag.millis() / 1e3);
+        gauges(
+                "group_expires_in_seconds",
+                groups.stream().filter(GroupLag::hasExpiry).toList(),
+                name,
+                lag -> lag.expiresInMillis() / 1e3);
+        gauges("group_held_streams", found, name, GroupLag::heldStreams);
+        gauges("group_workers", found, name, lag -> lag.group().workers().size());
+    }
+
+    private void gauge(String name, double value) {
+        gauges(name, List.of(value), one -> Labels.EMPTY, Double::doubleValue);
+    }
+
+    private <T> void gauges(String name, List<T> things, Function<T, Labels> labels, ToDoubleFunction<T> value) {
+        GaugeSnapshot.Builder gauge =
+                GaugeSnapshot.builder().name(PREFIX + name).help(help.getProperty(name));
+        for (T thing : things) {
+            gauge.dataPoint(GaugeDataPointSnapshot.builder()
+                    .labels(labels.apply(thing))
+                    .value(value.applyAsDouble(thing))
+                    .build());
+        }
+        all.metricSnapshot(gauge.build());
+    }
+}

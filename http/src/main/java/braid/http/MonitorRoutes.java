@@ -1,0 +1,73 @@
+package braid.http;
+
+import static io.netty.handler.codec.http.HttpMethod.GET;
+import static io.netty.handler.codec.http.HttpResponseStatus.OK;
+
+import braid.json.OverviewView;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.protocol.MonitorProtocol.GetMetrics;
+import braid.protocol.MonitorProtocol.GetOverview;
+import braid.protocol.MonitorProtocol.GetReadiness;
+import braid.protocol.MonitorProtocol.Readiness;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** The page, the metrics, and the two probes of a load balancer or a supervisor. */
+final class MonitorRoutes {
+    private static final int RETRY_MILLIS = 1000;
+
+    private final Site site;
+    private final int node;
+
+    private MonitorRoutes(Site site) {
+        this.site = site;
+        this.node = site.context.nodeId();
+    }
+
+    static void addTo(Routes routes, Site site) {
+        MonitorRoutes monitor = new MonitorRoutes(site);
+        routes.addResource("/", "page.html", "text/html; charset=utf-8");
+        routes.addResource("/page.css", "page.css", "text/css; charset=utf-8");
+        routes.addResource("/page.js", "page.js", "text/javascript; charset=utf-8");
+        routes.addResource("/map.js", "map.js", "text/javascript; charset=utf-8");
+        routes.add(GET, "/v1/overview", MonitorRoutes::overview);
+        routes.add(GET, "/metrics", monitor::metrics);
+        routes.add(GET, "/health", monitor::health);
+        routes.add(GET, "/ready", monitor::ready);
+    }
+
+    private static void overview(Exchange exchange) {
+        exchange.reply(OK, exchange.client().call(new GetOverview()).thenApply(OverviewView::of));
+    }
+
+    private void metrics(Exchange exchange) {
+        var unused = exchange.client()
+                .call(new GetMetrics(node))
+                .whenComplete((metrics, failure) -> site.loop.execute(() -> {
+                    if (failure == null) {
+                        exchange.attempt(() -> exchange.reply(OK, Exposition.TYPE, Exposition.of(metrics)));
+                    } else {
+                        exchange.fail(failure);
+                    }
+                }));
+    }
+
+    /** Any answer at all shows that the node's loop runs. */
+    private void health(Exchange exchange) {
+        exchange.reply(OK, readiness(exchange).thenApply(any -> Map.of("alive", true)));
+    }
+
+    private void ready(Exchange exchange) {
+        exchange.reply(OK, readiness(exchange).thenApply(readiness -> {
+            if (!readiness.reasons().isEmpty()) {
+                throw new BraidException(ErrorCode.UNAVAILABLE, String.join(" ", readiness.reasons()), RETRY_MILLIS);
+            }
+            return Map.of("ready", true);
+        }));
+    }
+
+    private CompletableFuture<Readiness> readiness(Exchange exchange) {
+        return exchange.client().call(new GetReadiness(node));
+    }
+}

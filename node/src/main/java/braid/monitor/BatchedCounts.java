@@ -1,0 +1,84 @@
+package braid.monitor;
+
+import braid.link.Futures;
+import braid.link.LinkProtocol.Failure;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.monitor.ProbeProtocol.CountAll;
+import braid.monitor.ProbeProtocol.Outcome;
+import braid.peer.NodeContext;
+import braid.shard.ShardProtocol.Count;
+import braid.shard.ShardProtocol.Counted;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Sends the counts of one turn of the loop as one message for each leader, and equal counts once. Sixty groups of 32
+ * streams need over ten thousand. It does not retry: the next round of measuring will.
+ */
+final class BatchedCounts {
+    private final NodeContext context;
+    private final Sighting sighting;
+    private final Map<Integer, Map<Count, CompletableFuture<Counted>>> byNode = new TreeMap<>();
+    private final Set<String> expiries = new HashSet<>();
+
+    BatchedCounts(NodeContext context, Sighting sighting) {
+        this.context = context;
+        this.sighting = sighting;
+    }
+
+    static BraidException noLeader(int shard) {
+        return new BraidException(ErrorCode.UNAVAILABLE, "Shard " + shard + " has no leader.");
+    }
+
+    CompletableFuture<Counted> count(Count count) {
+        Integer leader = sighting.leaderOf(count.shard());
+        if (leader == null) {
+            return CompletableFuture.failedFuture(noLeader(count.shard()));
+        }
+        if (byNode.isEmpty()) {
+            context.loop().execute(this::flush);
+        }
+        return byNode.computeIfAbsent(leader, node -> new LinkedHashMap<>())
+                .computeIfAbsent(count, key -> new CompletableFuture<>());
+    }
+
+    /** Returns whether this is the message of a count that was refused because retention had passed it. */
+    boolean isExpiry(String problem) {
+        return expiries.contains(problem);
+    }
+
+    private void flush() {
+        Map<Integer, Map<Count, CompletableFuture<Counted>>> due = new TreeMap<>(byNode);
+        byNode.clear();
+        due.forEach((node, counts) -> {
+            List<CompletableFuture<Counted>> results = List.copyOf(counts.values());
+            Futures.whenDone(
+                    context.loop(),
+                    context.peers().call(node, new CountAll(List.copyOf(counts.keySet()))),
+                    all -> {
+                        for (int i = 0; i < results.size(); i++) {
+                            settle(results.get(i), all.outcomes().get(i));
+                        }
+                    },
+                    refusal -> results.forEach(result -> result.completeExceptionally(refusal)));
+        });
+    }
+
+    private void settle(CompletableFuture<Counted> result, Outcome outcome) {
+        Failure failure = outcome.failure();
+        if (failure == null) {
+            result.complete(new Counted(outcome.changes(), outcome.stamp()));
+            return;
+        }
+        if (failure.code() == ErrorCode.CURSOR_EXPIRED) {
+            expiries.add(failure.message());
+        }
+        result.completeExceptionally(failure.toException());
+    }
+}

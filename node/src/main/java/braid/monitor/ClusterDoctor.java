@@ -1,0 +1,194 @@
+package braid.monitor;
+
+import static braid.monitor.Phrases.named;
+import static braid.protocol.MonitorProtocol.Severity.CRITICAL;
+import static braid.protocol.MonitorProtocol.Severity.NOTE;
+import static braid.protocol.MonitorProtocol.Severity.WARNING;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
+import braid.catalog.Catalog;
+import braid.monitor.ProbeProtocol.Seen;
+import braid.protocol.AdminProtocol.ClusterStatus;
+import braid.protocol.AdminProtocol.NodeStatus;
+import braid.protocol.AdminProtocol.ShardStatus;
+import braid.protocol.MonitorProtocol.Ailment;
+import braid.protocol.MonitorProtocol.Finding;
+import braid.protocol.MonitorProtocol.Severity;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** Finds what is wrong with nodes and shards. It names causes: shards that wait for the same nodes are one finding. */
+final class ClusterDoctor {
+    /** A disk is low when its free space is below this, or below a tenth of the history on it. */
+    private static final long LOW_BYTES = 1L << 30;
+
+    /** Above the time that a sighting may take, so that a slow answer does not pass for a wrong clock. */
+    private static final long SKEW_MILLIS = 5_000;
+
+    private final ClusterStatus status;
+    private final Set<Integer> down = new TreeSet<>();
+    private final Set<Integer> full = new TreeSet<>();
+    private final List<Finding> findings = new ArrayList<>();
+
+    private ClusterDoctor(ClusterStatus status) {
+        this.status = status;
+        status.nodes().stream().filter(node -> !node.up()).forEach(node -> down.add(node.id()));
+        status.nodes().stream().filter(NodeStatus::diskFull).forEach(node -> full.add(node.id()));
+    }
+
+    static List<Finding> examine(ClusterStatus status, Sighting sighting, Duration replaceAfter) {
+        ClusterDoctor doctor = new ClusterDoctor(status);
+        status.nodes().forEach(node -> doctor.examine(node, replaceAfter));
+        sighting.nodes.forEach(doctor::examine);
+        doctor.examineClocks(sighting.nodes);
+        if (status.shards().size() <= 1) {
+            doctor.add(
+                    CRITICAL,
+                    Ailment.NOT_FORMED,
+                    "the cluster",
+                    status.problems().isEmpty()
+                            ? "It has no shards yet."
+                            : status.problems().get(0),
+                    "Start all of its nodes, with the same founders.");
+        } else {
+            doctor.examineShards();
+        }
+        return doctor.findings;
+    }
+
+    private void examine(NodeStatus node, Duration replaceAfter) {
+        String subject = "node " + node.id();
+        if (!node.up()) {
+            add(
+                    WARNING,
+                    Ailment.NODE_DOWN,
+                    subject,
+                    "It does not answer at %s. %s"
+                            .formatted(
+                                    node.address(),
+                                    node.lost()
+                                            ? "It has stayed down, so its replicas are rebuilt wherever there is room."
+                                            : "Each of its " + Phrases.count(node.replicas(), "shard")
+                                                    + " is short of a copy."),
+                    node.lost()
+                            ? "Start it, or retire it with 'braid node remove " + node.id() + "'."
+                            : "Start it; its log may say why it stopped. After " + Phrases.time(replaceAfter.toMillis())
+                                    + " down, its replicas are rebuilt on other nodes, if there are any to spare.");
+        } else if (node.diskFull()) {
+            add(
+                    CRITICAL,
+                    Ailment.DISK_FULL,
+                    subject,
+                    "Its disk is full, so its replicas take no writes.",
+                    "Free some space or enlarge the disk, and it goes on by itself. Or move its replicas with 'braid"
+                            + " node drain " + node.id() + "'. The setting retention.size prevents this.");
+        }
+    }
+
+    private void examine(Seen seen) {
+        String subject = "node " + seen.node();
+        long free = seen.freeBytes();
+        if (free != Probe.UNKNOWN
+                && free < Math.max(LOW_BYTES, seen.storedBytes() / 10)
+                && !full.contains(seen.node())) {
+            add(
+                    WARNING,
+                    Ailment.DISK_LOW,
+                    subject,
+                    "Its disk has %d MiB free, and holds %d MiB of history."
+                            .formatted(free >> 20, seen.storedBytes() >> 20),
+                    "Free some space, add nodes, or lower retention or retention.size.");
+        }
+        if (!seen.damagedShards().isEmpty()) {
+            add(
+                    WARNING,
+                    Ailment.HISTORY_DAMAGED,
+                    subject,
+                    "Its history of " + Phrases.shards(seen.damagedShards()) + " has failed a checksum.",
+                    "It is repaired from another replica that is up. If it recurs, replace the disk.");
+        }
+    }
+
+    private void examineClocks(List<Seen> nodes) {
+        long[] clocks = nodes.stream().mapToLong(Seen::wallMillis).sorted().toArray();
+        for (Seen seen : nodes) {
+            long ahead = seen.wallMillis() - clocks[clocks.length / 2];
+            if (Math.abs(ahead) > SKEW_MILLIS) {
+                add(
+                        WARNING,
+                        Ailment.CLOCK_SKEW,
+                        "node " + seen.node(),
+                        "Its clock is %s %s the others, which skews starts by time, lags and rates."
+                                .formatted(Phrases.time(Math.abs(ahead)), ahead > 0 ? "ahead of" : "behind"),
+                        "Check the machine's time synchronization.");
+            }
+        }
+    }
+
+    private void examineShards() {
+        byBlockers(false).forEach(this::examineLeaderless);
+        byBlockers(true).forEach((blockers, shards) -> {
+            List<Integer> returning = blockers.stream()
+                    .filter(node -> !down.contains(node) && !full.contains(node))
+                    .toList();
+            if (!returning.isEmpty()) {
+                add(
+                        NOTE,
+                        Ailment.SHORT_OF_A_COPY,
+                        nameOf(shards),
+                        "The copy on " + named("node", returning) + " is catching up, or is cut off from its leader.",
+                        "Wait, and stop no other node meanwhile. If it lasts, check the network between the nodes.");
+            }
+        });
+    }
+
+    private void examineLeaderless(List<Integer> blockers, List<ShardStatus> shards) {
+        List<Integer> dead = blockers.stream().filter(down::contains).toList();
+        List<Integer> clogged = blockers.stream().filter(full::contains).toList();
+        int first = shards.get(0).shard();
+        String recover = "'braid cluster recover " + (first == Catalog.SHARD ? "catalog" : first) + "'";
+        String remedy;
+        if (!dead.isEmpty()) {
+            remedy = "Start " + named("node", dead) + ". Only if the data there is gone for good, see " + recover
+                    + ", which can lose acknowledged writes.";
+        } else if (!clogged.isEmpty()) {
+            remedy = "Free some space on " + named("node", clogged) + ".";
+        } else {
+            remedy = "An election takes a second or two. If this lasts, check the network between the replicas. If two"
+                    + " of them have lost their data, see " + recover + ".";
+        }
+        String waiting = blockers.isEmpty() ? "" : ", waiting for " + named("node", blockers);
+        add(CRITICAL, Ailment.NO_MAJORITY, nameOf(shards), "No majority" + waiting + "." + effectOf(shards), remedy);
+    }
+
+    private static String effectOf(List<ShardStatus> shards) {
+        Map<String, List<Integer>> byFeed = new TreeMap<>();
+        shards.forEach(shard -> shard.stalls()
+                .forEach(stalled -> byFeed.computeIfAbsent(stalled.feed(), feed -> new ArrayList<>())
+                        .addAll(stalled.streams())));
+        String streams = Phrases.streams(byFeed);
+        return (shards.get(0).shard() == Catalog.SHARD ? " Tables, feeds and nodes cannot be changed." : "")
+                + (streams.isEmpty() ? "" : " Writes there are refused, and these wait: " + streams + ".");
+    }
+
+    private Map<List<Integer>, List<ShardStatus>> byBlockers(boolean led) {
+        return status.shards().stream()
+                .filter(shard -> (shard.leader() >= 0) == led)
+                .collect(groupingBy(ShardStatus::waitingFor, LinkedHashMap::new, toList()));
+    }
+
+    private static String nameOf(List<ShardStatus> shards) {
+        return Phrases.shards(shards.stream().map(ShardStatus::shard).toList());
+    }
+
+    private void add(Severity severity, Ailment ailment, String subject, String cause, String remedy) {
+        findings.add(new Finding(severity, ailment, subject, cause, remedy));
+    }
+}

@@ -1,0 +1,169 @@
+package braid.monitor;
+
+import static braid.monitor.Phrases.named;
+import static braid.monitor.Phrases.time;
+import static braid.protocol.MonitorProtocol.Severity.CRITICAL;
+import static braid.protocol.MonitorProtocol.Severity.NOTE;
+import static braid.protocol.MonitorProtocol.Severity.WARNING;
+
+import braid.model.Stamps;
+import braid.monitor.Progress.Stream;
+import braid.protocol.GroupProtocol.Wait;
+import braid.protocol.MonitorProtocol.Ailment;
+import braid.protocol.MonitorProtocol.Finding;
+import braid.protocol.MonitorProtocol.Severity;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+
+/** Finds why one group is behind. A stream that waits at a hand-off is never blamed, only those that it waits for. */
+final class GroupDoctor {
+    private static final long BEHIND_MILLIS = 30_000;
+
+    /** A hand-off that is younger is most likely just passing. */
+    private static final long HELD_MILLIS = 5_000;
+
+    /** A stream is near expiry in the last of this many parts of the time for which its changes are kept. */
+    private static final int PARTS_OF_RETENTION = 4;
+
+    private final Progress progress;
+    private final String name;
+    private final List<Finding> findings = new ArrayList<>();
+
+    private GroupDoctor(Progress progress) {
+        this.progress = progress;
+        this.name = progress.group().name();
+    }
+
+    static List<Finding> examine(Progress progress, long nowMillis) {
+        GroupDoctor doctor = new GroupDoctor(progress);
+        doctor.examineLag();
+        doctor.examineHandOffs(nowMillis);
+        return doctor.findings;
+    }
+
+    static Finding unmeasured() {
+        return new Finding(
+                WARNING, Ailment.LAG_UNKNOWN, "all groups", "Measuring them took too long.", "Ask again in a moment.");
+    }
+
+    private void examineLag() {
+        List<Stream> expired = streams(Stream::expired);
+        List<Stream> expiring = streams(stream ->
+                stream.lagMillis() > 0 && stream.expiresInMillis() < stream.keptMillis() / PARTS_OF_RETENTION);
+        List<Stream> behind = streams(
+                stream -> stream.lagMillis() > BEHIND_MILLIS && stream.status().waiting() == null);
+        if (!expired.isEmpty()) {
+            add(
+                    CRITICAL,
+                    Ailment.GROUP_EXPIRED,
+                    "Retention has removed changes of " + nameOf(expired) + " that the group had not processed.",
+                    "Reload the group's copy, then run 'braid group seek %s --to earliest'. If nobody needs the group, run 'braid group drop %s'."
+                            .formatted(name, name));
+        } else if (!expiring.isEmpty()) {
+            long left =
+                    expiring.stream().mapToLong(Stream::expiresInMillis).min().orElseThrow();
+            add(
+                    CRITICAL,
+                    Ailment.GROUP_NEAR_EXPIRY,
+                    "Retention may remove changes that it has not processed "
+                            + (left < 1000 ? "at any moment" : "in " + time(left)) + ". " + stateOf(expiring),
+                    remedyFor(expiring) + " To gain time, raise retention, and retention.size if it is set.");
+        } else if (!behind.isEmpty()) {
+            add(WARNING, Ailment.GROUP_BEHIND, stateOf(behind), remedyFor(behind));
+        }
+        String problem = progress.lag().problem();
+        if (expired.isEmpty() && !problem.isEmpty()) {
+            add(
+                    NOTE,
+                    Ailment.LAG_UNKNOWN,
+                    "Its lag is not fully known. " + problem,
+                    "See 'braid group show " + name + "'.");
+        }
+    }
+
+    private void examineHandOffs(long nowMillis) {
+        Set<Integer> givers = new TreeSet<>();
+        long oldest = Long.MAX_VALUE;
+        for (Stream stream : progress.streams()) {
+            Wait wait = stream.status().waiting();
+            if (wait != null) {
+                givers.addAll(wait.givers());
+                oldest = Math.min(oldest, wait.stamp());
+            }
+        }
+        if (givers.isEmpty()) {
+            return;
+        }
+        List<Stream> held = streams(stream -> stream.status().waiting() != null);
+        List<Stream> awaited = streams(stream -> givers.contains(stream.status().stream()));
+        List<Stream> culprits =
+                awaited.stream().filter(giver -> !held.contains(giver)).toList();
+        if (culprits.isEmpty()) {
+            culprits = awaited; // They have arrived, but their workers have not finished what came before.
+        }
+        add(
+                nowMillis - Stamps.toMillis(oldest) < HELD_MILLIS ? NOTE : WARNING,
+                Ailment.HAND_OFF_HELD,
+                "The hand-off of %s holds %s until the group has processed %s up to it. %s"
+                        .formatted(Stamps.toInstant(oldest), nameOf(held), named("stream", givers), stateOf(culprits)),
+                remedyFor(culprits) + " The hand-off then passes by itself.");
+    }
+
+    private static String stateOf(List<Stream> streams) {
+        long changes = streams.stream()
+                .mapToLong(stream -> stream.status().lag().changes())
+                .sum();
+        long millis = streams.stream().mapToLong(Stream::lagMillis).max().orElse(0);
+        List<String> workers = workersOf(streams);
+        return "On %s it is %s and %s behind, with %s."
+                .formatted(
+                        nameOf(streams),
+                        Phrases.count(changes, "change"),
+                        time(millis),
+                        workers.isEmpty() ? "no worker" : named("worker", workers));
+    }
+
+    private String remedyFor(List<Stream> streams) {
+        if (progress.group().workers().isEmpty()) {
+            return "Start the group's workers, or if nobody needs it, run 'braid group drop " + name + "'.";
+        }
+        List<Stream> unread = streams.stream()
+                .filter(stream -> stream.status().worker().isEmpty())
+                .toList();
+        if (!unread.isEmpty()) {
+            boolean retired = unread.stream().anyMatch(stream -> stream.status().retired());
+            return "Start a worker that takes " + nameOf(unread)
+                    + (retired ? "; a retired stream must be read to its end." : ".");
+        }
+        return "Find what slows " + named("worker", workersOf(streams))
+                + ". If it is the load, add workers, and streams for them with 'braid feed resize'.";
+    }
+
+    private static List<String> workersOf(List<Stream> streams) {
+        return streams.stream()
+                .map(stream -> stream.status().worker())
+                .filter(worker -> !worker.isEmpty())
+                .toList();
+    }
+
+    /** Only a Kafka group can have more than one feed. */
+    private static String nameOf(List<Stream> streams) {
+        Map<String, List<Integer>> byFeed = new TreeMap<>();
+        streams.forEach(stream -> byFeed.computeIfAbsent(stream.status().feed(), feed -> new ArrayList<>())
+                .add(stream.status().stream()));
+        return Phrases.streams(byFeed);
+    }
+
+    private List<Stream> streams(Predicate<Stream> test) {
+        return progress.streams().stream().filter(test).toList();
+    }
+
+    private void add(Severity severity, Ailment ailment, String cause, String remedy) {
+        findings.add(new Finding(severity, ailment, "group " + name, cause, remedy));
+    }
+}

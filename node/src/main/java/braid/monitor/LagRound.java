@@ -1,0 +1,100 @@
+package braid.monitor;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import braid.group.GroupProbe;
+import braid.group.Groups;
+import braid.link.Futures;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.model.Feed;
+import braid.peer.NodeContext;
+import braid.protocol.GroupProtocol.GroupStatus;
+import braid.protocol.GroupProtocol.GroupSummary;
+import braid.protocol.GroupProtocol.Kind;
+import braid.protocol.GroupProtocol.StreamStatus;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
+/** Measures every group once, as {@code group show} does. It takes a few at a time, so that no turn of a loop is long. */
+final class LagRound {
+    private static final int STEPS = 16;
+    private static final int LEAST_GROUPS_A_STEP = 4;
+
+    private record StreamOf(String feed, int stream) {}
+
+    private final NodeContext context;
+    private final Sighting sighting;
+    private final BatchedCounts counts;
+    private final GroupProbe probe;
+    private final List<String> names;
+    private final List<Progress> measured = new ArrayList<>();
+    private final Map<StreamOf, Long> keptMillis = new HashMap<>();
+
+    private LagRound(NodeContext context, Sighting sighting) {
+        this.context = context;
+        this.sighting = sighting;
+        this.counts = new BatchedCounts(context, sighting);
+        this.probe = new GroupProbe(context, counts::count);
+        this.names = sighting.groups();
+    }
+
+    /** Returns the groups by name. */
+    static CompletableFuture<List<Progress>> run(NodeContext context, Sighting sighting) {
+        return new LagRound(context, sighting).measureFrom(0);
+    }
+
+    private CompletableFuture<List<Progress>> measureFrom(int first) {
+        if (first == names.size()) {
+            measured.sort(Comparator.comparing(progress -> progress.group().name()));
+            return completedFuture(measured);
+        }
+        int end = Math.min(names.size(), first + Math.max(LEAST_GROUPS_A_STEP, names.size() / STEPS));
+        return Futures.all(names.subList(first, end).stream().map(this::measure).toList())
+                .thenCompose(done -> measureFrom(end));
+    }
+
+    private CompletableFuture<Void> measure(String name) {
+        int shard = Groups.shardOf(name, Math.max(1, context.catalog().shards()));
+        Integer leader = sighting.leaderOf(shard);
+        CompletableFuture<GroupStatus> status = leader == null
+                ? CompletableFuture.failedFuture(BatchedCounts.noLeader(shard))
+                : probe.show(name, leader);
+        return status.thenAccept(group -> measured.add(new Progress(
+                        group.group(),
+                        group.streams().stream().map(this::withExpiry).toList(),
+                        "")))
+                .exceptionallyCompose(error -> {
+                    if (!(Futures.cause(error) instanceof BraidException why)) {
+                        return CompletableFuture.failedFuture(error);
+                    }
+                    if (why.code() != ErrorCode.NOT_FOUND) { // A follower may still list one that was dropped.
+                        GroupSummary unknown = new GroupSummary(name, Kind.CHECKPOINTS, List.of(), List.of(), "");
+                        measured.add(new Progress(unknown, List.of(), why.getMessage()));
+                    }
+                    return completedFuture(null);
+                });
+    }
+
+    private Progress.Stream withExpiry(StreamStatus stream) {
+        long kept = keptMillis.computeIfAbsent(new StreamOf(stream.feed(), stream.stream()), this::keptMillis);
+        return new Progress.Stream(stream, kept, counts.isExpiry(stream.lag().problem()));
+    }
+
+    private long keptMillis(StreamOf which) {
+        Feed feed = context.catalog().feed(which.feed);
+        long retention = context.config().policy().retention().toMillis();
+        return feed == null
+                ? retention
+                : feed.partitionsOf(which.stream, feed.layout()).keySet().stream()
+                        .map(sighting::keptMillis)
+                        .filter(Objects::nonNull)
+                        .reduce(Math::min)
+                        .orElse(retention);
+    }
+}

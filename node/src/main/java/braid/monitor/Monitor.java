@@ -1,0 +1,91 @@
+package braid.monitor;
+
+import braid.catalog.CatalogCopy;
+import braid.control.Control;
+import braid.link.Dispatcher;
+import braid.link.Futures;
+import braid.link.Link;
+import braid.link.Request;
+import braid.model.ErrorCode;
+import braid.monitor.ProbeProtocol.GetSummary;
+import braid.peer.NodeContext;
+import braid.protocol.MonitorProtocol.Diagnose;
+import braid.protocol.MonitorProtocol.GetMetrics;
+import braid.protocol.MonitorProtocol.GetOverview;
+import braid.protocol.MonitorProtocol.GetReadiness;
+import braid.protocol.MonitorProtocol.Metrics;
+import braid.protocol.MonitorProtocol.Overview;
+import braid.protocol.MonitorProtocol.Readiness;
+import braid.protocol.MonitorProtocol.Summary;
+import braid.shard.Shards;
+import braid.wire.Message;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Answers those who watch, on any node: from this node's {@link Probe}, or from the cluster's {@link Reporter}. */
+public final class Monitor {
+    /** How long this node repeats an answer, so that many askers cost no more than one. */
+    private static final long REUSE_MICROS = 250_000;
+
+    /** Well within the ten seconds that Prometheus allows a scrape. */
+    private static final long SUMMARY_PATIENCE_MICROS = 5_000_000;
+
+    private final NodeContext context;
+    private final Probe probe;
+    private final Reporter reporter;
+    private final Recent<Readiness> readiness;
+    private final Recent<Summary> summary;
+    private final Recent<Overview> overview;
+
+    private Monitor(NodeContext context, Shards shards, CatalogCopy catalog, Control control) {
+        this.context = context;
+        this.probe = new Probe(context, shards, catalog);
+        this.reporter = new Reporter(context, catalog, control);
+        this.readiness = new Recent<>(context.loop(), new ReadinessCheck(context, shards, catalog)::run);
+        this.summary = new Recent<>(context.loop(), () -> askReporter(new GetSummary(), reporter::summary));
+        this.overview = new Recent<>(context.loop(), () -> askReporter(new GetOverview(), reporter::overview));
+    }
+
+    public static void start(NodeContext context, Shards shards, CatalogCopy catalog, Control control) {
+        new Monitor(context, shards, catalog, control).listen(context.dispatcher());
+    }
+
+    private void listen(Dispatcher dispatcher) {
+        probe.start();
+        dispatcher.serve(GetReadiness.class, (link, get) -> on(get.node(), get, () -> readiness.within(REUSE_MICROS)));
+        dispatcher.serve(GetMetrics.class, (link, get) -> on(get.node(), get, this::metrics));
+        dispatcher.serve(GetSummary.class, (link, get) -> reporter.summary());
+        dispatcher.serve(
+                GetOverview.class, (link, get) -> isNode(link) ? reporter.overview() : overview.within(REUSE_MICROS));
+        dispatcher.serve(Diagnose.class, (link, diagnose) -> reporter.diagnose());
+    }
+
+    private CompletableFuture<Metrics> metrics() {
+        return summary.withinOrLast(REUSE_MICROS, SUMMARY_PATIENCE_MICROS)
+                .thenCompose(cluster -> probe.metrics(cluster.orElse(null)));
+    }
+
+    /** The reporter may have died since it was chosen. Then this node stands in, for this once. */
+    private <R extends Message> CompletableFuture<R> askReporter(
+            Request<R> request, Supplier<CompletableFuture<R>> here) {
+        int node = reporter.choose();
+        return node == context.self()
+                ? here.get()
+                : context.peers().call(node, request).exceptionallyCompose(gone -> here.get());
+    }
+
+    /** A door's client may have moved to another node than the door's own. */
+    private <R extends Message> CompletableFuture<R> on(
+            int node, Request<R> request, Supplier<CompletableFuture<R>> here) {
+        if (node == context.self()) {
+            return here.get();
+        }
+        return context.catalog().addressOf(node) == null
+                ? Futures.refused(ErrorCode.NOT_FOUND, "There is no node " + node + ".")
+                : context.peers().call(node, request);
+    }
+
+    private static boolean isNode(Link link) {
+        return link.node() >= 0;
+    }
+}

@@ -1,0 +1,55 @@
+package braid.monitor;
+
+import static java.util.stream.Collectors.joining;
+
+import braid.catalog.Catalog;
+import java.util.Collection;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+
+/** Parts of the sentences that an operator reads. */
+final class Phrases {
+    private static final int NAMED = 8;
+
+    private Phrases() {}
+
+    /** Returns such as "node 3" or "nodes 3, 4". */
+    static String named(String noun, Collection<? extends Comparable<?>> which) {
+        String some = which.stream()
+                .distinct()
+                .sorted()
+                .limit(NAMED)
+                .map(Object::toString)
+                .collect(joining(", "));
+        long count = which.stream().distinct().count();
+        return noun + (count == 1 ? " " : "s ") + some + (count > NAMED ? " and " + (count - NAMED) + " more" : "");
+    }
+
+    static String shards(Collection<Integer> shards) {
+        List<Integer> numbered =
+                shards.stream().filter(shard -> shard != Catalog.SHARD).toList();
+        if (numbered.isEmpty()) {
+            return "the catalog";
+        }
+        return (numbered.size() < shards.size() ? "the catalog and " : "") + named("shard", numbered);
+    }
+
+    static String count(long count, String noun) {
+        return String.format(Locale.ROOT, "%,d %s%s", count, noun, count == 1 ? "" : "s");
+    }
+
+    static String time(long millis) {
+        long seconds = millis / 1000;
+        if (seconds < 120) {
+            return seconds + " s";
+        }
+        return seconds < 7200 ? seconds / 60 + " min" : seconds / 3600 + " h " + seconds / 60 % 60 + " min";
+    }
+
+    static String streams(Map<String, List<Integer>> byFeed) {
+        return byFeed.entrySet().stream()
+                .map(feed -> named("stream", feed.getValue()) + " of " + feed.getKey())
+                .collect(joining("; "));
+    }
+}

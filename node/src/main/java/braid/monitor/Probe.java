@@ -1,0 +1,205 @@
+package braid.monitor;
+
+import braid.catalog.Catalog;
+import braid.catalog.CatalogCopy;
+import braid.group.GroupProbe;
+import braid.link.Futures;
+import braid.link.LinkProtocol.Failure;
+import braid.model.Feed;
+import braid.model.Stamps;
+import braid.model.Table;
+import braid.monitor.ProbeProtocol.AllCounted;
+import braid.monitor.ProbeProtocol.CountAll;
+import braid.monitor.ProbeProtocol.Led;
+import braid.monitor.ProbeProtocol.Look;
+import braid.monitor.ProbeProtocol.Outcome;
+import braid.monitor.ProbeProtocol.Seen;
+import braid.peer.NodeContext;
+import braid.protocol.MonitorProtocol.Metrics;
+import braid.protocol.MonitorProtocol.ReplicaMetrics;
+import braid.protocol.MonitorProtocol.Summary;
+import braid.protocol.StatsProtocol.Counter;
+import braid.raft.Role;
+import braid.readiness.Activity;
+import braid.replication.ReplicaStatus;
+import braid.shard.Shard;
+import braid.shard.ShardProtocol.Count;
+import braid.shard.Shards;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Measures this node. What is counted for a shard is counted on its leader alone, so that sums over nodes are right. */
+final class Probe {
+    static final long UNKNOWN = -1;
+
+    /** A partition is busy for this long after a change. */
+    private static final long BUSY_MILLIS = 1000;
+
+    private static final long DISK_AGE_MICROS = 3_000_000;
+    private static final long DISK_PATIENCE_MICROS = 200_000;
+
+    private final NodeContext context;
+    private final Shards shards;
+    private final CatalogCopy catalog;
+    private final Recent<Long> freeBytes;
+
+    Probe(NodeContext context, Shards shards, CatalogCopy catalog) {
+        this.context = context;
+        this.shards = shards;
+        this.catalog = catalog;
+        this.freeBytes = new Recent<>(
+                context.loop(), () -> context.host().worker("monitor").submit(this::askDisk));
+    }
+
+    void start() {
+        context.dispatcher().serve(Look.class, (link, look) -> freeBytes().thenApply(free -> look(look, free)));
+        context.dispatcher()
+                .serve(
+                        CountAll.class,
+                        (link, all) -> Futures.all(
+                                        all.counts().stream().map(this::count).toList())
+                                .thenApply(AllCounted::new));
+    }
+
+    CompletableFuture<Metrics> metrics(@Nullable Summary cluster) {
+        return freeBytes().thenApply(free -> {
+            List<Counter> counters = new ArrayList<>(context.counters().read());
+            long busy = led().stream()
+                    .mapToLong(shard -> activityOf(shard).partitions().length)
+                    .sum();
+            counters.add(new Counter("partitions_busy", busy));
+            counters.add(new Counter("partitions_idle", Math.max(0, partitionsLed() - busy)));
+            counters.add(new Counter("disk_full", shards.replicas().isDiskFull() ? 1 : 0));
+            if (free != UNKNOWN) {
+                counters.add(new Counter("disk_free_bytes", free));
+            }
+            return new Metrics(
+                    counters,
+                    context.counters().waits().live(),
+                    context.counters().waits().catchUp(),
+                    shards.all().stream()
+                            .map(shard -> shards.replicas().status(shard.id()))
+                            .filter(Objects::nonNull)
+                            .map(Probe::metricsOf)
+                            .toList(),
+                    cluster);
+        });
+    }
+
+    private static ReplicaMetrics metricsOf(ReplicaStatus replica) {
+        long lacking = replica.followers().stream()
+                .mapToLong(follower -> replica.lastIndex() - follower.savedIndex())
+                .max()
+                .orElse(0);
+        return new ReplicaMetrics(
+                replica.shard(),
+                replica.role() == Role.LEADER && replica.inTouch(),
+                replica.trusted() && replica.inTouch(),
+                lacking);
+    }
+
+    private Seen look(Look look, long free) {
+        Tallies tallies = new Tallies(catalog.feeds(), look.cellPartitions());
+        if (look.cellPartitions() > 0) {
+            led().forEach(shard -> tally(shard, tallies));
+        }
+        List<Shard> all = shards.all();
+        return new Seen(
+                context.self(),
+                wallMillis(),
+                free,
+                all.stream()
+                        .mapToLong(shard -> shard.logs().history().bytesStored())
+                        .sum(),
+                led().stream()
+                        .map(shard -> new Led(shard.id(), keptMillis(shard)))
+                        .toList(),
+                all.stream()
+                        .filter(shard -> !shard.logs().history().damage().isEmpty())
+                        .map(Shard::id)
+                        .toList(),
+                all.stream()
+                        .filter(shard -> shard.id() != Catalog.SHARD)
+                        .flatMap(shard -> GroupProbe.namesIn(shard).stream())
+                        .toList(),
+                tallies.tables(),
+                tallies.feeds());
+    }
+
+    /** Under heavy load memory holds less than the whole second, and the rate is that of the part that it holds. */
+    private void tally(Shard shard, Tallies tallies) {
+        Activity activity = activityOf(shard);
+        long millis = Math.max(1, nowIn(shard) - Stamps.toMillis(activity.countedAfter()));
+        for (int i = 0; i < activity.partitions().length; i++) {
+            tallies.add(activity.partitions()[i], Math.max(1, Math.round(activity.changes()[i] * 1000.0 / millis)));
+        }
+    }
+
+    private Activity activityOf(Shard shard) {
+        return shard.logs().activityAfter(Stamps.ofMillis(nowIn(shard) - BUSY_MILLIS));
+    }
+
+    /** A size limit can trim sooner than the retention, which shows in how young the last trimmed change is. */
+    private long keptMillis(Shard shard) {
+        long sinceTrim = nowIn(shard) - Stamps.toMillis(shard.logs().history().trimmedThrough());
+        return Math.min(context.config().policy().retention().toMillis(), sinceTrim);
+    }
+
+    private long nowIn(Shard shard) {
+        return Math.max(wallMillis(), Stamps.toMillis(shard.closedStamp()));
+    }
+
+    private long wallMillis() {
+        return context.loop().wallMicros() / 1000;
+    }
+
+    private List<Shard> led() {
+        return shards.all().stream()
+                .filter(shard -> shard.id() != Catalog.SHARD)
+                .filter(shard -> shard.replica().isLeader() && shard.replica().isInTouch())
+                .toList();
+    }
+
+    private long partitionsLed() {
+        List<Shard> led = led();
+        long partitions = 0;
+        for (Feed feed : catalog.feeds()) {
+            for (Shard shard : feed.isTable() ? led : List.<Shard>of()) {
+                long from = shard.id() * Table.SLOTS_PER_SHARD;
+                long[] range = feed.tables()
+                        .get(0)
+                        .partitionsIn(from, from + Table.SLOTS_PER_SHARD)
+                        .bounds();
+                partitions += range.length == 0 ? 0 : range[1] - range[0];
+            }
+        }
+        return partitions;
+    }
+
+    private CompletableFuture<Outcome> count(Count count) {
+        CompletableFuture<Outcome> outcome = new CompletableFuture<>();
+        Futures.whenDone(
+                context.loop(),
+                context.peers().call(context.self(), count),
+                counted -> outcome.complete(new Outcome(counted.changes(), counted.stamp(), null)),
+                refusal -> outcome.complete(new Outcome(0, 0, Failure.of(refusal))));
+        return outcome;
+    }
+
+    /** A disk that hangs must not hide the rest. */
+    private CompletableFuture<Long> freeBytes() {
+        return freeBytes.withinOrLast(DISK_AGE_MICROS, DISK_PATIENCE_MICROS).thenApply(free -> free.orElse(UNKNOWN));
+    }
+
+    private long askDisk() {
+        try {
+            return context.host().disk().freeBytes();
+        } catch (IOException unknown) {
+            return UNKNOWN;
+        }
+    }
+}

@@ -1,0 +1,56 @@
+package braid.monitor;
+
+import braid.link.LinkProtocol.Failure;
+import braid.link.Request;
+import braid.protocol.MonitorProtocol.Summary;
+import braid.shard.ShardProtocol.Count;
+import braid.wire.Message;
+import braid.wire.Tag;
+import braid.wire.Vocabulary;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What the reporter and the other nodes ask of each other. Tags 264 to 269. */
+public final class ProbeProtocol implements Vocabulary.Protocol {
+    /** Asks a node what it sees; with {@code cellPartitions} above 0, also which partitions are busy. */
+    @Tag(264)
+    record Look(int cellPartitions) implements Request<Seen> {}
+
+    /**
+     * What one node sees.
+     *
+     * @param freeBytes -1 if its disk did not say
+     * @param groups the names in all its replicas, so that a group is still listed while its shard has no leader
+     * @param tables by cell, over the shards that it leads
+     * @param feeds by stream, over the same
+     */
+    @Tag(265)
+    record Seen(
+            int node,
+            long wallMillis,
+            long freeBytes,
+            long storedBytes,
+            List<Led> led,
+            List<Integer> damagedShards,
+            List<String> groups,
+            List<Tally> tables,
+            List<Tally> feeds)
+            implements Message {}
+
+    /** A shard that the node leads, and the age at which a change may be trimmed from it. */
+    record Led(int shard, long keptMillis) {}
+
+    /** The rates of one table's cells or one feed's streams, without those that are 0. */
+    record Tally(int id, long busyPartitions, int[] keys, long[] rates) {}
+
+    @Tag(266)
+    record CountAll(List<Count> counts) implements Request<AllCounted> {}
+
+    @Tag(267)
+    record AllCounted(List<Outcome> outcomes) implements Message {}
+
+    record Outcome(long changes, long stamp, @Nullable Failure failure) {}
+
+    @Tag(268)
+    record GetSummary() implements Request<Summary> {}
+}

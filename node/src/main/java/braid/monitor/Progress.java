@@ -1,0 +1,38 @@
+package braid.monitor;
+
+import braid.protocol.GroupProtocol.GroupSummary;
+import braid.protocol.GroupProtocol.StreamStatus;
+import braid.protocol.MonitorProtocol.GroupLag;
+import java.util.List;
+
+/** How far one group has come. If it could not be asked at all, it has no streams and {@code problem} says why. */
+record Progress(GroupSummary group, List<Stream> streams, String problem) {
+    /** One stream, and the age at which retention may remove a change of it. */
+    record Stream(StreamStatus status, long keptMillis, boolean expired) {
+        long lagMillis() {
+            return status.lag().millis();
+        }
+
+        long expiresInMillis() {
+            return expired ? 0 : Math.max(0, keptMillis - lagMillis());
+        }
+    }
+
+    GroupLag lag() {
+        return new GroupLag(
+                group,
+                streams.stream()
+                        .mapToLong(stream -> stream.status.lag().changes())
+                        .sum(),
+                streams.stream().mapToLong(Stream::lagMillis).max().orElse(0),
+                streams.stream().mapToLong(Stream::expiresInMillis).min().orElse(Long.MAX_VALUE),
+                (int) streams.stream()
+                        .filter(stream -> stream.status.waiting() != null)
+                        .count(),
+                streams.stream()
+                        .map(stream -> stream.status.lag().problem())
+                        .filter(why -> !why.isEmpty())
+                        .findFirst()
+                        .orElse(problem));
+    }
+}

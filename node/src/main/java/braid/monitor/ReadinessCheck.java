@@ -1,0 +1,89 @@
+package braid.monitor;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import braid.catalog.CatalogCopy;
+import braid.catalog.Schema.Holding;
+import braid.link.Futures;
+import braid.peer.NodeContext;
+import braid.protocol.MonitorProtocol.Readiness;
+import braid.replication.Replica;
+import braid.shard.Shard;
+import braid.shard.ShardProtocol.Closed;
+import braid.shard.Shards;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Says whether this node has caught up: each of its replicas is trusted, is in touch with a majority, and has all that
+ * its leader had committed a moment ago. Trust alone would not do, as a replica keeps it through a long pause.
+ */
+final class ReadinessCheck {
+    /** A majority commits without the third replica, which may be this far behind and still be well. */
+    private static final long GRACE_MICROS = 500_000;
+
+    private static final String BEHIND = "Still catching up on ";
+    private static final String OUT_OF_TOUCH = "Not in touch with a majority of ";
+
+    private final NodeContext context;
+    private final Shards shards;
+    private final CatalogCopy catalog;
+
+    ReadinessCheck(NodeContext context, Shards shards, CatalogCopy catalog) {
+        this.context = context;
+        this.shards = shards;
+        this.catalog = catalog;
+    }
+
+    CompletableFuture<Readiness> run() {
+        if (!catalog.charter().formed() || catalog.member(context.self()) == null) {
+            return completedFuture(new Readiness(List.of("This node is not part of a formed cluster yet.")));
+        }
+        Map<String, List<Integer>> shardsByTrouble = new TreeMap<>();
+        List<CompletableFuture<Void>> checks = new ArrayList<>();
+        for (Holding holding : catalog.holdings()) {
+            if (holding.replicas().contains(context.self())) {
+                checks.add(troubleOf(holding.shard())
+                        .thenAccept(trouble -> shardsByTrouble
+                                .computeIfAbsent(trouble, key -> new ArrayList<>())
+                                .add(holding.shard())));
+            }
+        }
+        return Futures.all(checks).thenApply(done -> {
+            List<String> reasons = new ArrayList<>();
+            shardsByTrouble.remove("");
+            shardsByTrouble.forEach((trouble, which) -> reasons.add(trouble + Phrases.shards(which) + "."));
+            if (shards.replicas().isDiskFull()) {
+                reasons.add("The disk is full.");
+            }
+            return new Readiness(reasons);
+        });
+    }
+
+    private CompletableFuture<String> troubleOf(int id) {
+        Shard shard = shards.get(id);
+        if (shard == null || !shard.replica().isTrusted()) {
+            return completedFuture(BEHIND);
+        }
+        Replica replica = shard.replica();
+        if (!replica.isInTouch() || replica.leader() == Replica.NO_LEADER) {
+            return completedFuture(OUT_OF_TOUCH);
+        }
+        if (replica.leader() == context.self()) {
+            return completedFuture("");
+        }
+        CompletableFuture<String> trouble = new CompletableFuture<>();
+        Futures.whenDone(
+                context.loop(),
+                context.leaders().callOnce(new Closed(id)),
+                closed -> context.loop()
+                        .schedule(
+                                replica.lastStamp() >= closed.stamp() ? 0 : GRACE_MICROS,
+                                () -> trouble.complete(replica.lastStamp() >= closed.stamp() ? "" : BEHIND)),
+                refusal -> trouble.complete(OUT_OF_TOUCH));
+        return trouble;
+    }
+}

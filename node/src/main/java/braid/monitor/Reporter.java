@@ -1,0 +1,151 @@
+package braid.monitor;
+
+import braid.catalog.Catalog;
+import braid.catalog.CatalogCopy;
+import braid.control.Control;
+import braid.host.Loop;
+import braid.peer.NodeContext;
+import braid.protocol.AdminProtocol.ClusterStatus;
+import braid.protocol.MonitorProtocol.Diagnosis;
+import braid.protocol.MonitorProtocol.Finding;
+import braid.protocol.MonitorProtocol.GroupLag;
+import braid.protocol.MonitorProtocol.Overview;
+import braid.protocol.MonitorProtocol.Summary;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Gathers the picture of the whole cluster. Every node can, but they all turn to the same one, so that the cost depends
+ * neither on the number of viewers nor on the number of nodes that are scraped.
+ */
+final class Reporter {
+    /** Just under the page's period, so that each of its requests gets a new picture. */
+    private static final long MAP_AGE_MICROS = 900_000;
+
+    private static final long PAGE_AGE_MICROS = 1_900_000;
+    private static final long PAGE_PATIENCE_MICROS = 400_000;
+    private static final long METRICS_AGE_MICROS = 10_000_000;
+    private static final long METRICS_PATIENCE_MICROS = 3_000_000;
+    private static final long DOCTOR_PATIENCE_MICROS = 10_000_000;
+
+    /** Measuring costs about the same for each stream of each group, so the more there are, the rarer it gets. */
+    private static final long LAG_AGE_MICROS_A_STREAM = 5_000;
+
+    private final NodeContext context;
+    private final Recent<ClusterStatus> status;
+    private final Recent<Sighting> map;
+    private final Recent<Sighting> sighting;
+    private final Recent<List<Progress>> groups;
+    private final Recent<Overview> overview;
+    private long streamsMeasured;
+
+    Reporter(NodeContext context, CatalogCopy catalog, Control control) {
+        Loop loop = context.loop();
+        this.context = context;
+        this.status = new Recent<>(loop, control::status);
+        this.map = new Recent<>(loop, () -> Sighting.take(context, catalog, true));
+        this.sighting = new Recent<>(loop, () -> Sighting.take(context, catalog, false));
+        this.groups = new Recent<>(loop, this::measureGroups);
+        this.overview = new Recent<>(loop, this::gatherOverview);
+    }
+
+    /** Returns the node that reports: the first of the catalog's that this one can reach, or else this one. */
+    int choose() {
+        return context.catalog().replicasOf(Catalog.SHARD).stream()
+                .filter(node -> node == context.self() || context.peers().isReachable(node))
+                .findFirst()
+                .orElse(context.self());
+    }
+
+    CompletableFuture<Overview> overview() {
+        return overview.within(MAP_AGE_MICROS);
+    }
+
+    CompletableFuture<Summary> summary() {
+        return status.within(METRICS_AGE_MICROS)
+                .thenCombine(
+                        groups.withinOrLast(lagAge(METRICS_AGE_MICROS), METRICS_PATIENCE_MICROS), Reporter::summaryOf);
+    }
+
+    CompletableFuture<Diagnosis> diagnose() {
+        CompletableFuture<Optional<List<Progress>>> measuring = groups.withinOrLast(0, DOCTOR_PATIENCE_MICROS);
+        CompletableFuture<Sighting> looking = sighting.within(0);
+        return status.within(0)
+                .thenCompose(cluster -> looking.thenCombine(measuring, (seen, measured) -> {
+                    List<Finding> findings = examine(cluster, seen, measured.orElse(List.of()));
+                    if (measured.isEmpty()) {
+                        findings.add(GroupDoctor.unmeasured());
+                    }
+                    return new Diagnosis(
+                            cluster.nodes().size(),
+                            context.catalog().shards(),
+                            measured.map(List::size).orElse(0),
+                            findings);
+                }));
+    }
+
+    /** The map is live, so it does not wait for the slower parts. They show their last values meanwhile. */
+    private CompletableFuture<Overview> gatherOverview() {
+        CompletableFuture<ClusterStatus> asking = status.withinOrLast(PAGE_AGE_MICROS, PAGE_PATIENCE_MICROS)
+                .thenCompose(last ->
+                        last.map(CompletableFuture::completedFuture).orElseGet(() -> status.within(PAGE_AGE_MICROS)));
+        CompletableFuture<Optional<List<Progress>>> measuring =
+                groups.withinOrLast(lagAge(PAGE_AGE_MICROS), PAGE_PATIENCE_MICROS);
+        return map.within(0)
+                .thenCompose(seen -> asking.thenCombine(
+                        measuring,
+                        (cluster, measured) -> new Overview(
+                                cluster,
+                                seen.loads(),
+                                seen.cellPartitions,
+                                seen.tables(),
+                                seen.feeds(),
+                                lagsOf(measured),
+                                examine(cluster, seen, measured.orElse(List.of())))));
+    }
+
+    private CompletableFuture<List<Progress>> measureGroups() {
+        return sighting.within(0)
+                .thenCompose(seen -> LagRound.run(context, seen))
+                .thenApply(measured -> {
+                    streamsMeasured = measured.stream()
+                            .mapToLong(group -> group.streams().size())
+                            .sum();
+                    return measured;
+                });
+    }
+
+    private long lagAge(long wantedMicros) {
+        return Math.max(wantedMicros, streamsMeasured * LAG_AGE_MICROS_A_STREAM);
+    }
+
+    private List<Finding> examine(ClusterStatus cluster, Sighting seen, List<Progress> measured) {
+        List<Finding> findings = new ArrayList<>(
+                ClusterDoctor.examine(cluster, seen, context.config().policy().replaceAfter()));
+        long nowMillis = context.loop().wallMicros() / 1000;
+        measured.forEach(group -> findings.addAll(GroupDoctor.examine(group, nowMillis)));
+        findings.sort(Comparator.comparing(Finding::severity).thenComparing(Finding::ailment));
+        return findings;
+    }
+
+    private static Summary summaryOf(ClusterStatus cluster, Optional<List<Progress>> measured) {
+        return new Summary(
+                cluster.nodes().size(),
+                (int) cluster.nodes().stream().filter(node -> !node.up()).count(),
+                (int) cluster.shards().stream()
+                        .filter(shard -> shard.leader() < 0)
+                        .count(),
+                (int) cluster.shards().stream()
+                        .filter(shard ->
+                                shard.leader() >= 0 && !shard.waitingFor().isEmpty())
+                        .count(),
+                lagsOf(measured));
+    }
+
+    private static List<GroupLag> lagsOf(Optional<List<Progress>> measured) {
+        return measured.orElse(List.of()).stream().map(Progress::lag).toList();
+    }
+}

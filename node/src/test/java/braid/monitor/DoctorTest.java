@@ -1,0 +1,153 @@
+package braid.monitor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import braid.client.GroupWorker;
+import braid.protocol.AdminProtocol.Shape;
+import braid.protocol.MonitorProtocol.Ailment;
+import braid.protocol.MonitorProtocol.Finding;
+import braid.protocol.MonitorProtocol.Severity;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Each fault is named with its remedy, and the finding goes once the remedy is applied. */
+final class DoctorTest {
+    @Test
+    void aBusyClusterAndAQuietOneAreBothWell() {
+        Ward ward = new Ward(3);
+        ward.work(ward.hire("search", "indexer", 0, 1, 2, 3));
+        ward.write(500);
+        assertThat(ward.findings()).isEmpty();
+
+        ward.runFor(300); // The checkpoints may now be older than the retention, but nothing waits behind them.
+        assertThat(ward.findings()).isEmpty();
+    }
+
+    @Test
+    void aDeadNodeIsNamedOnceAndNotForEachOfItsShards() {
+        Ward ward = new Ward(3);
+        ward.host(0).kill();
+        ward.runFor(3);
+
+        Finding finding = ward.only(Ailment.NODE_DOWN);
+        assertThat(finding.subject()).isEqualTo("node 0");
+        assertThat(finding.cause()).contains("node0:1", "12 shards");
+        assertThat(finding.remedy()).startsWith("Start it");
+
+        ward.start(0);
+        ward.runFor(5);
+        assertThat(ward.findings()).isEmpty();
+    }
+
+    @Test
+    void shardsWithoutAMajorityComeFirstWithTheNodesToStartAndTheStreamsThatWait() {
+        Ward ward = new Ward(6);
+        ward.work(ward.hire("search", "indexer", 0, 1, 2, 3));
+        ward.write(100);
+        ward.host(3).kill();
+        ward.host(4).kill();
+        ward.runFor(5);
+
+        List<Finding> findings = ward.findings();
+        assertThat(findings)
+                .extracting(Finding::ailment, Finding::subject)
+                .containsExactly(
+                        tuple(Ailment.NO_MAJORITY, "shards 6, 7, 8, 9, 10, 11"),
+                        tuple(Ailment.NODE_DOWN, "node 3"),
+                        tuple(Ailment.NODE_DOWN, "node 4"),
+                        tuple(Ailment.LAG_UNKNOWN, "group search"));
+        assertThat(findings.get(0).cause()).contains("nodes 3, 4", "streams 2, 3 of changes");
+        assertThat(findings.get(0).remedy()).contains("Start nodes 3, 4", "braid cluster recover 6");
+
+        ward.start(3);
+        ward.start(4);
+        ward.runFor(10);
+        assertThat(ward.findings()).isEmpty();
+    }
+
+    @Test
+    void theLastNodeStillAnswersWithoutTheCatalog() {
+        Ward ward = new Ward(3);
+        ward.host(0).kill();
+        ward.host(1).kill();
+        ward.runFor(5);
+
+        Finding finding = ward.findings().get(0);
+        assertThat(finding.subject()).startsWith("the catalog and shards 0, 1");
+        assertThat(finding.remedy()).contains("Start nodes 0, 1");
+    }
+
+    @Test
+    void aDiskIsNamedWhenItIsLowAndWhenItIsFull() {
+        Ward ward = new Ward(3);
+        ward.host(1).disk().fill(1 << 20);
+        assertThat(ward.only(Ailment.DISK_LOW).subject()).isEqualTo("node 1");
+
+        ward.host(1).disk().fill(0);
+        for (int i = 0; i < 200 && ward.findings().get(0).ailment() == Ailment.DISK_LOW; i++) {
+            ward.world.await(ward.client.writer().put("orders", "key" + i, "x".repeat(500_000)));
+        }
+        ward.runFor(5);
+        Finding finding = ward.only(Ailment.DISK_FULL);
+        assertThat(finding.subject()).isEqualTo("node 1");
+        assertThat(finding.remedy()).contains("Free some space", "braid node drain 1");
+
+        ward.host(1).disk().makeRoom();
+        ward.runFor(20);
+        assertThat(ward.findings()).isEmpty();
+    }
+
+    @Test
+    void aHeldHandOffIsBlamedOnTheWorkerOfTheGivingStream() {
+        Ward ward = new Ward(3);
+        ward.work(ward.hire("billing", "biller", 0, 1, 2, 3));
+        ward.work(ward.hire("search", "quick", 0, 2, 3));
+        GroupWorker stuck = ward.hire("search", "stuck", 1);
+        ward.write(500);
+        ward.world.await(ward.client.admin().reshape("changes", new Shape.Share(1, 50, 2)));
+        ward.write(500);
+        ward.runFor(10);
+
+        Finding finding = ward.only(Ailment.HAND_OFF_HELD);
+        assertThat(finding.severity()).isEqualTo(Severity.WARNING);
+        assertThat(finding.subject()).isEqualTo("group search");
+        assertThat(finding.cause()).contains("holds stream 2 of changes", "processed stream 1 ", "worker stuck");
+        assertThat(finding.remedy()).contains("worker stuck").doesNotContain("quick");
+
+        ward.work(stuck);
+        ward.runFor(5);
+        assertThat(ward.findings()).isEmpty();
+    }
+
+    @Test
+    void aGroupThatHasStoppedIsBehindThenNearExpiryThenExpired() {
+        Ward ward = new Ward(3);
+        GroupWorker worker = ward.work(ward.hire("search", "indexer", 0, 1, 2, 3));
+        ward.world.await(worker.leave());
+        ward.write(300);
+
+        ward.runFor(60);
+        assertThat(ward.only(Ailment.GROUP_BEHIND).cause()).contains("300 changes and 60 s behind", "no worker");
+
+        ward.runFor(100);
+        Finding finding = ward.only(Ailment.GROUP_NEAR_EXPIRY);
+        assertThat(finding.subject()).isEqualTo("group search");
+        assertThat(finding.cause()).containsPattern("not processed in (39|40) s");
+        assertThat(finding.remedy()).contains("Start the group's workers", "raise retention");
+
+        ward.runFor(150);
+        assertThat(ward.only(Ailment.GROUP_EXPIRED).remedy()).contains("braid group seek search --to earliest");
+    }
+
+    @Test
+    void aWrongClockIsNamed() {
+        Ward ward = new Ward(3);
+        ward.host(2).setClockOffset(Duration.ofMinutes(-1));
+
+        Finding finding = ward.only(Ailment.CLOCK_SKEW);
+        assertThat(finding.subject()).isEqualTo("node 2");
+        assertThat(finding.cause()).contains("behind");
+    }
+}

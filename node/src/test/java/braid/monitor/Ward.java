@@ -1,0 +1,133 @@
+package braid.monitor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.client.Batch;
+import braid.client.BraidClient;
+import braid.client.GroupOptions;
+import braid.client.GroupWorker;
+import braid.client.Start;
+import braid.config.NodeConfig;
+import braid.link.Futures;
+import braid.link.Request;
+import braid.model.Feed;
+import braid.node.Node;
+import braid.protocol.MonitorProtocol.Ailment;
+import braid.protocol.MonitorProtocol.Diagnose;
+import braid.protocol.MonitorProtocol.Finding;
+import braid.testing.SimHost;
+import braid.testing.World;
+import braid.wire.Message;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** A simulated cluster under observation, with a table {@code orders} and its feed {@code changes} of four streams. */
+final class Ward {
+    static final Duration RETENTION = Duration.ofSeconds(200);
+    static final int PARTITIONS = 1200;
+
+    final World world = new World(1);
+    final BraidClient client;
+    final Feed feed;
+    private final List<String> addresses;
+
+    Ward(int nodes) {
+        addresses = IntStream.range(0, nodes).mapToObj(n -> "node" + n + ":1").toList();
+        IntStream.range(0, nodes).forEach(this::start);
+        client = connect("operator", addresses);
+        world.await(client.admin().awaitReady());
+        world.await(client.admin().createTable("orders", PARTITIONS));
+        feed = world.await(client.admin().createFeed("changes", List.of("orders"), 4));
+    }
+
+    SimHost host(int node) {
+        return world.host("node" + node);
+    }
+
+    void start(int node) {
+        if (!host(node).isUp()) {
+            host(node).restart();
+        }
+        String address = addresses.get(node);
+        NodeConfig.Policy policy = new NodeConfig.Policy(RETENTION, 0, Duration.ofMinutes(5));
+        try {
+            Node.start(
+                    host(node),
+                    new NodeConfig(
+                            node,
+                            address,
+                            address,
+                            "z" + node % 3,
+                            addresses.subList(0, 3),
+                            addresses.size(),
+                            0,
+                            "",
+                            "",
+                            policy,
+                            NodeConfig.Tuning.DEFAULT));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    BraidClient through(int node) {
+        return connect("viewer" + node, List.of(addresses.get(node)));
+    }
+
+    <R extends Message> R ask(Request<R> request) {
+        return world.await(client.call(request));
+    }
+
+    void runFor(int seconds) {
+        world.runFor(Duration.ofSeconds(seconds));
+    }
+
+    /** Saves one change for each of "key0", "key1" and so on. */
+    void write(int keys) {
+        world.await(Futures.all(IntStream.range(0, keys)
+                .mapToObj(i -> client.writer().put("orders", "key" + i, "v"))
+                .toList()));
+    }
+
+    /** Adds a worker that takes some streams, and processes nothing until it is {@link #work}ed. */
+    GroupWorker hire(String group, String name, int... streams) {
+        GroupOptions options = GroupOptions.of(group, feed.name())
+                .startingAt(Start.earliest())
+                .workerName(name)
+                .streams(streams);
+        return world.await(connect(name, addresses).joinAsync(options));
+    }
+
+    GroupWorker work(GroupWorker worker) {
+        Runnable drain = () -> {
+            for (Batch batch = worker.poll(); batch != null; batch = worker.poll()) {
+                worker.done(batch.cursor());
+            }
+        };
+        worker.onReady(drain);
+        drain.run();
+        return worker;
+    }
+
+    List<Finding> findings() {
+        return ask(new Diagnose()).findings();
+    }
+
+    /** Returns the one finding that there must be. */
+    Finding only(Ailment ailment) {
+        List<Finding> findings = findings();
+        assertThat(findings).singleElement().matches(finding -> finding.ailment() == ailment);
+        return findings.get(0);
+    }
+
+    private BraidClient connect(String machine, List<String> servers) {
+        SimHost host = world.host(machine);
+        return BraidClient.builder()
+                .servers(servers)
+                .loop(host.loop(), host.network())
+                .build();
+    }
+}

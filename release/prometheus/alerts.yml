@@ -1,0 +1,83 @@
+# Example alert rules for Prometheus. They expect the nodes to be scraped under the job "braid".
+# Every node reports the metrics of the cluster and of its groups, hence the max and min.
+# When one fires, run "braid doctor": it names the cause and the remedy.
+groups:
+  - name: braid
+    rules:
+      - alert: BraidShardWithoutMajority
+        expr: max by (job) (braid_cluster_shards_without_leader) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} shards take no writes, and hold up their streams."
+
+      - alert: BraidNodeDown
+        expr: up{job="braid"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer. Stop no other node until it is back or replaced."
+
+      - alert: BraidShardShortOfACopy
+        expr: max by (job) (braid_cluster_shards_short_of_a_copy) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} shards would stop if one more node did."
+
+      - alert: BraidDiskFull
+        expr: braid_disk_full == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is full."
+
+      - alert: BraidDiskFillingUp
+        expr: predict_linear(braid_disk_free_bytes[1h], 4 * 3600) < 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "At this rate the disk of {{ $labels.instance }} is full within 4 hours."
+
+      - alert: BraidHistoryDamaged
+        expr: braid_history_damaged_shards > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has damaged history that it could not repair yet."
+
+      - alert: BraidSlowDeliveries
+        expr: histogram_quantile(0.99, sum by (job, le) (rate(braid_wait_seconds_bucket{reading="live"}[5m]))) > 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The slowest 1% of deliveries wait {{ $value | humanizeDuration }}. One slow reader can cause this."
+
+      - alert: BraidGroupBehind
+        expr: max by (job, group) (braid_group_lag_seconds) > 300
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Group {{ $labels.group }} is {{ $value | humanizeDuration }} behind."
+
+      # It fires in the last quarter of the retention, whatever that is, and after it.
+      - alert: BraidGroupNearExpiry
+        expr: >
+          min by (job, group) (braid_group_expires_in_seconds) < max by (job, group) (braid_group_lag_seconds) / 3
+          or min by (job, group) (braid_group_expires_in_seconds) == 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Group {{ $labels.group }} may miss changes in {{ $value | humanizeDuration }}."
+
+      - alert: BraidHandOffHeld
+        expr: max by (job, group) (braid_group_held_streams) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} streams of group {{ $labels.group }} wait at a hand-off."
+
+      - alert: BraidGroupLagUnknown
+        expr: max by (job, group) (braid_group_lag_known) == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The lag of group {{ $labels.group }} cannot be measured."
