@@ -267,7 +267,7 @@ public final class LocalCluster implements AutoCloseable {
                     "%s holds a cluster of %d nodes from port %d. Start it as it is, delete it with 'braid cluster down --delete', or choose another folder."
                             .formatted(folder, size(), port()));
         }
-        launcher.writeOptions(plan.javaOptions());
+        launcher.writeOptions(plan.nodes(), plan.javaOptions());
         launch(nodes);
         awaitReady();
         if (plan.detached()) {

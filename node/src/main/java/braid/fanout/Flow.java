@@ -16,7 +16,7 @@ import java.util.function.Function;
  */
 final class Flow implements PageSource.Sink {
     /** Pages that everyone has had are kept this long, for those who reconnect. */
-    private static final long KEEP_PAGES_MICROS = 2_000_000;
+    private static final long KEEP_PAGES_MICROS = 250_000;
 
     private static final long RECENT_MICROS = 500_000;
     private static final long MAX_YIELD_MICROS = 5_000_000;

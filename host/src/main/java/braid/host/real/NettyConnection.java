@@ -121,6 +121,13 @@ final class NettyConnection implements Connection {
         }
     }
 
+    /** Holds back the other side, or lets it go on. */
+    void setReading(boolean reading) {
+        if (channel != null) {
+            channel.config().setAutoRead(reading);
+        }
+    }
+
     void flush() {
         flushWanted = false;
         SocketChannel socket = channel;

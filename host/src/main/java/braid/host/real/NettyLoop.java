@@ -50,6 +50,10 @@ public final class NettyLoop implements Loop, AutoCloseable {
         return network;
     }
 
+    NettyNetwork sockets() {
+        return network;
+    }
+
     /** Returns whether the caller is the loop's thread, which must never wait. */
     public boolean isCurrentThread() {
         return thread.inEventLoop();
@@ -123,6 +127,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
     private boolean stop() {
         boolean first = stopped.compareAndSet(false, true);
+        network.close();
         Future<?> unused = thread.shutdownGracefully(0, 1, SECONDS);
         return first;
     }

@@ -8,11 +8,10 @@ import braid.link.LinkProtocol.Failure;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.wire.Envelope;
-import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.PooledByteBufAllocator;
-import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.ServerChannel;
@@ -20,9 +19,13 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** TCP for one loop. */
@@ -31,13 +34,16 @@ final class NettyNetwork implements Network {
     private static final int READ_BYTES = 256 << 10;
 
     private static final int READS_PER_TURN = 4;
+    private static final long ACCEPT_PAUSE_MICROS = 1_000_000;
     private static final Executor LOOK_UPS = Executors.newCachedThreadPool(new DefaultThreadFactory("look-up", true));
 
     private final NettyLoop loop;
     private final NetworkOptions options;
     private final Frames.Encoder encoder = new Frames.Encoder();
     private final Queue<NettyConnection> unflushed = new ArrayDeque<>();
-    private int accepted;
+    private final List<SocketThread> socketThreads = new CopyOnWriteArrayList<>();
+    private final AtomicInteger accepted = new AtomicInteger();
+    private int nextThread;
 
     NettyNetwork(NettyLoop loop, NetworkOptions options) {
         this.loop = loop;
@@ -66,19 +72,23 @@ final class NettyNetwork implements Network {
     public void listen(String address, Function<Connection, Connection.Listener> acceptor) {
         Address local = Address.parse(address);
         InetSocketAddress resolved = local.resolve();
-        ChannelFactory<ServerChannel> channels = Sockets::newServerChannel;
-        // Unlike the bootstrap's own bind, these two steps finish before they return when called on the loop.
-        ChannelFuture registered = new ServerBootstrap()
-                .group(loop.eventLoop())
-                .channelFactory(channels)
-                .option(ChannelOption.SO_REUSEADDR, true)
-                .childHandler(new ChannelInitializer<SocketChannel>() {
-                    @Override
-                    protected void initChannel(SocketChannel channel) {
-                        loop.run(() -> accept(channel, acceptor));
-                    }
-                })
-                .register();
+        ServerChannel server = Sockets.newServerChannel();
+        server.config().setOption(ChannelOption.SO_REUSEADDR, true);
+        server.pipeline().addLast(new ChannelInboundHandlerAdapter() {
+            @Override
+            public void channelRead(ChannelHandlerContext context, Object channel) {
+                loop.run(() -> accept((SocketChannel) channel, acceptor));
+            }
+
+            /** Out of file descriptors, say. Trying again at once would only spin. */
+            @Override
+            public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+                server.config().setAutoRead(false);
+                loop.schedule(ACCEPT_PAUSE_MICROS, () -> server.config().setAutoRead(true));
+            }
+        });
+        // These two steps finish before they return when called on the loop.
+        ChannelFuture registered = loop.eventLoop().register(server);
         ChannelFuture bound = registered.channel().bind(resolved);
         check(bound.isDone(), "listen must be called on the loop");
         if (!bound.isSuccess()) {
@@ -89,6 +99,7 @@ final class NettyNetwork implements Network {
 
     /** Ends a turn with one write for each connection that was sent something. */
     void flush() {
+        socketThreads.forEach(thread -> thread.there.handOver());
         for (NettyConnection next = unflushed.poll(); next != null; next = unflushed.poll()) {
             next.flush();
         }
@@ -125,18 +136,38 @@ final class NettyNetwork implements Network {
 
     private void accept(SocketChannel channel, Function<Connection, Connection.Listener> acceptor) {
         configure(channel);
+        if (options.socketThreads() == 0) {
+            adopt(channel, this, connection -> connection.setListener(acceptor.apply(connection)));
+            return;
+        }
+        if (socketThreads.size() < options.socketThreads()) {
+            socketThreads.add(new SocketThread(loop, options));
+        }
+        SocketThread thread = socketThreads.get(nextThread);
+        nextThread = (nextThread + 1) % options.socketThreads();
+        thread.there.post(() ->
+                adopt(channel, thread.loop.sockets(), socket -> new BridgedConnection(thread, socket).start(acceptor)));
+    }
+
+    /** Starts an accepted connection on the thread of the network that is to have its socket. */
+    private void adopt(SocketChannel channel, NettyNetwork home, Consumer<NettyConnection> start) {
         options.onAccept().accept(channel);
-        NettyConnection connection = newConnection();
+        NettyConnection connection = home.newConnection();
         connection.attach(channel);
-        if (accepted < options.maxConnections()) {
-            accepted++;
-            ChannelFuture unused = channel.closeFuture().addListener(closed -> accepted--);
-            connection.setListener(acceptor.apply(connection));
+        connection.abortUnless(home.loop.eventLoop().register(channel));
+        ChannelFuture unused = channel.closeFuture().addListener(closed -> accepted.decrementAndGet());
+        if (accepted.incrementAndGet() <= options.maxConnections()) {
+            start.accept(connection);
         } else {
-            String why = "This node has its limit of " + accepted + " connections. Use another node.";
+            String why = "This node has its limit of " + options.maxConnections() + " connections. Use another node.";
             connection.send(new Envelope(0, new Failure(ErrorCode.OVERLOADED, why, 1000)));
             connection.close();
         }
+    }
+
+    /** Ends the socket threads, after what has been handed to them. */
+    void close() {
+        socketThreads.forEach(thread -> thread.loop.execute(thread.loop::close));
     }
 
     private static void configure(SocketChannel channel) {

@@ -8,18 +8,28 @@ import java.util.function.Consumer;
  * How a loop's network treats its sockets.
  *
  * @param maxConnections how many accepted connections may be open; more are refused with {@code OVERLOADED}
+ * @param socketThreads how many other threads share the accepted connections; with 0 the loop has them itself
  * @param onAccept may add handlers, such as TLS, below the frames of an accepted connection
  * @param onDial the same for a connection to an address
  */
 public record NetworkOptions(
-        int maxConnections, Consumer<SocketChannel> onAccept, BiConsumer<SocketChannel, Address> onDial) {
-    public static final NetworkOptions DEFAULT = new NetworkOptions(10_000, channel -> {}, (channel, address) -> {});
+        int maxConnections,
+        int socketThreads,
+        Consumer<SocketChannel> onAccept,
+        BiConsumer<SocketChannel, Address> onDial) {
+    public static final NetworkOptions DEFAULT = new NetworkOptions(10_000, 0, channel -> {}, (channel, address) -> {});
 
     public NetworkOptions withHandlers(Consumer<SocketChannel> accepted, BiConsumer<SocketChannel, Address> dialled) {
-        return new NetworkOptions(maxConnections, accepted, dialled);
+        return new NetworkOptions(maxConnections, socketThreads, accepted, dialled);
     }
 
     public NetworkOptions withMaxConnections(int limit) {
-        return new NetworkOptions(limit, onAccept, onDial);
+        return new NetworkOptions(limit, socketThreads, onAccept, onDial);
+    }
+
+    /** Uses socket threads if the machine has cores to spare for them. */
+    public NetworkOptions withSpareCores() {
+        return new NetworkOptions(
+                maxConnections, Math.min(4, Runtime.getRuntime().availableProcessors() / 3), onAccept, onDial);
     }
 }

@@ -41,7 +41,7 @@ final class NettyNetworkTest {
     private final NettyLoop loop = new NettyLoop(
             "test",
             new NetworkOptions(
-                    2, channel -> {}, (channel, to) -> channel.pipeline().addLast(new WriteCounter())),
+                    2, 0, channel -> {}, (channel, to) -> channel.pipeline().addLast(new WriteCounter())),
             failures::add);
     private final Events server = new Events();
     private final Events client = new Events();
