@@ -42,8 +42,19 @@ public record NodeConfig(
      * @param tickMicros how long busy senders batch; 0 to let the size of the cluster decide
      * @param windowBytes the log bytes of a window; the same on every node, like {@code windowsPerFile}
      * @param ringBytes the memory for pages that wait for slower subscribers
+     * @param historyBytesPerSecond how fast all readers together may read history on this node
      */
-    public record Tuning(long tickMicros, int windowBytes, int windowsPerFile, int pageBytes, long ringBytes) {
+    public record Tuning(
+            long tickMicros,
+            int windowBytes,
+            int windowsPerFile,
+            int pageBytes,
+            long ringBytes,
+            long historyBytesPerSecond) {
         public static final Tuning DEFAULT = new Tuning(0, 1 << 20, 64, 256 << 10, 96 << 20);
+
+        public Tuning(long tickMicros, int windowBytes, int windowsPerFile, int pageBytes, long ringBytes) {
+            this(tickMicros, windowBytes, windowsPerFile, pageBytes, ringBytes, 400 << 20);
+        }
     }
 }

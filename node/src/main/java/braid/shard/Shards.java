@@ -70,6 +70,7 @@ public final class Shards {
     final Sequencer sequencer = new Sequencer();
     private final Admission admission;
     private final Outlets outlets;
+    private final HistoryPace historyPace;
     private final Map<Integer, Shard> byId = new TreeMap<>();
     private final List<Observer> observers = new ArrayList<>();
     private final Replicas replicas;
@@ -80,6 +81,8 @@ public final class Shards {
         this.storage = storage;
         this.fetcher = fetcher;
         this.outlets = outlets;
+        this.historyPace =
+                new HistoryPace(context.loop(), context.config().tuning().historyBytesPerSecond());
         this.leading = new Leading(context);
         this.admission = new Admission(context.catalog());
         this.replicas = Replicas.open(
@@ -210,7 +213,7 @@ public final class Shards {
             link.send(new Ended(request.id(), Failure.of(reason)));
             return;
         }
-        Watch watch = new Watch(shard, context.loop(), link, request);
+        Watch watch = new Watch(shard, context.loop(), historyPace, link, request);
         outlets.open(watch);
         watch.start();
     }

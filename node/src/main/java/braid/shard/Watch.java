@@ -25,6 +25,7 @@ final class Watch extends Outlet {
 
     private final Shard shard;
     private final Loop loop;
+    private final HistoryPace pace;
     private final OpenWatch request;
     private final KeyFilter filter;
     private @Nullable Registration registration;
@@ -36,10 +37,11 @@ final class Watch extends Outlet {
     private boolean reading;
     private boolean answered;
 
-    Watch(Shard shard, Loop loop, Link link, OpenWatch request) {
+    Watch(Shard shard, Loop loop, HistoryPace pace, Link link, OpenWatch request) {
         super(link, request.id(), request.credit());
         this.shard = shard;
         this.loop = loop;
+        this.pace = pace;
         this.request = request;
         this.filter = new KeyFilter(request.prefixes());
         this.position = request.after();
@@ -109,13 +111,17 @@ final class Watch extends Outlet {
                 loop,
                 result,
                 slice -> {
-                    reading = false;
                     ready |= slice.through() < limit;
                     if (isOpen()) {
                         report(slice.through(), filter.apply(slice.runs()));
                     }
-                    if (!fromMemory) {
-                        pump();
+                    if (fromMemory) {
+                        reading = false;
+                    } else {
+                        pace.after(slice.runs(), () -> {
+                            reading = false;
+                            pump();
+                        });
                     }
                 },
                 this::end);

@@ -42,7 +42,9 @@ public final class Server implements AutoCloseable {
         this.file = file;
         this.config = Settings.nodeConfig(file);
         this.protection = Protection.of(file);
-        NetworkOptions network = NetworkOptions.DEFAULT.withMaxConnections(Settings.maxConnectionsIn(file)).withSpareCores();
+        NetworkOptions network = NetworkOptions.DEFAULT
+                .withMaxConnections(Settings.maxConnectionsIn(file))
+                .withSpareCores();
         Path data = file.resolve(file.require(Settings.DATA));
         this.host = RealHost.start("node", data, protection.secure(network), failure::completeExceptionally);
     }

@@ -44,6 +44,9 @@ public final class Settings {
     public static final Setting<Long> RING = define("tuning.ring", Values::bytes);
     public static final Setting<Boolean> FAULT_SWITCH = define("testing.fault.switch", Values::flag);
 
+    /** So that catching up leaves most of each core to live traffic. */
+    private static final long HISTORY_BYTES_A_CORE = 20 << 20;
+
     /** A door's two settings. By default it is at the node's own addresses, a fixed number of ports further. */
     public record DoorSettings(
             String name, int portOffset, Setting<Optional<Address>> listen, Setting<Address> advertise) {
@@ -116,7 +119,10 @@ public final class Settings {
                         Tuning.DEFAULT.windowBytes(),
                         Tuning.DEFAULT.windowsPerFile(),
                         Tuning.DEFAULT.pageBytes(),
-                        file.get(RING).orElse(Tuning.DEFAULT.ringBytes())));
+                        file.get(RING).orElse(Tuning.DEFAULT.ringBytes()),
+                        Math.min(
+                                Tuning.DEFAULT.historyBytesPerSecond(),
+                                HISTORY_BYTES_A_CORE * Runtime.getRuntime().availableProcessors())));
     }
 
     /** Returns how many of a new cluster's nodes are its founders. */
