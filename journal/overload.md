@@ -1,0 +1,20 @@
+# Coming back from overload
+
+**Problem.** The first Tidewell run shared its machine with other work and fell behind. That was fair. But it stayed
+behind: deliveries ran at 3 to 6 million a second instead of 9, the median wait was 39 s, and the counters showed 45 GB
+of history read for 1 GB written.
+
+**Cause.** Rings kept 2 s of pages. Each team that fell off got a history read, a merger and a compressor of its own.
+Sixty teams set back by one hiccup made sixty times the work, which kept them behind.
+
+| Option | Verdict |
+| --- | --- |
+| A longer ring | Taken in part: a page stays while anyone needs it, within a budget. It only moves the cliff. |
+| At most a few history reads for each stream | Not built. Slow readers would hold the places while using none of the work. |
+| Let the ring wait for its slowest reader | Not built. One slow team would hold back the others. |
+| A convoy | Taken. A trailing flow waits, at most 5 s, for one that is racing toward it from under a minute behind. They join and read once. A slow reader is not racing, so nobody waits for it. |
+
+**A second cliff.** In `own-feeds.json` one team starts far behind on 50 streams. Live teams went from a p99 of 36 ms to
+2.4 s for three seconds, and there were 212 elections. Two causes were found together. History reads ran flat out on
+every node. And the collector answered the burst by growing each heap toward 1 GB, touching every page in advance.
+History reads are now paced for each node, and the heap grows only when it must.
