@@ -46,11 +46,14 @@ public final class MonitorProtocol implements Vocabulary.Protocol {
     /** One replica. On a leader, {@code slowestFollowerEntries} is how much of the log that follower lacks. */
     public record ReplicaMetrics(int shard, boolean leads, boolean serves, long slowestFollowerEntries) {}
 
-    /** What every node's metrics say about the whole cluster. The shards include the catalog. */
+    /** What every node's metrics say about the whole cluster. The shards include the catalog. Groups are null until measured. */
     @Tag(259)
     public record Summary(
-            int nodes, int nodesDown, int shardsWithoutLeader, int shardsShortOfACopy, List<GroupLag> groups)
-            implements Message {}
+            int nodes,
+            int nodesDown,
+            int shardsWithoutLeader,
+            int shardsShortOfACopy,
+            @Nullable List<GroupLag> groups) implements Message {}
 
     /**
      * A group's lag over the streams on which it is known.
@@ -81,6 +84,7 @@ public final class MonitorProtocol implements Vocabulary.Protocol {
      * The cluster at a glance. Every rate is in changes a second, over the last second.
      *
      * @param cellPartitions how many neighbouring partitions share a cell of the map
+     * @param groups null until they have been measured
      */
     @Tag(261)
     public record Overview(
@@ -89,7 +93,7 @@ public final class MonitorProtocol implements Vocabulary.Protocol {
             int cellPartitions,
             List<TableMap> tables,
             List<FeedRates> feeds,
-            List<GroupLag> groups,
+            @Nullable List<GroupLag> groups,
             List<Finding> findings)
             implements Message {}
 

@@ -48,10 +48,13 @@ final class Exposition {
         exposition.addWaits(metrics);
         exposition.addReplicas(metrics.replicas());
         Summary cluster = metrics.cluster();
-        exposition.gauge("cluster_known", cluster == null ? 0 : 1);
+        List<GroupLag> groups = cluster == null ? null : cluster.groups();
+        exposition.gauge("cluster_known", groups == null ? 0 : 1);
         if (cluster != null) {
             exposition.addCluster(cluster);
-            exposition.addGroups(cluster.groups());
+        }
+        if (groups != null) {
+            exposition.addGroups(groups);
         }
         ByteArrayOutputStream text = new ByteArrayOutputStream();
         PrometheusTextFormatWriter.create().write(text, exposition.all.build());

@@ -19,7 +19,7 @@ public record OverviewView(
         int cellPartitions,
         List<TableMap> tables,
         List<FeedRates> feeds,
-        List<Group> groups,
+        @Nullable List<Group> groups,
         List<FindingView> findings) {
 
     public record Node(
@@ -75,6 +75,7 @@ public record OverviewView(
     public static OverviewView of(Overview overview) {
         Map<Integer, NodeLoad> loads = new HashMap<>();
         overview.nodes().forEach(load -> loads.put(load.node(), load));
+        List<GroupLag> groups = overview.groups();
         return new OverviewView(
                 Long.toHexString(overview.status().cluster()),
                 overview.status().shards().stream()
@@ -86,7 +87,7 @@ public record OverviewView(
                 overview.cellPartitions(),
                 overview.tables(),
                 overview.feeds(),
-                overview.groups().stream().map(Group::of).toList(),
+                groups == null ? null : groups.stream().map(Group::of).toList(),
                 overview.findings().stream().map(FindingView::of).toList());
     }
 }

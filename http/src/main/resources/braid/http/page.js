@@ -49,11 +49,11 @@ function showFindings({findings}) {
 function showTotals({tables, nodes, groups}) {
   const partitions = sum(tables.map((table) => table.partitions));
   const busy = sum(tables.map((table) => table.busy_partitions));
-  const lags = groups.map((group) => group.lag_ms);
+  const lags = groups?.map((group) => group.lag_ms) ?? [null];
   const totals = [
     ["Changes a second", number(sum(nodes.map((node) => node.rate ?? 0))), ""],
     ["Busy partitions", number(busy), partitions ? `${(100 * busy / partitions).toFixed(1)}% of ${number(partitions)}` : ""],
-    ["Longest lag", groups.length ? time(lags.includes(null) ? null : most(lags)) : "–", `of ${count(groups.length, "group")}`],
+    ["Longest lag", lags.length ? time(lags.includes(null) ? null : most(lags)) : "–", groups ? `of ${count(groups.length, "group")}` : ""],
     ["Nodes up", number(nodes.filter((node) => node.up).length), `of ${number(nodes.length)}`],
   ];
   byId("totals").replaceChildren(...totals.map(([name, value, note]) =>
@@ -132,11 +132,11 @@ function showGroups({groups, findings}) {
   };
   // Whole seconds, so that groups that keep up do not trade places all the time.
   const behind = (group) => group.lag_ms === null ? Number.MAX_SAFE_INTEGER : Math.floor(group.lag_ms / 2000);
-  const rows = [...groups].sort((one, other) => behind(other) - behind(one)).map(rowOf);
+  const rows = [...groups ?? []].sort((one, other) => behind(other) - behind(one)).map(rowOf);
   const headings = ["Group", "Feed", "Workers", "Changes", "Lag", "Expires in"].map((text) => element("th", {}, text));
   byId("groups").replaceChildren(rows.length
     ? element("table", {}, element("tr", {}, ...headings), ...rows)
-    : empty("No groups to show. Join one with 'braid tail FEED --join GROUP'."));
+    : empty(groups ? "No groups yet. See 'braid tail --help' for how to join one." : "Measuring…"));
 }
 
 function showNodes({nodes}) {

@@ -11,6 +11,7 @@ import braid.model.Token;
 import braid.protocol.AdminProtocol;
 import braid.protocol.GroupProtocol;
 import braid.protocol.KafkaProtocol;
+import braid.protocol.MonitorProtocol;
 import braid.protocol.ReadProtocol;
 import braid.protocol.SecurityProtocol;
 import braid.protocol.StatsProtocol;
@@ -64,6 +65,11 @@ final class Rights {
             asked.tables().forEach(table -> require(token, Level.READ, table));
         });
 
+        forAnyToken(MonitorProtocol.GetReadiness.class);
+        // These name every table, feed and group.
+        forWatchers(
+                MonitorProtocol.GetMetrics.class, MonitorProtocol.GetOverview.class, MonitorProtocol.Diagnose.class);
+
         forClusterAdmins(AdminProtocol.DrainNode.class, AdminProtocol.RemoveNode.class);
         forClusterAdmins(AdminProtocol.RecoverShard.class, SecurityProtocol.CreateToken.class);
         forClusterAdmins(SecurityProtocol.ListTokens.class, SecurityProtocol.RevokeToken.class);
@@ -105,6 +111,12 @@ final class Rights {
     private void forAnyToken(Class<?>... types) {
         for (Class<?> type : types) {
             byName(type, (token, message) -> {});
+        }
+    }
+
+    private void forWatchers(Class<?>... types) {
+        for (Class<?> type : types) {
+            byName(type, (token, message) -> require(token, Level.SEE, Right.EVERY_NAME));
         }
     }
 

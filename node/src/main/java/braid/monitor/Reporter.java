@@ -16,6 +16,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gathers the picture of the whole cluster. Every node can, but they all turn to the same one, so that the cost depends
@@ -145,7 +146,7 @@ final class Reporter {
                 lagsOf(measured));
     }
 
-    private static List<GroupLag> lagsOf(Optional<List<Progress>> measured) {
-        return measured.orElse(List.of()).stream().map(Progress::lag).toList();
+    private static @Nullable List<GroupLag> lagsOf(Optional<List<Progress>> measured) {
+        return measured.map(all -> all.stream().map(Progress::lag).toList()).orElse(null);
     }
 }
