@@ -8,6 +8,7 @@ import braid.catalog.Schema.Card;
 import braid.catalog.Schema.Duty;
 import braid.catalog.Schema.Holding;
 import braid.catalog.Schema.Member;
+import braid.config.NodeConfig;
 import braid.model.Feed;
 import braid.protocol.AdminProtocol.ClusterStatus;
 import braid.protocol.AdminProtocol.NodeStatus;
@@ -46,8 +47,8 @@ final class Assessment {
         this.census = census;
     }
 
-    static ClusterStatus of(CatalogCopy catalog, Census census, int clusterSize) {
-        return new Assessment(catalog, census).assess(clusterSize);
+    static ClusterStatus of(CatalogCopy catalog, Census census, NodeConfig asked) {
+        return new Assessment(catalog, census).assess(asked);
     }
 
     /** Returns, by shard, the streams that cannot advance without it. */
@@ -69,12 +70,17 @@ final class Assessment {
         return byShard;
     }
 
-    private ClusterStatus assess(int clusterSize) {
+    private ClusterStatus assess(NodeConfig asked) {
+        if (2 * census.reports().size() <= catalog.nodes()) {
+            problems.add(
+                    "Node %d, which gave this answer, hears from only %d of %d nodes. It may be the one that is cut off: ask another with --server."
+                            .formatted(asked.id(), census.reports().size(), catalog.nodes()));
+        }
         if (catalog.cluster() == 0) {
             problems.add(Editor.noLeader(catalog).getMessage());
         } else if (catalog.shards() == 0) {
             problems.add("The cluster is waiting for its nodes: %d of %d have joined."
-                    .formatted(catalog.nodes(), clusterSize));
+                    .formatted(catalog.nodes(), asked.clusterSize()));
         } else if (!catalog.charter().formed()) {
             problems.add("The cluster is electing its first leaders, which takes every node.");
         }

@@ -63,8 +63,7 @@ public final class Control {
                 ? completedFuture(null)
                 : catalog.refresh().exceptionally(behind -> null);
         return fresh.thenCompose(done -> surveyor.surveyAll())
-                .thenApply(census ->
-                        Assessment.of(catalog, census, context.config().clusterSize()));
+                .thenApply(census -> Assessment.of(catalog, census, context.config()));
     }
 
     /** Hands every leadership away, for good. When it completes, within a few seconds, the process can end unnoticed. */

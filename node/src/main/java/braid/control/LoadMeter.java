@@ -3,6 +3,8 @@ package braid.control;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.link.Futures;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.PartitionSet;
 import braid.model.Stamps;
@@ -71,6 +73,10 @@ final class LoadMeter {
                 .thenCompose(earliest ->
                         leaders.call(new Count(grain.shard(), partitions, Math.max(since, earliest.stamp()))))
                 .thenCompose(then -> leaders.call(new Count(grain.shard(), partitions, Long.MAX_VALUE))
-                        .thenApply(now -> grain.weighing(Math.max(0, now.changes() - then.changes()))));
+                        .thenApply(now -> grain.weighing(Math.max(0, now.changes() - then.changes()))))
+                .exceptionallyCompose(error ->
+                        Futures.cause(error) instanceof BraidException no && no.code() == ErrorCode.CURSOR_EXPIRED
+                                ? weigh(grain) // A trim came between the questions.
+                                : CompletableFuture.failedFuture(error));
     }
 }
