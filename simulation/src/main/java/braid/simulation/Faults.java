@@ -77,7 +77,8 @@ final class Faults {
 
     private int count;
 
-    Faults(SimCluster cluster, List<SimHost> clients, Consumer<String> log) {
+    /** Faults last up to 4 s, or if {@code lengthy} up to 33 s. */
+    Faults(SimCluster cluster, boolean lengthy, List<SimHost> clients, Consumer<String> log) {
         this.cluster = cluster;
         this.world = cluster.world;
         this.network = world.network();
@@ -92,7 +93,7 @@ final class Faults {
         if (kinds.contains(Kind.DESTROYED_NODE) && cluster.plan.replacesNodes()) {
             kinds.removeAll(RESTARTS);
         }
-        longestLog2 = random.nextInt(18, 24);
+        longestLog2 = lengthy ? 26 : random.nextInt(18, 24);
         takeBackups();
     }
 

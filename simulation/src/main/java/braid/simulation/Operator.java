@@ -44,6 +44,14 @@ final class Operator {
         order(shape.toString(), admin.reshape(feed.name(), shape));
     }
 
+    /** Makes a feed over the history already written, which readers may then choose. */
+    void addFeed() {
+        order(
+                "a new feed",
+                admin.createFeed("late", List.of("stock", "orders"), random.nextInt(1, 6))
+                        .thenAccept(cluster::remember));
+    }
+
     void changeNodes() {
         if (removedOne || random.nextBoolean()) {
             log.accept("adding " + cluster.addNode().name());

@@ -261,7 +261,7 @@ final class SimCluster {
                 && shardOn(node, shard).replica().isInTouch();
     }
 
-    private Feed remember(Feed feed) {
+    Feed remember(Feed feed) {
         feeds.put(feed.id(), feed);
         return feed;
     }

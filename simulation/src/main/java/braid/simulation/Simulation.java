@@ -56,7 +56,9 @@ public final class Simulation {
         world.network().setLatency(50, pick(400, 400, 3_000, 20_000));
         world.network().setBufferBytes(pick(1_000, 16_000, 1 << 20));
         cluster.nodes.forEach(node -> node.host.disk().setSyncTime(Duration.ofMillis(pick(1, 1, 1, 5, 40))));
-        Faults faults = new Faults(cluster, clients, log);
+        // Most runs are short and dense. A few outlast the timeouts of calls and of idle links.
+        boolean lengthy = random.nextInt(25) == 0;
+        Faults faults = new Faults(cluster, lengthy, clients, log);
         if (random.nextInt(6) == 0) {
             scatter(pick(1, 4), FOUNDING_MICROS, faults::strikeAtTheFounding);
             world.runFor(FOUNDING_MICROS);
@@ -74,7 +76,7 @@ public final class Simulation {
         browsers.forEach(browser -> clients.add(browser.host));
         read(changes, IntStream.range(0, changes.streams()).boxed().toList()).open();
 
-        long stormMicros = random.nextLong(2_000_000, 9_000_000);
+        long stormMicros = lengthy ? 50_000_000 : random.nextLong(2_000_000, 9_000_000);
         List<Long> bursts = traffic.schedule(WRITES, stormMicros);
         for (int i = MIN_FAULTS + random.nextInt(pick(5, 15, 50)); i > 0; i--) {
             // A write is in flight for only a moment, which is when a fault does most harm.
@@ -84,6 +86,7 @@ public final class Simulation {
         Operator operator = new Operator(cluster, changes, log);
         scatter(pick(0, 1, 3, 6), stormMicros, operator::reshape);
         scatter(pick(0, 0, 0, 1, 2), stormMicros, operator::changeNodes);
+        scatter(pick(0, 1), stormMicros, operator::addFeed);
         // A team must see every change, so it takes part only where retention removes none.
         List<Turnover> teams = cluster.plan.trims() ? List.of() : List.of(new Turnover(cluster, changes, clients, log));
         teams.forEach(team -> scatter(pick(0, 3, 10), stormMicros, team::disturb));
