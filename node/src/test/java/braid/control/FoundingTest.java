@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import braid.catalog.Catalog;
 import braid.catalog.Fact;
 import braid.model.ErrorCode;
 import braid.model.Feed;
@@ -53,6 +54,24 @@ class FoundingTest {
         IntStream.range(0, 6).forEach(cluster::start);
 
         assertThat(cluster.awaitReady().cluster()).isEqualTo(id);
+        assertThat(cluster.readAll("orders")).containsExactlyInAnyOrderElementsOf(keys);
+    }
+
+    @Test
+    void clusterWhoseFoundersAreAllGoneIsRecoveredAndTakesNewNodesThroughOthers() {
+        TestCluster cluster = TestCluster.of(6);
+        cluster.await(cluster.admin.createTable("orders", 100));
+        cluster.runFor(1000);
+        cluster.kill(0, 1, 2);
+
+        IntStream.range(Catalog.SHARD, 6).forEach(shard -> cluster.await(cluster.admin.recover(shard)));
+        IntStream.range(0, 3).forEach(node -> cluster.await(cluster.admin.remove(node)));
+        cluster.start(
+                cluster.host(6), cluster.config(6, "node6:7400", List.of("node3:7400", "node4:7400", "node5:7400")));
+
+        cluster.awaitStatus(now ->
+                now.healthy() && now.nodes().size() == 4 && now.nodes().get(3).replicas() > 0);
+        List<String> keys = cluster.write("orders", "k", 200);
         assertThat(cluster.readAll("orders")).containsExactlyInAnyOrderElementsOf(keys);
     }
 

@@ -2,12 +2,17 @@ package braid.control;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import braid.catalog.Catalog;
 import braid.catalog.Schema.Holding;
 import braid.client.Admin;
+import braid.client.ReadOptions;
+import braid.client.Reader;
 import braid.client.Saved;
+import braid.client.Start;
 import braid.link.Futures;
+import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.protocol.AdminProtocol.ClusterStatus;
@@ -234,6 +239,23 @@ class NodesTest {
         cluster.start(4);
         cluster.awaitStatus(now -> now.healthy() && now.nodes().stream().allMatch(node -> node.replicas() == 6));
         assertAllKept();
+    }
+
+    @Test
+    void readerThatSawWhatAForcedRecoveryLostIsTold() {
+        cluster.kill(5);
+        cluster.write("orders", "lost", 200);
+        Reader reader = cluster.await(
+                cluster.client.openReader(ReadOptions.feed("orders").from(Start.latest())));
+        cluster.kill(3, 4);
+        cluster.start(5);
+        cluster.runFor(3000);
+
+        IntStream.range(6, 12).forEach(shard -> cluster.await(admin.recover(shard)));
+
+        assertThatThrownBy(() -> cluster.world.runUntil(() -> reader.poll() != null && reader.isFinished()))
+                .isInstanceOfSatisfying(
+                        BraidException.class, told -> assertThat(told.code()).isEqualTo(ErrorCode.CURSOR_UNSAFE));
     }
 
     @Test

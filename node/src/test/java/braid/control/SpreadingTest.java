@@ -73,6 +73,7 @@ class SpreadingTest {
         for (int node : List.of(1, 2)) {
             cluster.world.network().cut("node0", "node" + node);
         }
+        assertThat(cluster.refusal(cluster.copy(0).refresh()).isRetryable()).isTrue();
         cluster.await(cluster.connect(1).admin().createTable("orders", 10));
 
         for (int node = 0; node < NODES; node++) {

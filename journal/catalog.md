@@ -1,0 +1,50 @@
+# The catalog
+
+**Problem.** Every node needs the catalog on the data path, at 1,000 nodes, with its leader idle or dead. Yet some acts,
+such as dropping a replica or holding a shard's first election, destroy data if they rest on an old copy.
+
+The options below were weighed by argument. Only the chosen ones were built and measured.
+
+## Spreading
+
+| Option | Why it lost or won |
+| --- | --- |
+| Every node polls the leader | 1,000 links and their pings on one node, and 1,000 messages for each change. |
+| Gossip | Constant traffic when idle, and no way to ask for the present. |
+| Every node is a Raft learner | The leader sends each entry 1,000 times, also the empty ones that prove a read current. |
+| **Held polls along a tree** | Two messages a node for a change, and one poll in 10 s when idle. |
+
+Removed records stay as empty values. A delta is then "all facts above your version", which any copy can answer for any
+older one with no log and no snapshot case. The price is about 20 bytes for each dropped feed or layout.
+
+In the simulation a new table cost the leader's node 42, 44 and 42 messages at 48, 250 and 1,000 nodes, and reached every
+node in 0.7, 1.1 and 1.4 ms. Forming is not flat: that node handled 929, 3,119 and 11,229 messages, once.
+
+## Whether a shard has had a leader
+
+The first plan was a flag for each shard, set when its leader reports. That leaves a moment in which a shard has
+acknowledged writes while the catalog calls it new, and costs 2,000 updates at 1,000 nodes. Instead there is one flag for the
+cluster, and no table can be made until it is set. A node also acts on "never led" only after it has heard from the leader.
+
+## Recovering the catalog
+
+A forced recovery can leave the catalog's log behind the copies, which never go back. So the new leader states every fact
+again from the newest copy, under a new epoch that voids what other copies hold. This usually loses nothing.
+
+## What the tests found
+
+- Nodes could not all return at new addresses. The check for a second node with the same id surveyed that id; for the
+  leader itself the survey answered, and it refused itself. A report now carries its address. The first guess, that
+  addresses heard in person were forgotten too soon, was not the cause.
+- A write sent after a move had returned could follow the old layout, since shards in the same tick were still below the
+  move's stamp. The command now closes the moved shards there before it answers.
+- A resize from 32 to 31 streams moved 1,666 partitions where 1,250 must, chasing differences of one. A gift now has to gain
+  a twentieth of the mean.
+- A survivor whose copy was old could not reach the node with the newest. The facts now travel with the order.
+- The seeded simulation found a rebalance that failed for good when a trim came between two of its questions, and a founder
+  with an empty disk that never rejoined after a power cut in the first 200 ms.
+
+Eleven rules were removed one at a time. Ten made a test fail: one open proposal, made from the last layout; its stamp above
+every fence, and above the last; an abort using up its number; fencing a revived stream; the two conditions for a first
+election; asking before dropping a replica; and the entry that proves a refresh. Founding after one founder's answer instead
+of all did not, since a first election needs every founder's vote anyway.
