@@ -23,4 +23,4 @@ the streams themselves.
 
 ## Speed
 
-MEASURED
+See the figures in [the manual](../docs/http.md#speed).

@@ -44,6 +44,12 @@ final class PackagingIT {
     }
 
     @Test
+    void theDemoRunsFromTheArchive() throws Exception {
+        assertThat(bash("tar --strip-components=1 -xzf \"$ROOT\"/cli/target/braid-*.tar.gz && bin/braid demo"))
+                .contains("OK: ");
+    }
+
+    @Test
     void theStartScriptRunsANodeFromTheShippedConfiguration() throws Exception {
         String address;
         try (LocalCluster finder = LocalCluster.up(folder.resolve("ports"), ClusterPlan.of(1))) {
@@ -58,6 +64,7 @@ final class PackagingIT {
                 until grep -q 'has started' log; do kill -0 $!; sleep 0.1; done
                 bin/braid table create orders --partitions 10
                 bin/braid put orders a b
+                if [[ -e /dev/full ]] && bin/braid tail orders --until-now >/dev/full; then exit 1; fi
                 """.formatted(address));
         assertThat(output).contains("sequence 1");
         assertThat(folder.resolve("data")).isNotEmptyDirectory();

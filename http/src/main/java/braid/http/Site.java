@@ -12,7 +12,7 @@ final class Site {
     static final Duration PATIENCE = Duration.ofSeconds(10);
 
     private static final long BODY_BYTES = 64 << 20;
-    private static final int READERS = 512;
+    static final int READERS = 512;
 
     final Door.Context context;
     final NettyLoop loop;

@@ -4,6 +4,7 @@ import static braid.model.ErrorCode.ALREADY_EXISTS;
 import static braid.model.ErrorCode.FORBIDDEN;
 import static braid.model.ErrorCode.INVALID_ARGUMENT;
 import static braid.model.ErrorCode.NOT_FOUND;
+import static braid.model.ErrorCode.OVERLOADED;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +12,8 @@ import braid.host.real.Address;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -91,10 +94,39 @@ final class SiteTest extends DoorFixture {
         assertThat(raw(slow + quick)).containsSubsequence(" 200 ", "\"changes\":[]", " 400 ", "hexadecimal");
     }
 
+    @Test
+    void readersBeyondTheLimitAreToldToRetryUntilOthersHangUp() throws IOException {
+        List<Socket> readers = new ArrayList<>();
+        try {
+            while (readers.size() < Site.READERS) {
+                readers.add(send("GET " + changes + "?format=lines HTTP/1.0\r\n\r\n"));
+            }
+            for (Socket reader : readers) {
+                assertThat(new String(reader.getInputStream().readNBytes(12), UTF_8))
+                        .endsWith(" 200");
+            }
+            curl.get(changes).isRefusal(429, OVERLOADED, "readers");
+            curl.post(changes, lines(0, 1)).ok();
+        } finally {
+            for (Socket reader : readers) {
+                reader.close();
+            }
+        }
+        while (curl.get(changes).status() == 429) {
+            Thread.onSpinWait();
+        }
+        assertThat(saved()).hasSize(1);
+    }
+
+    private Socket send(String request) throws IOException {
+        Socket socket = new Socket();
+        socket.connect(Address.parse(curl.address()).resolve());
+        socket.getOutputStream().write(request.getBytes(UTF_8));
+        return socket;
+    }
+
     private String raw(String request) throws IOException {
-        try (Socket socket = new Socket()) {
-            socket.connect(Address.parse(curl.address()).resolve());
-            socket.getOutputStream().write(request.getBytes(UTF_8));
+        try (Socket socket = send(request)) {
             return new String(socket.getInputStream().readAllBytes(), UTF_8);
         }
     }

@@ -10,6 +10,7 @@ import braid.model.ErrorCode;
 import braid.wire.Bytes;
 import java.io.EOFException;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -20,6 +21,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)
@@ -104,6 +107,17 @@ final class RealHostTest {
         file.read(10, read, 0, read.length);
         assertThat(Bytes.of(read)).isEqualTo(new Bytes(content, 5, read.length));
         assertThatThrownBy(() -> file.read(11, read, 0, read.length)).isInstanceOf(EOFException.class);
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void aWriteThatFindsNoRoomMayBeTriedAgain() throws IOException {
+        Files.createSymbolicLink(folder.resolve("full"), Path.of("/dev/full"));
+        try (Disk.File file = host.disk().open("full")) {
+            assertThatThrownBy(() -> file.write(0, Bytes.utf8("x"))).isInstanceOf(Disk.FullException.class);
+        } finally {
+            host.disk().delete("full");
+        }
     }
 
     @Test
