@@ -1,4 +1,4 @@
-// client.js produce|consume SERVERS TOPIC, with the lines that StockClientsTest describes.
+// client.js produce|consume SERVERS TOPIC, with the lines that StockClient describes.
 const { Kafka, logLevel } = require("kafkajs");
 
 const [role, servers, topic] = process.argv.slice(2);
@@ -22,7 +22,8 @@ async function produce() {
 }
 
 async function consume() {
-  const consumer = kafka.consumer({ groupId: topic });
+  // By default it retries a dead coordinator for over a minute before it asks for another.
+  const consumer = kafka.consumer({ groupId: topic, retry: { retries: 1 }, sessionTimeout: 6000, heartbeatInterval: 1000 });
   await consumer.subscribe({ topic, fromBeginning: true });
   await consumer.run({
     eachMessage: ({ partition, message }) => console.log(`${partition} ${message.offset} ${message.key} ${message.value}`),

@@ -1,4 +1,4 @@
-"""client.py produce|consume SERVERS TOPIC, with the lines that StockClientsTest describes."""
+"""client.py produce|consume SERVERS TOPIC, with the lines that StockClient describes."""
 import sys
 from confluent_kafka import Consumer, KafkaException, Producer
 

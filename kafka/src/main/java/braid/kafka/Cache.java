@@ -18,20 +18,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /**
  * The record batches that all consumers of this door share. Memory stays bounded however many are slow: the leading
  * windows divide one budget, and those that trail are small, limited in number, and take turns.
  */
 final class Cache {
-    static final long KEEP_MICROS = 5_000_000;
+    /** Outside the heap, whose limit is also the JVM's for that. It is taken only as far as consumers lag. */
+    private static final long BYTES = Math.min(1 << 30, Runtime.getRuntime().maxMemory() / 4);
 
-    private static final long LEADING_BYTES = 64 << 20;
-    private static final long MAX_WINDOW_BYTES = 8 << 20;
-    private static final long TRAILING_WINDOW_BYTES = 1 << 20;
+    private static final long LEADING_BYTES = BYTES / 4 * 3;
     private static final int MAX_TRAILING = 48;
     private static final long TURN_MICROS = 2_000_000;
-    private static final int READER_BYTES = 256 << 10;
+    private static final long UNUSED_MICROS = 1_000_000;
+    private static final int READER_BYTES = 1 << 20;
 
     private record Key(int feed, int stream) {}
 
@@ -68,8 +69,9 @@ final class Cache {
     }
 
     long budgetOf(Partition partition, Window window) {
-        long share = Math.min(MAX_WINDOW_BYTES, LEADING_BYTES / Math.max(1, partitions.size()));
-        return window == partition.leading() ? share : Math.min(share, TRAILING_WINDOW_BYTES);
+        return window == partition.leading()
+                ? LEADING_BYTES / Math.max(1, partitions.size())
+                : (BYTES - LEADING_BYTES) / MAX_TRAILING;
     }
 
     boolean hasRoomToTrail() {
@@ -113,15 +115,22 @@ final class Cache {
         });
     }
 
+    /** Makes room for those who were turned away: first from windows that are left, then from those that had a turn. */
     private void endTurns() {
-        long turnBegan = loop.nowMicros() - TURN_MICROS;
+        long now = loop.nowMicros();
+        closeTrailing(window -> window.usedAt() < now - UNUSED_MICROS);
+        closeTrailing(window -> window.servingSince() < now - TURN_MICROS);
+        turnedAway = 0;
+    }
+
+    private void closeTrailing(Predicate<Window> which) {
         for (Partition partition : partitions.values()) {
-            for (Window window : turnedAway > 0 ? partition.trailing() : List.<Window>of()) {
-                if (window.openedAt < turnBegan && turnedAway-- > 0) {
+            for (Window window : partition.trailing()) {
+                if (turnedAway > 0 && which.test(window)) {
+                    turnedAway--;
                     partition.close(window);
                 }
             }
         }
-        turnedAway = 0;
     }
 }

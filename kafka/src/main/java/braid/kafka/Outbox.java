@@ -13,15 +13,25 @@ import braid.protocol.KafkaProtocol;
 import braid.protocol.KafkaProtocol.Produce;
 import braid.protocol.KafkaProtocol.Produced;
 import braid.protocol.KafkaProtocol.ProducerBatch;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
-/** Takes the batches of all idempotent producers to their sections' intakes, in one request a tick for each. */
+/**
+ * Takes the batches of all idempotent producers to their sections' intakes, in one request a tick for each.
+ *
+ * <p>Under load it makes producers wait, and refuses only as a last resort. A refusal puts every later batch out of
+ * turn, and a producer then resends them one at a time, which is slower than the load that caused it.
+ */
 final class Outbox {
-    private static final long MAX_UNSAVED_BYTES = 64 << 20;
+    private static final long CROWDED_BYTES = 16 << 20;
+    private static final long MAX_UNSAVED_BYTES = 256 << 20;
+
+    /** With this much from each of a district's brokers, an intake still has room. */
+    private static final long SENT_BYTES = 2L * KafkaProtocol.PRODUCE_BYTES;
 
     /** Time enough to reach the intakes before they make their rounds. */
     private static final long LEAD_MICROS = 3_000;
@@ -32,10 +42,15 @@ final class Outbox {
         long bytes;
     }
 
+    private static final class Section {
+        final ArrayDeque<Load> unsent = new ArrayDeque<>();
+        long sentBytes;
+    }
+
     private final Loop loop;
     private final BraidClient client;
     private final Pacer pacer;
-    private final Map<Integer, Load> bySection = new TreeMap<>();
+    private final Map<Integer, Section> sections = new TreeMap<>();
     private long unsavedBytes;
 
     Outbox(Loop loop, BraidClient client) {
@@ -48,14 +63,11 @@ final class Outbox {
         if (unsavedBytes > MAX_UNSAVED_BYTES) {
             throw new BraidException(ErrorCode.OVERLOADED, "The Kafka door has too many unsaved writes.");
         }
-        Load load = bySection.get(section);
-        if (load == null || load.bytes + batch.weight() > KafkaProtocol.PRODUCE_BYTES) {
-            if (load != null) {
-                send(section, load);
-            }
-            load = new Load();
-            bySection.put(section, load);
+        ArrayDeque<Load> unsent = sections.computeIfAbsent(section, key -> new Section()).unsent;
+        if (unsent.isEmpty() || unsent.getLast().bytes + batch.weight() > KafkaProtocol.PRODUCE_BYTES) {
+            unsent.add(new Load());
         }
+        Load load = unsent.getLast();
         CompletableFuture<Void> result = new CompletableFuture<>();
         load.batches.add(batch);
         load.results.add(result);
@@ -66,16 +78,30 @@ final class Outbox {
         return result;
     }
 
-    private void flush() {
-        bySection.forEach(this::send);
-        bySection.clear();
+    /** Returns whether each producer should wait for its answers before more is taken from it. */
+    boolean isCrowded() {
+        return unsavedBytes > CROWDED_BYTES;
     }
 
-    private void send(int section, Load load) {
+    private void flush() {
+        sections.forEach((number, section) -> {
+            while (!section.unsent.isEmpty() && section.sentBytes + section.unsent.peek().bytes <= SENT_BYTES) {
+                send(number, section, section.unsent.remove());
+            }
+        });
+    }
+
+    private void send(int number, Section section, Load load) {
+        section.sentBytes += load.bytes;
         Futures.whenDone(
                 loop,
-                client.call(new Produce(section, load.batches))
-                        .whenComplete((produced, failure) -> unsavedBytes -= load.bytes),
+                client.call(new Produce(number, load.batches)).whenComplete((produced, failure) -> {
+                    section.sentBytes -= load.bytes;
+                    unsavedBytes -= load.bytes;
+                    if (!section.unsent.isEmpty()) {
+                        pacer.request();
+                    }
+                }),
                 produced -> answer(load, produced),
                 refusal -> load.results.forEach(result -> result.completeExceptionally(refusal)));
     }

@@ -78,7 +78,11 @@ final class Production {
             }
         }
         return Futures.all(handedOver)
-                .thenRun(call.connection()::letNextStart)
+                .thenRun(() -> {
+                    if (!call.caller().outbox.isCrowded()) {
+                        call.connection().letNextStart();
+                    }
+                })
                 .thenCompose(inOrder -> Futures.all(production.outcomes))
                 .thenApply(done -> production.reply);
     }

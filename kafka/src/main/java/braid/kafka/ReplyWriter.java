@@ -50,7 +50,7 @@ final class ReplyWriter extends ByteBufferAccessor {
         ByteBuf rest = channel.alloc().ioBuffer(length).writeBytes(buffer().array(), 0, length);
         for (Insert insert : inserts) {
             write(channel, rest.readRetainedSlice(insert.at - rest.readerIndex()));
-            insert.chunks.forEach(chunk -> write(channel, chunk.bytes().retainedDuplicate()));
+            insert.chunks.forEach(chunk -> write(channel, chunk.bytes.retainedDuplicate()));
         }
         write(channel, rest);
     }

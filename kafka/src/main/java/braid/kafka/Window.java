@@ -19,7 +19,10 @@ final class Window {
     /** A consumer that is no further ahead than this waits for the window, rather than opening another. */
     private static final int REACH_CHANGES = 2000;
 
-    final long openedAt;
+    /** How long a batch is kept after the last consumer took it. One that lags keeps all later ones too. */
+    private static final long KEEP_MICROS = 5_000_000;
+
+    private static final long READ_AHEAD_BYTES = 2 << 20;
 
     private final Cache cache;
     private final Partition partition;
@@ -38,6 +41,7 @@ final class Window {
 
     private long encodedBytes;
     private long usedAt;
+    private long servingSince = Long.MAX_VALUE;
     private long completeMillis;
     private @Nullable Reader reader;
     private @Nullable BraidException failure;
@@ -50,8 +54,7 @@ final class Window {
         this.start = offset;
         this.end = offset;
         this.wanted = offset;
-        this.openedAt = cache.loop.nowMicros();
-        this.usedAt = openedAt;
+        this.usedAt = cache.loop.nowMicros();
     }
 
     void open() {
@@ -64,6 +67,11 @@ final class Window {
 
     long usedAt() {
         return usedAt;
+    }
+
+    /** Returns when a consumer first got something, which may be long after the search for the start began. */
+    long servingSince() {
+        return servingSince;
     }
 
     /** Returns the time up to which the window is complete. */
@@ -97,24 +105,26 @@ final class Window {
             if (!into.offer(chunk, maxBytes, firstAnyway)) {
                 return;
             }
+            chunk.usedAt = usedAt;
+            servingSince = Math.min(servingSince, usedAt);
         }
         if (offset < end && (paused || failure != null)) {
             into.cutShort();
         }
     }
 
-    /** Drops the chunks that are old or over budget, except those that the fastest consumer has yet to take. */
+    /** Drops the chunks that are unused or over budget, except those that the fastest consumer has yet to take. */
     void trim() {
         long budget = cache.budgetOf(partition, this);
-        long madeSince = cache.loop.nowMicros() - Cache.KEEP_MICROS;
+        long usedSince = cache.loop.nowMicros() - KEEP_MICROS;
         while (!chunks.isEmpty() && chunks.firstKey() <= wanted) {
             Chunk oldest = chunks.firstEntry().getValue();
-            if (encodedBytes - oldest.bytesBefore() <= budget && oldest.madeAt() >= madeSince) {
+            if (encodedBytes - oldest.bytesBefore <= budget && oldest.usedAt >= usedSince) {
                 return;
             }
             chunks.pollFirstEntry();
-            start = oldest.end();
-            oldest.bytes().release();
+            start = oldest.end;
+            oldest.bytes.release();
         }
     }
 
@@ -123,7 +133,7 @@ final class Window {
         if (reader != null) {
             reader.close();
         }
-        chunks.values().forEach(chunk -> chunk.bytes().release());
+        chunks.values().forEach(chunk -> chunk.bytes.release());
         chunks.clear();
     }
 
@@ -163,8 +173,8 @@ final class Window {
 
     private @Nullable Batch poll(Reader from) {
         Map.Entry<Long, Chunk> untaken = chunks.higherEntry(wanted);
-        paused = untaken != null
-                && encodedBytes - untaken.getValue().bytesBefore() >= cache.budgetOf(partition, this) / 2;
+        long ahead = untaken == null ? 0 : encodedBytes - untaken.getValue().bytesBefore;
+        paused = ahead >= Math.min(READ_AHEAD_BYTES, cache.budgetOf(partition, this) / 2);
         return paused ? null : from.poll();
     }
 
@@ -179,8 +189,8 @@ final class Window {
             }
         }
         if (next > end) {
-            Chunk chunk = new Chunk(end, next, encodedBytes, cache.loop.nowMicros(), cache.encoder.finish());
-            chunks.put(chunk.end(), chunk);
+            Chunk chunk = new Chunk(next, encodedBytes, cache.encoder.finish(), cache.loop.nowMicros());
+            chunks.put(chunk.end, chunk);
             encodedBytes += chunk.size();
             end = next;
         }

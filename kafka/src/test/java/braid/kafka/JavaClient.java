@@ -13,7 +13,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 
-/** {@code produce|consume SERVERS TOPIC}, with the lines that {@link StockClientsTest} describes. */
+/** {@code produce|consume SERVERS TOPIC}, with the lines that {@link StockClient} describes. */
 public final class JavaClient {
     private JavaClient() {}
 

@@ -11,10 +11,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.TransactionalIdAuthorizationException;
@@ -86,6 +89,26 @@ class WritingTest {
         assertThat(cluster.readAll(table))
                 .map(record -> Integer.valueOf(record.value()))
                 .isEqualTo(IntStream.range(0, 1000).boxed().toList());
+    }
+
+    @Test
+    void burstBeyondEveryBufferIsSlowedAndNotRefused() {
+        cluster.createTable("burst", 1);
+        String value = "x".repeat(900_000);
+        List<KafkaProducer<String, String>> producers = IntStream.range(0, 20)
+                .mapToObj(i -> cluster.producer("client.id", "one-broker"))
+                .toList();
+        List<Future<RecordMetadata>> sent = new ArrayList<>();
+        for (int i = 0; i < 100; i++) {
+            sent.add(producers.get(i % 20).send(new ProducerRecord<>("burst", "k" + i, value)));
+        }
+        producers.forEach(KafkaProducer::flush);
+        assertThat(sent).allSatisfy(result -> assertThat(result).succeedsWithin(Duration.ZERO));
+        assertThat(producers.stream().flatMap(producer -> producer.metrics().values().stream()))
+                .filteredOn(metric -> metric.metricName().name().equals("record-retry-total"))
+                .isNotEmpty()
+                .allMatch(metric -> metric.metricValue().equals(0.0));
+        producers.forEach(KafkaProducer::close);
     }
 
     @Test
