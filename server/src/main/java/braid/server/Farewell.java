@@ -1,6 +1,7 @@
 package braid.server;
 
 import braid.host.Loop;
+import braid.host.real.RealHost;
 import braid.link.Futures;
 import braid.node.Node;
 import java.util.concurrent.CompletableFuture;
@@ -15,7 +16,8 @@ final class Farewell {
 
     private Farewell() {}
 
-    static void arrange(Node node, Loop loop, CompletableFuture<Void> failure) {
+    static void arrange(Node node, RealHost host, CompletableFuture<Void> failure) {
+        Loop loop = host.loop();
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
             CompletableFuture<Void> left = new CompletableFuture<>();
             loop.execute(() -> {
@@ -26,6 +28,8 @@ final class Farewell {
             CompletableFuture.anyOf(left, failure)
                     .exceptionally(reported -> null)
                     .join();
+            // An exiting JVM waits 0.3 s for threads in native code, and open sockets would hide that it has stopped.
+            host.close();
         }));
     }
 }

@@ -104,7 +104,7 @@ public final class Server implements AutoCloseable {
                 boolean switched = file.get(Settings.FAULT_SWITCH).orElse(false);
                 Node node = Node.start(switched ? FaultSwitch.fit(host) : host, config, protection.security());
                 ProcessCounters.addTo(node.context().counters());
-                Farewell.arrange(node, host.loop(), failure);
+                Farewell.arrange(node, host, failure);
                 started.complete(node);
             } catch (IOException e) {
                 host.loop().fail(e);
