@@ -11,8 +11,10 @@ import braid.protocol.WriteProtocol.Routes;
 import braid.shard.Shard;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -21,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class Districts {
     private static final int SHARDS = 96;
+    private static final int FEWEST_GATEWAYS = 3;
     private static final int BEAT_FAN_OUT = 4;
 
     private Districts() {}
@@ -45,9 +48,21 @@ public final class Districts {
         }
     }
 
-    /** Returns the replicas of a district's last shard: three nodes, in three zones. */
+    /**
+     * Returns followers of the district's last shards, which have time to spare. Each gateway costs a message a tick to
+     * every leader, so there are few; but more where there are more districts, since every writer talks to each.
+     */
     private static List<Integer> gateways(Catalog catalog, int district) {
-        return catalog.replicasOf(Math.min((district + 1) * SHARDS, catalog.shards()) - 1);
+        int wanted = FEWEST_GATEWAYS * (of(catalog.shards() - 1) + 1);
+        Set<Integer> nodes = new LinkedHashSet<>();
+        int end = Math.min((district + 1) * SHARDS, catalog.shards());
+        for (int shard = end - 1; shard >= district * SHARDS && nodes.size() < wanted; shard--) {
+            List<Integer> replicas = catalog.replicasOf(shard);
+            if (!replicas.isEmpty()) {
+                nodes.add(replicas.get(Math.min(1, replicas.size() - 1)));
+            }
+        }
+        return List.copyOf(nodes);
     }
 
     static Routes routes(NodeContext context) {
