@@ -26,6 +26,7 @@
         <module>bench-kafka</module>
         <module>cli</module>
         <module>examples</module>
+        <module>audit</module>
     </modules>
 
     <properties>

@@ -1,0 +1,53 @@
+package braid.audit.check;
+
+import braid.audit.record.Event;
+import braid.audit.record.Event.AfterRetention;
+import braid.audit.record.Event.Counters;
+import braid.audit.record.Event.Refused;
+import braid.audit.record.Event.Trouble;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Checks a record against every promise. */
+public final class Checker {
+    private Checker() {}
+
+    public static Verdict check(List<Event> events) {
+        History history = new History(events);
+        Verdict verdict = new Verdict();
+        new WriteCheck(history, verdict).run();
+        new ReadCheck(history, verdict).run();
+        new FreshnessCheck(history, verdict).run();
+        checkIdleness(history, verdict);
+        checkErrors(history, verdict);
+        return verdict;
+    }
+
+    private static void checkIdleness(History history, Verdict verdict) {
+        Map<Integer, Counters> firstQuiet = new HashMap<>();
+        for (Counters now : history.all(Counters.class)) {
+            verdict.expect(Promise.IDLE, now.emptyPartitionReads() == 0, now::toString);
+            Counters before = now.quiet() ? firstQuiet.putIfAbsent(now.node(), now) : null;
+            if (before != null) {
+                verdict.expect(
+                        Promise.IDLE,
+                        now.partitionReads() <= before.partitionReads(),
+                        () -> "reads went on with no writes: " + before + ", then " + now);
+            }
+        }
+    }
+
+    private static void checkErrors(History history, Verdict verdict) {
+        for (Refused refusal : history.all(Refused.class)) {
+            verdict.expect(
+                    Promise.RETRY_HINT, refusal.retryable() && refusal.retryAfterMillis() > 0, refusal::toString);
+        }
+        for (AfterRetention read : history.all(AfterRetention.class)) {
+            verdict.expect(Promise.EXPIRY, read.outcome().equals(read.expected()), read::toString);
+        }
+        history.all(Trouble.class).forEach(trouble -> verdict.expect(Promise.NO_TROUBLE, false, trouble::toString));
+        history.sent.forEach((id, write) -> verdict.expect(
+                Promise.NO_TROUBLE, history.acknowledged.containsKey(id), () -> "never acknowledged: " + write));
+    }
+}

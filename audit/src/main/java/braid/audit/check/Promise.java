@@ -1,0 +1,25 @@
+package braid.audit.check;
+
+/** What the audit checks. */
+public enum Promise {
+    SAVED_ONCE("An acknowledged write is saved once, as it was sent and acknowledged"),
+    ONE_STREAM("A saved change is in exactly one stream"),
+    KEY_ORDER("A key's changes come in commit order, also across hand-offs"),
+    NO_GAP("Followers and groups miss nothing, and repeat only where allowed"),
+    RESUME("A cursor or an offset resumes exactly, on any node"),
+    OFFSETS("Kafka offsets are dense and never change"),
+    LATEST("Latest misses no write sent after opening"),
+    UNTIL_NOW("Until-now has every write acknowledged before opening"),
+    FRESH("When healthy, a change is readable within 1 s"),
+    RETRY_HINT("A refusal carries a retry hint"),
+    IDLE("An idle partition is never read"),
+    EXPIRY("A read fails if, and only if, retention took a change after it"),
+    CURSORS("A cursor has 48 URL-safe characters, and sorts in stream order"),
+    NO_TROUBLE("No final error, endless wait or crashed node");
+
+    final String text;
+
+    Promise(String text) {
+        this.text = text;
+    }
+}

@@ -1,0 +1,106 @@
+package braid.audit.check;
+
+import braid.audit.check.History.Log;
+import braid.audit.record.Event;
+import braid.audit.record.Event.Acknowledged;
+import braid.audit.record.Event.Content;
+import braid.audit.record.Event.Got;
+import braid.audit.record.Event.Sent;
+import braid.audit.record.Event.Stream;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Checks the reference reads against what the writers sent and were told. */
+final class WriteCheck {
+    private final History history;
+    private final Verdict verdict;
+    private final Log whole;
+
+    WriteCheck(History history, Verdict verdict) {
+        this.history = history;
+        this.verdict = verdict;
+        this.whole = history.log(Stream.WHOLE);
+    }
+
+    void run() {
+        history.acknowledged.values().forEach(this::checkSaved);
+        checkNothingElseIsSaved();
+        checkCommitOrder();
+        checkOneStream(false);
+        checkOneStream(true);
+        verdict.note("%,d writes sent, %,d acknowledged, %,d saved"
+                .formatted(history.sent.size(), history.acknowledged.size(), whole.size()));
+    }
+
+    private void checkSaved(Acknowledged answer) {
+        int index = whole.indexOf(answer.id());
+        if (verdict.expect(Promise.SAVED_ONCE, index >= 0, () -> "lost: " + history.sent.get(answer.id()))
+                && answer.sequence() != Event.UNKNOWN) {
+            Got got = whole.changes.get(index);
+            verdict.expect(
+                    Promise.SAVED_ONCE,
+                    got.partition() == answer.partition() && got.sequence() == answer.sequence(),
+                    () -> answer + " is saved as " + got);
+        }
+    }
+
+    private void checkNothingElseIsSaved() {
+        Map<List<?>, Long> counts = new HashMap<>();
+        for (int index = 0; index < whole.size(); index++) {
+            Got got = whole.changes.get(index);
+            Content content = got.content();
+            Sent write = history.sent.get(content.id());
+            verdict.expect(
+                    Promise.SAVED_ONCE,
+                    write != null && write.content().equals(content),
+                    () -> got + " was sent as " + write);
+            verdict.expect(Promise.SAVED_ONCE, whole.indexOf(content.id()) == index, () -> "saved twice: " + write);
+            long count = counts.merge(List.of(content.table(), got.partition()), 1L, Long::sum);
+            verdict.expect(
+                    Promise.SAVED_ONCE,
+                    got.sequence() == count,
+                    () -> got + " is change " + count + " of its partition");
+        }
+    }
+
+    /** A write commits after its writer's earlier calls, and after every write acknowledged before it was sent. */
+    private void checkCommitOrder() {
+        Map<List<String>, Integer> lastOfWriter = new HashMap<>();
+        Map<List<String>, Sent> lastSent = new HashMap<>();
+        for (Got got : whole.changes) {
+            Sent write = history.sent.get(got.content().id());
+            if (write == null) {
+                continue;
+            }
+            Content content = write.content();
+            Integer previous = lastOfWriter.put(List.of(content.table(), content.key(), write.writer()), content.id());
+            verdict.expect(
+                    Promise.KEY_ORDER,
+                    previous == null || previous <= content.id(),
+                    () -> write + " is saved after its writer's later call " + previous);
+            Sent latest =
+                    lastSent.merge(List.of(content.table(), content.key()), write, (a, b) -> a.at() > b.at() ? a : b);
+            verdict.expect(
+                    Promise.KEY_ORDER,
+                    history.acknowledgedAt(content.id()) >= latest.at(),
+                    () -> write + " was acknowledged before " + latest + ", but is saved after it");
+        }
+    }
+
+    private void checkOneStream(boolean topic) {
+        Map<Integer, Integer> copies = new HashMap<>();
+        history.logs.forEach((stream, log) -> {
+            if (stream.topic() == topic && !stream.equals(Stream.WHOLE)) {
+                log.changes.forEach(got -> copies.merge(got.content().id(), 1, Integer::sum));
+            }
+        });
+        for (Got got : whole.changes) {
+            int count = copies.getOrDefault(got.content().id(), 0);
+            verdict.expect(
+                    Promise.ONE_STREAM,
+                    count == 1,
+                    () -> got.content() + " is " + count + " times in the " + (topic ? "topic" : "streams"));
+        }
+    }
+}

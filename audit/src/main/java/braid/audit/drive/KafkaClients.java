@@ -1,0 +1,156 @@
+package braid.audit.drive;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import braid.audit.drive.Scene.Write;
+import braid.audit.record.Event;
+import braid.audit.record.Event.Got;
+import braid.audit.record.Event.Role;
+import braid.audit.record.Event.Stream;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
+
+/** The stock Kafka client. Only its timeouts are changed, so that it gives up a silent node soon and a write never. */
+final class KafkaClients {
+    private final Scene scene;
+    /** For each partition, the offset that the follower has reached. */
+    private final AtomicLongArray ends = new AtomicLongArray(Scene.FIRST_STREAMS);
+
+    KafkaClients(Scene scene) {
+        this.scene = scene;
+    }
+
+    void write(String name, Random random) {
+        Map<String, Object> settings = settings(scene.kafkaServers(), name);
+        settings.put("delivery.timeout.ms", Integer.MAX_VALUE);
+        settings.put("max.block.ms", Integer.MAX_VALUE);
+        try (var producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
+            while (scene.writing) {
+                for (int i = random.nextInt(6); i > 0; i--) {
+                    Write write = scene.newWrite(name, scene.tables.get(random.nextInt(2)), random);
+                    var record = new ProducerRecord<>(write.table(), write.key(), write.value());
+                    record.headers()
+                            .add(Scene.ID_HEADER, Integer.toString(write.id()).getBytes(UTF_8));
+                    var unused = producer.send(record, (metadata, failure) -> {
+                        if (failure == null) {
+                            scene.acknowledged(write, Event.UNKNOWN, Event.UNKNOWN);
+                        } else {
+                            scene.trouble(name, "write " + write.id() + " failed: " + failure);
+                        }
+                    });
+                }
+                Scene.sleep(15);
+            }
+        }
+    }
+
+    void follow() {
+        String name = scene.open("kafka", Role.FOLLOWER);
+        try (var consumer = consumer(settings(scene.kafkaServers(), name))) {
+            List<TopicPartition> all = IntStream.range(0, Scene.FIRST_STREAMS)
+                    .mapToObj(number -> new TopicPartition(scene.feed, number))
+                    .toList();
+            consumer.assign(all);
+            consumer.seekToBeginning(all);
+            while (scene.reading) {
+                for (var record : consumer.poll(NativeClients.POLL)) {
+                    record(name, record);
+                    ends.set(record.partition(), record.offset() + 1);
+                }
+            }
+        }
+    }
+
+    /** Runs one member of a group after another. */
+    void work(String name, Random random) {
+        while (scene.reading) {
+            Map<String, Object> settings = settings(scene.kafkaServers(), name + random.nextInt(1000));
+            settings.put("group.id", scene.feed + "-" + name);
+            settings.put("auto.offset.reset", "earliest");
+            settings.put("auto.commit.interval.ms", 500);
+            settings.put("session.timeout.ms", 6_000);
+            settings.put("heartbeat.interval.ms", 500);
+            var consumer = consumer(settings);
+            consumer.subscribe(List.of(scene.feed));
+            long end = scene.now() + 10_000 + random.nextInt(20_000);
+            while (scene.reading && (scene.now() < end || !scene.writing)) {
+                consumer.poll(NativeClients.POLL).forEach(record -> record(name, record));
+            }
+            consumer.close(CloseOptions.timeout(Scene.TIMEOUT));
+        }
+    }
+
+    /** Reads a little, from an earlier offset or from the end. A new client id leads to another node. */
+    void sample(Random random) {
+        while (scene.writing) {
+            TopicPartition partition = new TopicPartition(scene.feed, random.nextInt(Scene.FIRST_STREAMS));
+            var consumer = consumer(settings(scene.anyNode(random).kafka(), "sample" + random.nextInt(1000)));
+            consumer.assign(List.of(partition));
+            boolean latest = random.nextInt(3) == 0;
+            long askedAt = scene.now();
+            try {
+                if (latest) {
+                    consumer.seekToEnd(List.of(partition));
+                } else {
+                    long end = ends.get(partition.partition());
+                    consumer.seek(partition, random.nextBoolean() ? end : random.nextLong(end + 1));
+                }
+                long from = consumer.position(partition, Scene.TIMEOUT);
+                String name = scene.openShort("kafka", askedAt, latest ? null : Long.toString(from));
+                consumer.poll(Duration.ofSeconds(1)).forEach(record -> record(name, record));
+            } catch (TimeoutException unreachable) {
+                // Waiting is an allowed answer in a failure.
+            } finally {
+                consumer.close(CloseOptions.timeout(Duration.ZERO));
+            }
+            Scene.sleep(200);
+        }
+    }
+
+    private void record(String reader, ConsumerRecord<String, String> record) {
+        scene.got(new Got(
+                scene.now(),
+                reader,
+                new Stream(true, record.partition()),
+                Scene.content(
+                        header(record, Scene.ID_HEADER), header(record, "braid.table"), record.key(), record.value()),
+                Integer.parseInt(header(record, "braid.partition")),
+                Long.parseLong(header(record, "braid.sequence")),
+                "",
+                record.offset()));
+    }
+
+    private static String header(ConsumerRecord<?, ?> record, String name) {
+        return new String(
+                requireNonNull(record.headers().lastHeader(name), name).value(), UTF_8);
+    }
+
+    static KafkaConsumer<String, String> consumer(Map<String, Object> settings) {
+        return new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer());
+    }
+
+    static Map<String, Object> settings(String servers, String id) {
+        int timeout = (int) Scene.TIMEOUT.toMillis();
+        return new HashMap<>(Map.of(
+                "bootstrap.servers", servers,
+                "client.id", id,
+                "request.timeout.ms", timeout,
+                "socket.connection.setup.timeout.ms", timeout,
+                "socket.connection.setup.timeout.max.ms", timeout));
+    }
+}

@@ -1,0 +1,95 @@
+package braid.audit.drive;
+
+import braid.audit.record.Event.Role;
+import braid.audit.record.Event.Stream;
+import braid.client.Batch;
+import braid.client.BraidClient;
+import braid.client.CursorStore;
+import braid.client.GroupOptions;
+import braid.client.GroupWorker;
+import braid.client.Start;
+import braid.model.BraidException;
+import braid.model.Cursor;
+import braid.model.ErrorCode;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Random;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A group whose workers keep joining, leaving and crashing. With its own cursors, this object is the database that
+ * saves each batch with its cursor, and the record is what that database has committed.
+ */
+final class NativeGroup implements CursorStore {
+    private final Scene scene;
+    private final boolean ownCursors;
+    private final String name;
+    private final Map<Integer, Long> epochs = new HashMap<>();
+    private final Map<Integer, Cursor> cursors = new HashMap<>();
+
+    NativeGroup(Scene scene, boolean ownCursors) {
+        this.scene = scene;
+        this.ownCursors = ownCursors;
+        this.name = ownCursors ? scene.open("own-cursors", Role.EXACT_GROUP) : scene.open("checkpoints", Role.GROUP);
+    }
+
+    /** Runs one worker after another. */
+    void work(Random random) {
+        GroupOptions shared = GroupOptions.of(scene.feed + "-" + name, scene.feed)
+                .startingAt(Start.earliest())
+                .sessionTimeout(Scene.TIMEOUT);
+        GroupOptions options = ownCursors ? shared.ownCursors(this) : shared;
+        while (scene.reading) {
+            BraidClient client = scene.connect();
+            GroupWorker worker = scene.retrying(name, () -> client.join(options));
+            long end = scene.now() + 5_000 + random.nextInt(20_000);
+            while (scene.reading && (scene.now() < end || !scene.writing)) {
+                Batch batch = worker.poll(NativeClients.POLL);
+                if (batch != null && save(batch) && ownCursors) {
+                    reportDone(worker, batch);
+                }
+            }
+            if (random.nextBoolean()) {
+                leave(client, worker);
+            }
+            client.abort();
+        }
+    }
+
+    @Override
+    public synchronized @Nullable Cursor gained(int stream, long epoch) {
+        epochs.merge(stream, epoch, Math::max);
+        return cursors.get(stream);
+    }
+
+    private synchronized boolean save(Batch batch) {
+        if (ownCursors && epochs.getOrDefault(batch.stream(), 0L) != batch.epoch()) {
+            return false;
+        }
+        NativeClients.recordChanges(scene, name, new Stream(false, batch.stream()), batch);
+        cursors.put(batch.stream(), batch.cursor());
+        return true;
+    }
+
+    private void reportDone(GroupWorker worker, Batch batch) {
+        try {
+            worker.done(batch.cursor());
+        } catch (BraidException refusal) {
+            recordUnlessFenced(refusal);
+        }
+    }
+
+    private void leave(BraidClient client, GroupWorker worker) {
+        try {
+            client.await(worker.leave());
+        } catch (BraidException refusal) {
+            recordUnlessFenced(refusal);
+        }
+    }
+
+    private void recordUnlessFenced(BraidException refusal) {
+        if (refusal.code() != ErrorCode.FENCED) {
+            scene.refused(name, refusal);
+        }
+    }
+}

@@ -1,0 +1,158 @@
+package braid.audit.drive;
+
+import braid.audit.record.Event.Role;
+import braid.audit.record.Event.Stream;
+import braid.audit.record.Recorder;
+import braid.client.Admin;
+import braid.client.BraidClient;
+import braid.local.ClusterPlan;
+import braid.local.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** One run: load while healthy, through faults and healthy again, then a quiet spell and the reference reads. */
+public final class Run {
+    private static final String MAIN = "main";
+    private static final String RETENTION = "retention";
+    private static final long HEALTHY_MILLIS = 13_000;
+    private static final long QUIET_MILLIS = 3_000;
+    private static final Duration PATIENCE = Duration.ofSeconds(60);
+    private static final int IDLE_PARTITIONS = 1_000_000;
+
+    private final Scene scene;
+    private final BraidClient client;
+    private final Operator operator;
+    private final NativeClients natives;
+    /** The threads that end when writing does. */
+    private final List<Thread> active = new ArrayList<>();
+
+    private Run(Recorder recorder, long seed, BraidClient client) {
+        this.client = client;
+        this.scene = new Scene(
+                recorder, seed, client.await(client.admin().awaitReady()).nodes());
+        this.operator = new Operator(scene);
+        this.natives = new NativeClients(scene);
+    }
+
+    /** Records a cluster of its own through every fault, and a second with a short retention. Both stay in the folder. */
+    public static void onLocalCluster(Path record, long seed, Path folder, int nodes) throws IOException {
+        ClusterPlan plan = ClusterPlan.of(nodes).withSettings(Map.of("testing.fault.switch", "true"));
+        try (LocalCluster cluster = LocalCluster.up(folder.resolve(MAIN), plan);
+                BraidClient client = connect(cluster.servers());
+                Recorder recorder = new Recorder(record)) {
+            Run run = new Run(recorder, seed, client);
+            run.start();
+            Scene.sleep(HEALTHY_MILLIS);
+            Thread retention = run.scene.spawn("retention", random -> {
+                ClusterPlan brief = ClusterPlan.of(3).withSettings(Retention.SETTINGS);
+                try (LocalCluster second = LocalCluster.up(folder.resolve(RETENTION), brief)) {
+                    new Retention(recorder, second).run();
+                }
+            });
+            run.awaitEnd(run.scene.spawn("faults", random -> new Faults(run.scene, cluster, random).run()), 10);
+            run.awaitEnd(retention, 1);
+            run.finish();
+        }
+    }
+
+    public static void deleteClusters(Path folder) {
+        LocalCluster.in(folder.resolve(MAIN)).delete();
+        LocalCluster.in(folder.resolve(RETENTION)).delete();
+    }
+
+    /** Records a running cluster, whose faults come from outside and must end within the given time. */
+    public static void onServers(Path record, long seed, String servers, Duration faults) throws IOException {
+        try (BraidClient client = connect(servers);
+                Recorder recorder = new Recorder(record)) {
+            Run run = new Run(recorder, seed, client);
+            run.start();
+            Scene.sleep(HEALTHY_MILLIS);
+            run.scene.step("ready for " + faults.toSeconds() + " s of faults");
+            Scene.sleep(faults.toMillis());
+            run.finish();
+        }
+    }
+
+    private static BraidClient connect(String servers) {
+        return BraidClient.builder().servers(servers).timeout(PATIENCE).build();
+    }
+
+    private void start() {
+        Admin admin = client.admin();
+        List<String> tables = new ArrayList<>(scene.tables);
+        tables.forEach(table -> client.await(admin.createTable(table, Scene.PARTITIONS)));
+        tables.add(client.await(admin.createTable(scene.feed + "-idle", IDLE_PARTITIONS))
+                .name());
+        client.await(admin.createFeed(scene.feed, tables, Scene.FIRST_STREAMS));
+        scene.step("writing to " + scene.feed + " on " + scene.nodes.size() + " nodes");
+
+        HttpClients http = new HttpClients(scene);
+        KafkaClients kafka = new KafkaClients(scene);
+        List<NativeGroup> groups = List.of(new NativeGroup(scene, false), new NativeGroup(scene, true));
+        String kafkaGroup = scene.open("kafka-group", Role.GROUP);
+        String httpGroup = scene.open("http-group", Role.EXACT_GROUP);
+        for (int i = 0; i < 2; i++) {
+            String suffix = "-" + i;
+            String table = scene.tables.get(i);
+            active.add(scene.spawn("native" + suffix, random -> natives.write("native" + suffix, random)));
+            active.add(scene.spawn("http" + suffix, random -> http.write("http" + suffix, table, random)));
+            active.add(scene.spawn("kafka" + suffix, random -> kafka.write("kafka" + suffix, random)));
+            active.add(scene.spawn("native-sample" + suffix, natives::sample));
+            active.add(scene.spawn("http-sample" + suffix, http::sample));
+            scene.spawn(kafkaGroup + suffix, random -> kafka.work(kafkaGroup, random));
+            scene.spawn("checkpoints" + suffix, groups.get(0)::work);
+            scene.spawn("own-cursors" + suffix, groups.get(1)::work);
+        }
+        for (int i = 0; i < Scene.MOST_STREAMS; i++) {
+            int stream = i;
+            scene.spawn(httpGroup + "-" + stream, random -> http.work(httpGroup, stream, random));
+        }
+        active.add(scene.spawn("kafka-sample", kafka::sample));
+        active.add(scene.spawn("reshape", operator::reshape));
+        scene.spawn("native-whole", natives::followWholeFeed);
+        scene.spawn("native-streams", natives::followStreams);
+        scene.spawn("http-whole", http::follow);
+        scene.spawn("kafka", random -> kafka.follow());
+        scene.spawn("health", random -> operator.watchHealth());
+        scene.nodes.forEach(node -> scene.spawn("counters", random -> operator.watchCounters(node.address())));
+    }
+
+    private void finish() {
+        awaitEnd(scene.spawn("healing", random -> client.await(client.admin().awaitReady())), 2);
+        scene.step("no more faults");
+        Scene.sleep(HEALTHY_MILLIS);
+        scene.writing = false;
+        Scene.await(PATIENCE, () -> scene.isAllAcknowledged() && active.stream().noneMatch(Thread::isAlive));
+        active.forEach(thread -> awaitEnd(thread, 0));
+        awaitEnd(scene.spawn("describe", random -> operator.describe(client)), 1);
+        // The checks report whatever is still missing after these waits.
+        Scene.await(PATIENCE, scene::isAllDelivered);
+        scene.step("quiet");
+        Scene.sleep(QUIET_MILLIS);
+        operator.quiet = true;
+        Scene.sleep(QUIET_MILLIS);
+        scene.reading = false;
+        Scene.sleep(1_000);
+        awaitEnd(scene.spawn("reference", random -> readReferences()), 3);
+    }
+
+    private void readReferences() {
+        natives.readReference(client, Stream.WHOLE);
+        for (int number = 0; number < scene.streamsEver.get(); number++) {
+            natives.readReference(client, new Stream(false, number));
+        }
+        for (int number = 0; number < Scene.FIRST_STREAMS; number++) {
+            natives.readReference(client, new Stream(true, number));
+        }
+    }
+
+    private void awaitEnd(Thread thread, int minutes) {
+        if (!Scene.await(Duration.ofMinutes(minutes), () -> !thread.isAlive())) {
+            scene.trouble(thread.getName(), "is stuck at " + List.of(thread.getStackTrace()));
+        }
+    }
+}

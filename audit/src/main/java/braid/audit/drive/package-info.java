@@ -1,0 +1,7 @@
+/**
+ * Clients and faults that make a record. They use Braid as its docs describe, and leave judging to the checks.
+ */
+@NullMarked
+package braid.audit.drive;
+
+import org.jspecify.annotations.NullMarked;

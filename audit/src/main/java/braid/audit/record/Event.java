@@ -1,0 +1,91 @@
+package braid.audit.record;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+
+/** One line of a record. All clients run in one process, so times are milliseconds on one steady clock. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "event")
+public sealed interface Event {
+    /** Stands for a number that this door does not give. */
+    int UNKNOWN = -1;
+
+    /**
+     * What a change says.
+     *
+     * @param id travels in a header, and rises with each writer's calls
+     * @param digest the value's checksum, or -1 for a delete
+     */
+    record Content(int id, String table, String key, long digest) {}
+
+    /** One stream of the feed, or of its first layout, which is the Kafka topic. */
+    record Stream(boolean topic, int number) {
+        public static final Stream WHOLE = new Stream(false, -1);
+
+        @Override
+        public String toString() {
+            return equals(WHOLE) ? "the whole feed" : (topic ? "topic partition " : "stream ") + number;
+        }
+    }
+
+    /** What a reader is owed. */
+    enum Role {
+        /** Reads everything after the run. It is checked against the writes, and all others against it. */
+        REFERENCE,
+        /** Gets every change once, and soon. */
+        FOLLOWER,
+        /** A group that gets every change once. */
+        EXACT_GROUP,
+        /** A group that gets every change, some of them again. */
+        GROUP,
+        /** Gets what follows a cursor or an offset, for a while. */
+        RESUMED,
+        /** Gets what is written after it has opened, for a while. */
+        LATEST;
+
+        public boolean getsEverything() {
+            return this != RESUMED && this != LATEST;
+        }
+    }
+
+    record Sent(long at, String writer, Content content) implements Event {}
+
+    record Acknowledged(long at, int id, int partition, long sequence) implements Event {}
+
+    /** A reader's start is fixed. {@code from} is the cursor or offset of one that resumes. */
+    record Opened(long at, long askedAt, String reader, Role role, String from) implements Event {}
+
+    /** A delivery. Kafka gives an offset and an empty cursor. */
+    record Got(
+            long at,
+            String reader,
+            Stream stream,
+            Content content,
+            int partition,
+            long sequence,
+            String cursor,
+            long offset)
+            implements Event {}
+
+    /** The cursor of a batch or a page, which follows all that the reader has got from the stream. */
+    record Reached(String reader, Stream stream, String cursor) implements Event {}
+
+    /** A read until now has ended. */
+    record Finished(String reader, Stream stream) implements Event {}
+
+    record Refused(long at, String client, String code, boolean retryable, long retryAfterMillis, String message)
+            implements Event {}
+
+    /** Something that no client should meet: a final error, an endless wait, or a node that stopped by itself. */
+    record Trouble(long at, String client, String message) implements Event {}
+
+    /** Whether the cluster said that it was healthy, while no fault of the audit's own was under way. */
+    record Health(long askedAt, long at, boolean healthy) implements Event {}
+
+    /** A fault or a move, for whoever reads the record. */
+    record Step(long at, String what) implements Event {}
+
+    /** A node's counters. They are {@code quiet} once nothing is written and every reader has caught up. */
+    record Counters(int node, boolean quiet, long partitionReads, long emptyPartitionReads) implements Event {}
+
+    /** The outcome of reading after retention has passed: an error's code, or the keys that came. */
+    record AfterRetention(String reader, String expected, String outcome) implements Event {}
+}

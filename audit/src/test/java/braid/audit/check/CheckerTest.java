@@ -1,0 +1,307 @@
+package braid.audit.check;
+
+import static braid.audit.record.Event.UNKNOWN;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.audit.record.Event;
+import braid.audit.record.Event.Acknowledged;
+import braid.audit.record.Event.AfterRetention;
+import braid.audit.record.Event.Content;
+import braid.audit.record.Event.Counters;
+import braid.audit.record.Event.Finished;
+import braid.audit.record.Event.Got;
+import braid.audit.record.Event.Health;
+import braid.audit.record.Event.Opened;
+import braid.audit.record.Event.Reached;
+import braid.audit.record.Event.Refused;
+import braid.audit.record.Event.Role;
+import braid.audit.record.Event.Sent;
+import braid.audit.record.Event.Stream;
+import braid.audit.record.Event.Trouble;
+import braid.audit.record.Recorder;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Plants faults in a sound record: four writes to one key, which moves to another stream after the second. */
+class CheckerTest {
+    private static final Stream GIVER = new Stream(false, 0);
+    private static final Stream GAINER = new Stream(false, 1);
+    private static final Stream TOPIC = new Stream(true, 0);
+
+    private final List<Event> events = new ArrayList<>();
+
+    @BeforeEach
+    void soundRecord() {
+        events.addAll(List.of(new Health(0, 0, true), new Health(20_000, 20_000, true)));
+        for (int id = 0; id < 4; id++) {
+            events.addAll(List.of(sent(id), acknowledged(id)));
+        }
+        read("whole", Role.REFERENCE, Stream.WHOLE, 0, 1, 2, 3);
+        read("gainer", Role.REFERENCE, GAINER, 2, 3);
+        read("giver", Role.REFERENCE, GIVER, 0, 1);
+        read("topic", Role.REFERENCE, TOPIC, 0, 1, 2, 3);
+        read("follower", Role.FOLLOWER, Stream.WHOLE, 0, 1, 2, 3);
+        read("group", Role.GROUP, GIVER, 0, 1, 0, 1);
+        deliver("group", GAINER, 2, 3);
+        events.add(new Opened(sent(2).at(), sent(2).at(), "latest", Role.LATEST, ""));
+        deliver("latest", Stream.WHOLE, 2, 3);
+        resume("resumed", Stream.WHOLE, cursor(1), 2, 3);
+        events.add(new Finished("resumed", Stream.WHOLE));
+        resume("kafka", TOPIC, "3");
+        events.add(byOffset("kafka", 3, 3));
+        events.add(new Refused(0, "writer", "UNAVAILABLE", true, 50, ""));
+        events.add(new Counters(0, true, 10, 0));
+        events.add(new AfterRetention("late", "CURSOR_EXPIRED", "CURSOR_EXPIRED"));
+    }
+
+    @Test
+    void aSoundRecordKeepsAndTestsEveryPromise(@TempDir Path folder) throws IOException {
+        Path file = folder.resolve("record.jsonl");
+        try (Recorder recorder = new Recorder(file)) {
+            events.forEach(recorder::add);
+        }
+        Verdict verdict = Checker.check(Recorder.read(file));
+        assertThat(verdict.broken()).as("%s", verdict).isEmpty();
+        assertThat(verdict.unchecked()).isEmpty();
+    }
+
+    @Test
+    void anEmptyRecordTestsNothing() {
+        assertThat(Checker.check(List.of()).unchecked()).containsExactly(Promise.values());
+    }
+
+    @Test
+    void aLostWrite() {
+        events.addAll(List.of(sent(4), acknowledged(4)));
+        assertBreaks(Promise.SAVED_ONCE);
+    }
+
+    @Test
+    void aRetrySavedTwice() {
+        events.add(new Got(0, "whole", Stream.WHOLE, content(3), 7, 5, cursor(4), UNKNOWN));
+        assertThat(Checker.check(events).broken()).contains(Promise.SAVED_ONCE);
+    }
+
+    @Test
+    void aValueThatWasNeverSent() {
+        replace(sent(1), new Sent(sent(1).at(), "writer", new Content(1, "table", "key", 99)));
+        assertBreaks(Promise.SAVED_ONCE);
+    }
+
+    @Test
+    void aWrongSequenceNumberInAnAcknowledgement() {
+        replace(acknowledged(1), new Acknowledged(acknowledged(1).at(), 1, 7, 3));
+        assertBreaks(Promise.SAVED_ONCE);
+    }
+
+    @Test
+    void aChangeInTwoStreams() {
+        deliver("giver", GIVER, 2);
+        assertBreaks(Promise.ONE_STREAM);
+    }
+
+    @Test
+    void aChangeInNoStream() {
+        events.removeIf(e -> e instanceof Got got && got.stream().equals(GAINER) && got.sequence() == 4);
+        assertBreaks(Promise.ONE_STREAM, Promise.NO_GAP);
+    }
+
+    @Test
+    void aWriteSavedAfterOneThatWasSentOnceItHadBeenAcknowledged() {
+        replace(sent(3), new Sent(0, "other", content(3)));
+        replace(acknowledged(3), new Acknowledged(1, 3, 7, 4));
+        assertBreaks(Promise.KEY_ORDER);
+    }
+
+    @Test
+    void aWritersCallsSavedInAnotherOrder() {
+        events.addAll(List.of(sent(-1), new Acknowledged(30_000, -1, 7, 5)));
+        events.add(new Got(0, "whole", Stream.WHOLE, content(-1), 7, 5, cursor(4), UNKNOWN));
+        assertThat(Checker.check(events).broken()).contains(Promise.KEY_ORDER);
+    }
+
+    @Test
+    void aGainingStreamThatDoesNotWaitAtAHandOff() {
+        read("hasty", Role.GROUP, GIVER, 0);
+        deliver("hasty", GAINER, 2, 3);
+        deliver("hasty", GIVER, 1);
+        assertBreaks(Promise.KEY_ORDER);
+    }
+
+    @Test
+    void aGroupThatSkips() {
+        read("skipping", Role.GROUP, Stream.WHOLE, 0, 2, 3);
+        assertBreaks(Promise.NO_GAP);
+    }
+
+    @Test
+    void aFollowerThatNeverGetsTheEnd() {
+        read("stuck", Role.FOLLOWER, Stream.WHOLE, 0, 1, 2);
+        assertBreaks(Promise.NO_GAP);
+    }
+
+    @Test
+    void aRepeatInAGroupWithItsOwnCursors() {
+        read("exact", Role.EXACT_GROUP, Stream.WHOLE, 0, 1, 1, 2, 3);
+        assertBreaks(Promise.NO_GAP);
+    }
+
+    @Test
+    void aDeliveryThatIsLaterTakenBack() {
+        deliver("follower", Stream.WHOLE, 4);
+        assertBreaks(Promise.NO_GAP);
+    }
+
+    @Test
+    void aResumeThatSkips() {
+        resume("again", Stream.WHOLE, cursor(0), 2);
+        assertBreaks(Promise.RESUME);
+    }
+
+    @Test
+    void aResumeThatRepeats() {
+        resume("again", Stream.WHOLE, cursor(1), 1, 2);
+        assertBreaks(Promise.RESUME);
+    }
+
+    @Test
+    void aBatchCursorThatIsAheadOfItsReader() {
+        resume("again", Stream.WHOLE, cursor(0), 1);
+        events.add(new Reached("again", Stream.WHOLE, cursor(2)));
+        assertBreaks(Promise.RESUME);
+    }
+
+    @Test
+    void anOffsetThatChanges() {
+        resume("again", TOPIC, "1");
+        events.add(byOffset("again", 1, 2));
+        assertBreaks(Promise.OFFSETS);
+    }
+
+    @Test
+    void latestMissesAWriteSentAfterOpening() {
+        events.add(new Opened(sent(2).at() - 1, 0, "late", Role.LATEST, ""));
+        deliver("late", Stream.WHOLE, 3);
+        assertBreaks(Promise.LATEST);
+    }
+
+    @Test
+    void untilNowEndsEarly() {
+        resume("again", Stream.WHOLE, cursor(1), 2);
+        events.add(new Finished("again", Stream.WHOLE));
+        assertBreaks(Promise.UNTIL_NOW);
+    }
+
+    @Test
+    void aSlowDeliveryCountsOnlyWhenHealthy() {
+        long late = acknowledged(3).at() + 1_001;
+        replace(
+                got("follower", Stream.WHOLE, 3),
+                new Got(late, "follower", Stream.WHOLE, content(3), 7, 4, cursor(3), UNKNOWN));
+        assertBreaks(Promise.FRESH);
+        events.add(1, new Health(late, late, false));
+        assertThat(Checker.check(events).broken()).isEmpty();
+    }
+
+    @Test
+    void aRefusalWithoutAHint() {
+        events.add(new Refused(0, "writer", "UNAVAILABLE", true, 0, ""));
+        assertBreaks(Promise.RETRY_HINT);
+    }
+
+    @Test
+    void anEmptyPartitionRead() {
+        events.add(new Counters(1, false, 10, 1));
+        assertBreaks(Promise.IDLE);
+    }
+
+    @Test
+    void readsWhileNothingIsWritten() {
+        events.add(new Counters(0, true, 11, 0));
+        assertBreaks(Promise.IDLE);
+    }
+
+    @Test
+    void aReadThatSkipsWhatExpired() {
+        events.add(new AfterRetention("late", "CURSOR_EXPIRED", "[third]"));
+        assertBreaks(Promise.EXPIRY);
+    }
+
+    @Test
+    void aLongCursor() {
+        events.add(new Reached("follower", Stream.WHOLE, cursor(3) + "0"));
+        assertBreaks(Promise.CURSORS);
+    }
+
+    @Test
+    void aCursorThatSortsTooEarly() {
+        events.add(new Reached("follower", Stream.WHOLE, "-".repeat(48)));
+        assertBreaks(Promise.CURSORS);
+    }
+
+    @Test
+    void aWriteThatIsNeverAnswered() {
+        events.add(sent(4));
+        assertBreaks(Promise.NO_TROUBLE);
+    }
+
+    @Test
+    void aFinalError() {
+        events.add(new Trouble(0, "follower", "INTERNAL"));
+        assertBreaks(Promise.NO_TROUBLE);
+    }
+
+    private void assertBreaks(Promise... promises) {
+        Verdict verdict = Checker.check(events);
+        assertThat(verdict.broken()).as("%s", verdict).containsExactlyInAnyOrder(promises);
+    }
+
+    private void replace(Event old, Event planted) {
+        events.set(events.indexOf(old), planted);
+    }
+
+    private void read(String reader, Role role, Stream stream, int... ids) {
+        events.add(new Opened(0, 0, reader, role, ""));
+        deliver(reader, stream, ids);
+    }
+
+    private void resume(String reader, Stream stream, String from, int... ids) {
+        events.add(new Opened(20_000, 20_000, reader, Role.RESUMED, from));
+        deliver(reader, stream, ids);
+    }
+
+    private void deliver(String reader, Stream stream, int... ids) {
+        Arrays.stream(ids).forEach(id -> events.add(got(reader, stream, id)));
+    }
+
+    private static Got got(String reader, Stream stream, int id) {
+        long at = acknowledged(id).at() + 10;
+        return new Got(at, reader, stream, content(id), 7, id + 1, cursor(id), UNKNOWN);
+    }
+
+    private static Got byOffset(String reader, int id, long offset) {
+        return new Got(0, reader, TOPIC, content(id), 7, id + 1, "", offset);
+    }
+
+    private static Sent sent(int id) {
+        return new Sent(10_000 + 100L * id, "writer", content(id));
+    }
+
+    private static Acknowledged acknowledged(int id) {
+        return new Acknowledged(sent(id).at() + 10, id, 7, id + 1);
+    }
+
+    private static Content content(int id) {
+        return new Content(id, "table", "key", id);
+    }
+
+    private static String cursor(int id) {
+        return "%048d".formatted(id);
+    }
+}
