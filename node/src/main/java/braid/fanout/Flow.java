@@ -35,6 +35,7 @@ final class Flow implements PageSource.Sink {
 
     private long takenAt;
     private boolean answered;
+    private boolean advanced;
     /** The weight of taken pages for which the source has not been released. */
     private int withheld;
 
@@ -58,6 +59,11 @@ final class Flow implements PageSource.Sink {
     /** Returns whether the source has accepted the start, so that an empty page would be a true answer. */
     boolean hasAnswered() {
         return answered;
+    }
+
+    /** Returns whether the stream has really come past a position, as it has not for a start in the future. */
+    boolean hasLeftBehind(Position position) {
+        return advanced && position.isBefore(ring.start());
     }
 
     List<Subscriber> subscribers() {
@@ -151,6 +157,7 @@ final class Flow implements PageSource.Sink {
     public void onPage(Page page) {
         answered = true;
         if (ring.head().isBefore(page.to())) {
+            advanced = true;
             ring.add(page, flows.now());
         } else {
             source.release(page.weight());

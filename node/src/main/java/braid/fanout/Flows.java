@@ -70,7 +70,7 @@ final class Flows {
         Flow best = null;
         boolean trailing = false;
         for (Flow flow : siblings) {
-            trailing |= position.isBefore(flow.ring.start());
+            trailing |= flow.hasLeftBehind(position);
             if (flow.ring.covers(position) && (best == null || best.ring.head().isBefore(flow.ring.head()))) {
                 best = flow;
             }
@@ -230,6 +230,6 @@ final class Flows {
     }
 
     private boolean isTrailing(Flow flow) {
-        return flow.siblings.stream().anyMatch(other -> flow.ring.head().isBefore(other.ring.start()));
+        return flow.siblings.stream().anyMatch(other -> other.hasLeftBehind(flow.ring.head()));
     }
 }
