@@ -9,6 +9,7 @@ import braid.bench.run.Run;
 import braid.bench.run.RunOptions;
 import braid.bench.workload.Workload;
 import braid.host.real.Address;
+import braid.host.tls.Credentials;
 import braid.local.ClusterPlan;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -53,6 +54,9 @@ final class BenchCommand extends BraidCommand {
     @Option(names = "--node-java", paramLabel = "OPTION", description = "An option for every local node's JVM.")
     List<String> javaOptions = new ArrayList<>();
 
+    @Option(names = "--secure", description = "Give the local cluster TLS and tokens.")
+    boolean secure;
+
     @Option(names = "--groups", description = "Read as groups even if no event moves partitions.")
     boolean groups;
 
@@ -87,14 +91,17 @@ final class BenchCommand extends BraidCommand {
         if (generators > 1 && (meetAt == null || givenServers().isEmpty())) {
             throw invalid("Several generators need --server, and --meet-at with an address of generator 0.");
         }
-        if (givenServers().isPresent() && (dir != null || keep || !settings.isEmpty() || !javaOptions.isEmpty())) {
-            throw invalid("--dir, --keep, --node-set and --node-java are for a local cluster, so not for --server.");
+        if (givenServers().isPresent()
+                && (dir != null || keep || secure || !settings.isEmpty() || !javaOptions.isEmpty())) {
+            throw invalid(
+                    "--dir, --keep, --secure, --node-set and --node-java are for a local cluster, so not for --server.");
         }
         return new Share(generator, generators);
     }
 
     private Report runLocally(Workload workload) throws IOException, InterruptedException {
-        try (LocalNodes nodes = new LocalNodes(workload, new LocalNodes.Options(dir, port, settings, javaOptions))) {
+        try (LocalNodes nodes =
+                new LocalNodes(workload, new LocalNodes.Options(dir, port, settings, javaOptions, secure))) {
             boolean passed = false;
             try {
                 Report report = conduct(workload, nodes.servers(), "", nodes, Crew.alone());
@@ -121,9 +128,9 @@ final class BenchCommand extends BraidCommand {
 
     private Report conduct(Workload workload, String servers, String prefix, @Nullable LocalNodes nodes, Crew crew)
             throws InterruptedException {
-        String token = variable("BRAID_TOKEN").orElse("");
-        var access = new BraidTarget.Access(servers, token, prefix, generators, threads, groups);
-        try (BraidTarget target = new BraidTarget(workload, access, nodes)) {
+        Credentials credentials = nodes == null ? credentials() : nodes.credentials();
+        var access = new BraidTarget.Access(servers, credentials.token(), prefix, generators, threads, groups);
+        try (BraidTarget target = new BraidTarget(workload, access, credentials.network(), nodes)) {
             return Run.conduct(workload, target, crew, run.observer(terminal().err()));
         }
     }

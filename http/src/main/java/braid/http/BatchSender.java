@@ -37,6 +37,7 @@ final class BatchSender {
     private final String gateway;
     private final Map<Key, CompletableFuture<Ack>> unanswered = new LinkedHashMap<>();
     private @Nullable Link link;
+    private boolean closed;
 
     BatchSender(Loop loop, Network network, String gateway, String token) {
         Dispatcher dispatcher = new Dispatcher();
@@ -56,7 +57,15 @@ final class BatchSender {
         return Futures.retrying(loop, forMicros, () -> attempt(batch));
     }
 
+    void close() {
+        closed = true;
+        links.close();
+    }
+
     private CompletableFuture<Ack> attempt(Batch batch) {
+        if (closed) {
+            return Futures.refused(ErrorCode.UNAUTHENTICATED, "The token is no longer accepted.");
+        }
         Key key = new Key(batch.shard(), batch.lane(), batch.number());
         Link through = link();
         if (unanswered.containsKey(key) || !through.isWritable()) {

@@ -32,6 +32,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -57,6 +58,7 @@ final class Exchange {
     private Map<String, List<String>> query = Map.of();
     private String path = "";
     private String name = "";
+    private Bearers.@Nullable Bearer bearer;
     private Step onWritable = () -> {};
     private boolean keepAlive;
     private boolean streaming;
@@ -78,7 +80,15 @@ final class Exchange {
     }
 
     BraidClient client() {
-        return site.client;
+        return bearer().client();
+    }
+
+    /** Returns whom the request acts as. A request without a token gets this far, for what needs none. */
+    Bearers.Bearer bearer() {
+        if (bearer == null) {
+            throw Bearers.noToken();
+        }
+        return bearer;
     }
 
     HttpMethod method() {
@@ -147,7 +157,7 @@ final class Exchange {
         if (streaming) {
             breakOff();
         } else {
-            Refusals.addRetryHint(headers, refusal);
+            Refusals.addHints(headers, refusal);
             reply(status, JSON, (Refusals.json(refusal) + "\n").getBytes(UTF_8));
         }
     }
@@ -221,8 +231,27 @@ final class Exchange {
             } catch (IllegalArgumentException e) {
                 throw invalid("The address has a % that two hexadecimal digits do not follow.");
             }
-            site.routes.dispatch(this);
+            if (site.bearers.isAnonymous(request)) {
+                site.routes.dispatch(this);
+            } else {
+                dispatchAsBearer();
+            }
         });
+    }
+
+    private void dispatchAsBearer() {
+        var visit = site.bearers.admit(request, this::fail);
+        onEnd(visit.leave());
+        Futures.whenDone(
+                site.loop,
+                visit.caller(),
+                accepted -> {
+                    bearer = accepted;
+                    if (!ended) {
+                        attempt(() -> site.routes.dispatch(this));
+                    }
+                },
+                this::fail);
     }
 
     void bind(String named, List<String> allowed) {

@@ -1,6 +1,7 @@
 package braid.http;
 
 import braid.host.Loop;
+import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.wire.ByteWriter;
@@ -114,9 +115,27 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         if (exchanges.size() >= PIPELINED) {
             throw new BraidException(ErrorCode.OVERLOADED, "A connection may have " + PIPELINED + " requests waiting.");
         }
-        if (HttpUtil.is100ContinueExpected(request) && exchanges.isEmpty()) {
-            channel.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+        if (HttpUtil.getContentLength(request, 0L) > 0 || HttpUtil.isTransferEncodingChunked(request)) {
+            checkTokenBeforeBody(request);
         }
+    }
+
+    /** Reads no further until the token has passed, so that strangers cannot use up the room for bodies. */
+    private void checkTokenBeforeBody(HttpRequest request) {
+        var visit = site.bearers.admit(request, revoked -> {});
+        channel.config().setAutoRead(visit.caller().isDone());
+        visit.caller().whenComplete((bearer, failure) -> {
+            visit.leave().run();
+            channel.config().setAutoRead(true);
+            if (!request.equals(head) || refused) {
+                return; // The whole of it came at once, and is answered like any other.
+            }
+            if (failure != null && Futures.cause(failure) instanceof BraidException refusal) {
+                refuseAndClose(refusal);
+            } else if (HttpUtil.is100ContinueExpected(request) && exchanges.isEmpty()) {
+                channel.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+            }
+        });
     }
 
     private void onContent(ByteBuf content) {

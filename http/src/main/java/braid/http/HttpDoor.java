@@ -1,6 +1,7 @@
 package braid.http;
 
 import braid.host.real.NettyLoop;
+import braid.host.real.NetworkOptions;
 import braid.host.real.Sockets;
 import braid.server.Door;
 import io.netty.bootstrap.ServerBootstrap;
@@ -26,7 +27,7 @@ public final class HttpDoor implements Door {
 
     @Override
     public Closeable open(Context context) {
-        NettyLoop loop = new NettyLoop("http", context::fail);
+        NettyLoop loop = new NettyLoop("http", context.protection().secure(NetworkOptions.DEFAULT), context::fail);
         ChannelFactory<ServerChannel> channels = Sockets::newServerChannel;
         ChannelFuture bound = new ServerBootstrap()
                 .group(loop.eventLoop())
@@ -44,6 +45,7 @@ public final class HttpDoor implements Door {
                         if (site == null) {
                             site = new Site(context, loop);
                         }
+                        context.protection().accept(channel, Bearers.NEEDS_TLS);
                         HttpConnection.serve(channel, site);
                     }
                 })

@@ -38,7 +38,10 @@ final class Refusals {
         return Json.write(Json.ErrorReply.of(refusal));
     }
 
-    static void addRetryHint(HttpHeaders headers, BraidException refusal) {
+    static void addHints(HttpHeaders headers, BraidException refusal) {
+        if (refusal.code() == ErrorCode.UNAUTHENTICATED) {
+            headers.set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+        }
         if (refusal.isRetryable()) {
             headers.setInt(HttpHeaderNames.RETRY_AFTER, Math.max(1, (refusal.retryAfterMillis() + 999) / 1000));
         }
@@ -49,7 +52,7 @@ final class Refusals {
         FullHttpResponse response = new DefaultFullHttpResponse(
                 HttpVersion.HTTP_1_1, statusOf(refusal.code()), Unpooled.copiedBuffer(json(refusal) + "\n", UTF_8));
         response.headers().set(HttpHeaderNames.CONTENT_TYPE, Exchange.JSON);
-        addRetryHint(response.headers(), refusal);
+        addHints(response.headers(), refusal);
         HttpUtil.setContentLength(response, response.content().readableBytes());
         HttpUtil.setKeepAlive(response, false);
         return response;

@@ -1,6 +1,5 @@
 package braid.http;
 
-import braid.client.BraidClient;
 import braid.host.real.NettyLoop;
 import braid.server.Door;
 import braid.server.Settings;
@@ -16,7 +15,7 @@ final class Site {
 
     final Door.Context context;
     final NettyLoop loop;
-    final BraidClient client;
+    final Bearers bearers;
     final Routes routes = new Routes();
     final OriginGuard origins;
     final Quota connections;
@@ -28,12 +27,7 @@ final class Site {
         this.loop = loop;
         this.origins = new OriginGuard(context);
         this.connections = new Quota(Settings.maxConnectionsIn(context.configuration()), "HTTP connections");
-        this.client = BraidClient.builder()
-                .servers(context.nodeAddress())
-                .timeout(PATIENCE)
-                .loop(loop, loop.network())
-                .build();
-
+        this.bearers = new Bearers(context, loop);
         routes.addResource("/v1/openapi.json", "openapi.json", Exchange.JSON);
         new WriteRoutes(this).addTo(routes);
         new ReadRoutes(this).addTo(routes);

@@ -28,11 +28,9 @@ final class WriteRoutes {
     private record NewWriter(String writer) {}
 
     private final Site site;
-    private final BatchSender sender;
 
     WriteRoutes(Site site) {
         this.site = site;
-        this.sender = new BatchSender(site.loop, site.loop.network(), site.context.nodeAddress(), "");
     }
 
     void addTo(Routes routes) {
@@ -93,7 +91,7 @@ final class WriteRoutes {
                             }
                             return new NumberedWrite(
                                             writer, number, feed.tables().get(0), changes)
-                                    .save(batch -> sender.save(batch, PATIENCE_MICROS));
+                                    .save(batch -> exchange.bearer().sender().save(batch, PATIENCE_MICROS));
                         },
                         site.loop);
     }

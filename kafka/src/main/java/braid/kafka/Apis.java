@@ -29,6 +29,8 @@ import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetDeleteRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.SaslAuthenticateRequestData;
+import org.apache.kafka.common.message.SaslHandshakeRequestData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -56,7 +58,11 @@ final class Apis {
 
     private final Map<ApiKeys, Api<?>> byKey = new EnumMap<>(ApiKeys.class);
 
-    Apis() {
+    Apis(boolean secured) {
+        if (secured) {
+            add(ApiKeys.SASL_HANDSHAKE, 0, 1, SaslHandshakeRequestData::new, Login::handshake);
+            add(ApiKeys.SASL_AUTHENTICATE, 0, 2, SaslAuthenticateRequestData::new, Login::authenticate);
+        }
         add(ApiKeys.API_VERSIONS, 0, 3, ApiVersionsRequestData::new, call -> completedFuture(versions()));
         add(ApiKeys.METADATA, 0, 9, MetadataRequestData::new, Topics::metadata);
         add(ApiKeys.LIST_OFFSETS, 1, 6, ListOffsetsRequestData::new, Topics::listOffsets);
@@ -86,6 +92,7 @@ final class Apis {
     /** Answers a request, or throws if the connection cannot go on. */
     CompletableFuture<? extends ApiMessage> answer(
             Broker broker, Connection connection, RequestHeader header, ByteBuffer body) {
+        connection.login.admit(header.apiKey());
         Api<?> api = byKey.get(header.apiKey());
         if (api != null && knows(header)) {
             return api.answer(broker, connection, header, body);

@@ -5,6 +5,7 @@ import braid.host.Loop;
 import braid.host.real.NettyLoop;
 import braid.link.Futures;
 import braid.model.BraidException;
+import braid.server.Callers;
 import braid.server.Door;
 import braid.server.Settings;
 import io.netty.channel.socket.SocketChannel;
@@ -12,6 +13,7 @@ import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** What all the connections of one door share. */
 final class Broker {
@@ -21,41 +23,36 @@ final class Broker {
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(8);
 
     final Loop loop;
-    final Apis apis = new Apis();
+    final Apis apis;
     final Decoder decoder = new Decoder();
     final Complaints complaints;
     final Directory directory;
     final Cache cache;
     final Coordinator coordinator;
 
-    private final Caller anyone;
+    final Callers<Caller> callers;
+    private final @Nullable Caller anyone;
     private final int maxConnections;
     private final Set<Connection> connections = new LinkedHashSet<>();
 
     Broker(Door.Context context, NettyLoop loop) {
-        BraidClient own = BraidClient.builder()
-                .servers(context.nodeAddress())
-                .timeout(CALL_TIMEOUT)
-                .refuseWhenFull()
-                .loop(loop, loop.network())
-                .build();
+        BraidClient own = connect(context, loop, context.protection().doorsToken());
+        boolean secured = context.protection().isOn();
+        this.apis = new Apis(secured);
         this.loop = loop;
         this.complaints = new Complaints(loop);
         this.directory = new Directory(loop, own, context.nodeId());
         this.cache = new Cache(loop, own, context.nodeAddress());
         this.coordinator = new Coordinator(loop, directory);
-        this.anyone = new Caller(loop, own);
+        this.callers =
+                new Callers<>(context, loop, (token, owner) -> new Caller(loop, connect(context, loop, token), owner));
+        this.anyone = secured ? null : new Caller(loop, own, "");
         this.maxConnections = Settings.maxConnectionsIn(context.configuration());
         loop.every(SWEEP_MICROS, this::sweep);
     }
 
-    /** Returns whom a connection acts as. This is the one place where an identity becomes a client. */
-    Caller callerOf(Connection connection) {
-        return anyone;
-    }
-
     void accept(SocketChannel channel) {
-        Connection connection = new Connection(this, channel);
+        Connection connection = new Connection(this, channel, new Login(anyone));
         connections.add(connection);
         if (connections.size() > maxConnections) {
             connection.drop("the door has " + maxConnections + " connections already");
@@ -64,6 +61,16 @@ final class Broker {
 
     void forget(Connection connection) {
         connections.remove(connection);
+    }
+
+    private static BraidClient connect(Door.Context context, NettyLoop loop, String token) {
+        return BraidClient.builder()
+                .servers(context.nodeAddress())
+                .token(token)
+                .timeout(CALL_TIMEOUT)
+                .refuseWhenFull()
+                .loop(loop, loop.network())
+                .build();
     }
 
     private void sweep() {

@@ -5,7 +5,7 @@ import org.apache.kafka.common.requests.RequestHeader;
 /** One request, and where it came from. */
 record Call<Q>(Broker broker, Connection connection, RequestHeader header, Q request) {
     Caller caller() {
-        return broker.callerOf(connection);
+        return connection.login.caller();
     }
 
     short version() {

@@ -8,12 +8,13 @@ import braid.model.Feed;
 import braid.protocol.KafkaProtocol.FindOffset;
 import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.KafkaProtocol.Offset;
+import braid.server.Callers;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** One identity's way into the cluster. Whatever a connection asks for, it asks through its caller. */
-final class Caller {
+final class Caller implements Callers.Caller {
     /** A feed may be dropped, and another made with its name. A table is for good. */
     private static final long FEED_MICROS = 1_000_000;
 
@@ -21,14 +22,21 @@ final class Caller {
 
     final BraidClient client;
     final Outbox outbox;
+    final String owner;
 
     private final Loop loop;
     private final Map<String, Known> topics = new HashMap<>();
 
-    Caller(Loop loop, BraidClient client) {
+    Caller(Loop loop, BraidClient client, String owner) {
+        this.owner = owner;
         this.loop = loop;
         this.client = client;
         this.outbox = new Outbox(loop, client);
+    }
+
+    @Override
+    public void close() {
+        client.abort();
     }
 
     static boolean isTopic(Feed feed) {

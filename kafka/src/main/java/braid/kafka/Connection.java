@@ -43,6 +43,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     final Claims claims = new Claims();
+    final Login login;
 
     /** The id with which a consumer was told to join its group, until it does. */
     String offeredMemberId = "";
@@ -56,10 +57,14 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     private long backlogBytes;
     private boolean advancing;
 
-    Connection(Broker broker, SocketChannel channel) {
+    Connection(Broker broker, SocketChannel channel, Login login) {
+        this.login = login;
         this.broker = broker;
         this.channel = channel;
         this.host = channel.remoteAddress().getHostString();
+        if (!login.isDone()) {
+            channel.pipeline().addLast(login.limit(this, broker.loop));
+        }
         channel.pipeline().addLast(new LengthFieldBasedFrameDecoder(REQUEST_BYTES, 0, 4, 0, 4), this);
     }
 
@@ -104,6 +109,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     @Override
     public void channelInactive(ChannelHandlerContext context) {
         broker.forget(this);
+        login.end();
         advance();
     }
 

@@ -12,9 +12,12 @@ import org.apache.kafka.common.protocol.Errors;
 
 /** The groups that this door coordinates. One is read when a request names it, and let go when it is empty or moves. */
 final class Coordinator {
+    /** Each owner has a group's memory to itself. Only the true owner's can be read from the cluster, or stored. */
+    private record Key(String owner, String name) {}
+
     private final Loop loop;
     private final Directory directory;
-    private final Map<String, StoredGroup> groups = new LinkedHashMap<>();
+    private final Map<Key, StoredGroup> groups = new LinkedHashMap<>();
 
     Coordinator(Loop loop, Directory directory) {
         this.loop = loop;
@@ -33,9 +36,9 @@ final class Coordinator {
     }
 
     void sweep() {
-        new LinkedHashMap<>(groups).forEach((name, stored) -> {
-            if (stored.hasFailed() || stored.isIdle() || !directory.coordinates(name)) {
-                groups.remove(name, stored);
+        new LinkedHashMap<>(groups).forEach((key, stored) -> {
+            if (stored.hasFailed() || stored.isIdle() || !directory.coordinates(key.name)) {
+                groups.remove(key, stored);
                 stored.close(elsewhere());
             } else {
                 stored.group.sweep();
@@ -44,7 +47,8 @@ final class Coordinator {
     }
 
     private CompletableFuture<StoredGroup> find(Caller caller, String name) {
-        StoredGroup known = groups.get(name);
+        Key key = new Key(caller.owner, name);
+        StoredGroup known = groups.get(key);
         if (known != null && !known.hasFailed() && !known.isIdle()) {
             return CompletableFuture.completedFuture(known);
         }
@@ -54,8 +58,8 @@ final class Coordinator {
                         ? caller.client.call(new ReadKafkaGroup(name))
                         : CompletableFuture.failedFuture(elsewhere()))
                 .thenApply(record -> groups.compute(
-                        name,
-                        (key, present) -> present != null && !present.hasFailed() && !present.isOlderThan(record)
+                        key,
+                        (same, present) -> present != null && !present.hasFailed() && !present.isOlderThan(record)
                                 ? present
                                 : new StoredGroup(loop, caller.client, name, record)));
     }

@@ -1,6 +1,7 @@
 package braid.kafka;
 
 import braid.host.real.NettyLoop;
+import braid.host.real.NetworkOptions;
 import braid.host.real.Sockets;
 import braid.server.Door;
 import io.netty.bootstrap.ServerBootstrap;
@@ -24,7 +25,8 @@ public final class KafkaDoor implements Door {
     @Override
     public Closeable open(Context context) {
         InetSocketAddress address = context.listen().resolve();
-        NettyLoop loop = new NettyLoop("braid-kafka", context::fail);
+        NettyLoop loop =
+                new NettyLoop("braid-kafka", context.protection().secure(NetworkOptions.DEFAULT), context::fail);
         ChannelFactory<ServerChannel> channels = Sockets::newServerChannel;
         ChannelFuture bound = new ServerBootstrap()
                 .group(loop.eventLoop())
@@ -39,6 +41,7 @@ public final class KafkaDoor implements Door {
                         if (broker == null) {
                             broker = new Broker(context, loop);
                         }
+                        context.protection().accept(channel, ""); // Kafka's protocol has no way to say why.
                         broker.accept(channel);
                     }
                 })

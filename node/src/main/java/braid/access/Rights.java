@@ -50,7 +50,7 @@ final class Rights {
         forAnyToken(GroupProtocol.ReadKafkaGroup.class, GroupProtocol.WriteKafkaGroup.class);
 
         onFeed(Level.READ, ReadProtocol.FindRelays.class, ReadProtocol.FindRelays::feed);
-        onFeed(Level.READ, ReadProtocol.Locate.class, ReadProtocol.Locate::feed);
+        onFeed(Level.SEE, ReadProtocol.Locate.class, ReadProtocol.Locate::feed);
         onFeed(Level.READ, ReadProtocol.Subscribe.class, asked -> asked.view().feed());
         onFeed(Level.READ, KafkaProtocol.FindOffset.class, KafkaProtocol.FindOffset::feed);
         onFeed(Level.READ, GroupProtocol.Join.class, GroupProtocol.Join::feed);

@@ -18,6 +18,7 @@ import braid.client.Saved;
 import braid.client.Writer;
 import braid.host.faults.FaultProtocol;
 import braid.host.real.NettyLoop;
+import braid.host.real.NetworkOptions;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -69,10 +70,15 @@ public final class BraidTarget implements Target {
 
     /** Makes the tables and the main feed. The caller keeps {@code local}, and closes it after this. */
     public BraidTarget(Workload workload, Access access, @Nullable LocalNodes local) {
+        this(workload, access, NetworkOptions.DEFAULT, local);
+    }
+
+    /** Does the same on a network that may have TLS. */
+    public BraidTarget(Workload workload, Access access, NetworkOptions network, @Nullable LocalNodes local) {
         this.workload = workload;
         this.access = access;
         this.local = local;
-        loops = new ClientLoops(workload, access.generators, access.liveThreads, bug::complete);
+        loops = new ClientLoops(workload, access.generators, access.liveThreads, network, bug::complete);
         client = connect(loops.control());
         admin = client.admin();
         nodeCalls = new NodeCalls(loops.control(), access.token);

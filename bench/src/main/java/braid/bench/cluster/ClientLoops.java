@@ -4,6 +4,7 @@ import braid.bench.system.Assignment;
 import braid.bench.workload.Workload;
 import braid.bench.workload.Workload.TeamSet;
 import braid.host.real.NettyLoop;
+import braid.host.real.NetworkOptions;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -16,6 +17,7 @@ final class ClientLoops implements AutoCloseable {
     private static final double WRITES_EACH = 40_000;
     private static final double DELIVERIES_EACH = 800_000;
 
+    private final NetworkOptions network;
     private final Consumer<Throwable> onFailure;
     private final Pool writers;
     private final Pool live;
@@ -23,7 +25,9 @@ final class ClientLoops implements AutoCloseable {
     private final Pool control = new Pool("control", 1);
 
     /** Sizes the pools for one of so many generators. A {@code liveThreads} of 0 is chosen by the rate. */
-    ClientLoops(Workload workload, int generators, int liveThreads, Consumer<Throwable> onFailure) {
+    ClientLoops(
+            Workload workload, int generators, int liveThreads, NetworkOptions network, Consumer<Throwable> onFailure) {
+        this.network = network;
         this.onFailure = onFailure;
         int cores = Runtime.getRuntime().availableProcessors();
         double writes = workload.peakRate() / generators;
@@ -74,7 +78,7 @@ final class ClientLoops implements AutoCloseable {
 
         synchronized NettyLoop loopOf(int user) {
             int place = places.computeIfAbsent(user, key -> places.size() % size);
-            return loops.computeIfAbsent(place, key -> new NettyLoop("bench-" + name, onFailure));
+            return loops.computeIfAbsent(place, key -> new NettyLoop("bench-" + name, network, onFailure));
         }
 
         synchronized void close() {

@@ -3,6 +3,7 @@ package braid.bench.cluster;
 import braid.bench.system.Processes;
 import braid.bench.workload.Event;
 import braid.bench.workload.Workload;
+import braid.host.tls.Credentials;
 import braid.local.ClusterPlan;
 import braid.local.Folders;
 import braid.local.LocalCluster;
@@ -36,8 +37,13 @@ public final class LocalNodes implements Processes, AutoCloseable {
      * @param folder null for a temporary one
      * @param settings lines of every node's configuration
      */
-    public record Options(@Nullable Path folder, int port, Map<String, String> settings, List<String> javaOptions) {
+    public record Options(
+            @Nullable Path folder, int port, Map<String, String> settings, List<String> javaOptions, boolean secured) {
         public static final Options DEFAULT = new Options(null, ClusterPlan.ANY_PORT, Map.of(), List.of());
+
+        public Options(@Nullable Path folder, int port, Map<String, String> settings, List<String> javaOptions) {
+            this(folder, port, settings, javaOptions, false);
+        }
     }
 
     public LocalNodes(Workload workload, Options options) throws IOException {
@@ -58,6 +64,7 @@ public final class LocalNodes implements Processes, AutoCloseable {
                     ClusterPlan.of(workload.nodes())
                             .withPort(options.port)
                             .withSettings(settings)
+                            .withSecurity(options.secured)
                             .withJavaOptions(options.javaOptions));
         } catch (RuntimeException e) {
             if (options.folder == null) {
@@ -75,6 +82,10 @@ public final class LocalNodes implements Processes, AutoCloseable {
 
     public String httpAddress(int node) {
         return cluster.httpAddress(node);
+    }
+
+    public Credentials credentials() {
+        return cluster.credentials();
     }
 
     /** Leaves the nodes' logs behind, and perhaps their data. Returns the folder that has them. */

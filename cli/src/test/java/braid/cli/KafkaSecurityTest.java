@@ -1,0 +1,149 @@
+package braid.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import braid.cli.SecuredCluster.Issued;
+import braid.host.tls.Secrets;
+import braid.model.Right;
+import braid.model.Right.Level;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.GroupAuthorizationException;
+import org.apache.kafka.common.errors.SaslAuthenticationException;
+import org.apache.kafka.common.errors.SslAuthenticationException;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class KafkaSecurityTest extends SecuredFixture {
+    @Test
+    void aClientThatDoesNotLogInIsDisconnected() throws IOException {
+        try (var consumer = consumer("", Map.of("security.protocol", "SSL"))) {
+            while (!Files.readString(cluster.nodes.log(1)).contains("has not logged in")) {
+                assertThatThrownBy(() -> consumer.listTopics(Duration.ofSeconds(1)))
+                        .isInstanceOf(TimeoutException.class);
+            }
+        }
+    }
+
+    @Test
+    void aWrongTokenOrAnotherClustersCertificateIsRefused() {
+        try (var consumer = consumer(Secrets.read(foreign.firstToken()), Map.of())) {
+            assertThatThrownBy(consumer::listTopics)
+                    .isInstanceOf(SaslAuthenticationException.class)
+                    .hasMessageContaining("not one of this cluster's");
+        }
+        try (var consumer =
+                consumer("", Map.of("ssl.truststore.location", foreign.ca().toString()))) {
+            assertThatThrownBy(consumer::listTopics).isInstanceOf(SslAuthenticationException.class);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aProducerWritesOnlyItsTables(boolean idempotent) throws Exception {
+        Issued key = cluster.token("shop", List.of(new Right(Level.WRITE, "orders"), new Right(Level.READ, "wages")));
+        Map<String, Object> settings = settings(key.secret(), Map.of("enable.idempotence", idempotent));
+        try (var producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
+            producer.send(new ProducerRecord<>("orders", "order-9", "placed")).get();
+            assertThatThrownBy(() -> producer.send(new ProducerRecord<>("wages", "july", "doubled"))
+                            .get())
+                    .hasCauseInstanceOf(TopicAuthorizationException.class);
+        }
+    }
+
+    @Test
+    void whatTheDoorHasCachedForOneTokenIsKeptFromAnother() {
+        List<TopicPartition> partitions;
+        try (var allowed = consumer(cluster.token(Level.READ, "wages").secret(), Map.of())) {
+            assertThat(allowed.listTopics()).containsOnlyKeys("wages");
+            partitions = allowed.partitionsFor("wages").stream()
+                    .map(partition -> new TopicPartition("wages", partition.partition()))
+                    .toList();
+            allowed.assign(partitions);
+            assertThat(firstValue(allowed)).isEqualTo("paid");
+        }
+        try (var writer = consumer(cluster.token(Level.WRITE, "wages").secret(), Map.of())) {
+            writer.assign(partitions);
+            partitions.forEach(partition -> writer.seek(partition, 0));
+            assertThatThrownBy(() -> firstValue(writer)).isInstanceOf(TopicAuthorizationException.class);
+        }
+    }
+
+    @Test
+    void aGroupWithMembersIsKeptFromAnotherOwner() {
+        Map<String, Object> group = Map.of("group.id", "index");
+        try (var owner = consumer(cluster.token(Level.READ, "changes").secret(), group);
+                var other = consumer(cluster.token(Level.READ, "changes").secret(), group)) {
+            owner.subscribe(List.of("changes"));
+            assertThat(firstValue(owner)).isEqualTo("placed");
+            owner.commitSync();
+            other.subscribe(List.of("changes"));
+            assertThatThrownBy(() -> firstValue(other)).isInstanceOf(GroupAuthorizationException.class);
+        }
+    }
+
+    @Test
+    void revokingEndsAConsumer() {
+        Issued key = cluster.token(Level.READ, "changes");
+        try (var consumer = consumer(key.secret(), Map.of())) {
+            consumer.assign(List.of(new TopicPartition("changes", 0), new TopicPartition("changes", 1)));
+            assertThat(firstValue(consumer)).isEqualTo("placed");
+            cluster.revoke(key);
+            assertThatThrownBy(() -> {
+                        while (true) {
+                            firstValue(consumer);
+                        }
+                    })
+                    .isInstanceOf(SaslAuthenticationException.class)
+                    .hasMessageContaining("revoked");
+        }
+    }
+
+    private static String firstValue(KafkaConsumer<String, String> consumer) {
+        ConsumerRecords<String, String> records;
+        do {
+            records = consumer.poll(Duration.ofMillis(100));
+        } while (records.isEmpty());
+        return records.iterator().next().value();
+    }
+
+    private KafkaConsumer<String, String> consumer(String token, Map<String, Object> more) {
+        Map<String, Object> settings = settings(token, more);
+        settings.put("auto.offset.reset", "earliest");
+        return new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer());
+    }
+
+    private Map<String, Object> settings(String token, Map<String, Object> more) {
+        Map<String, Object> settings = new HashMap<>(Map.of(
+                "bootstrap.servers",
+                cluster.nodes.kafkaAddress(1),
+                "security.protocol",
+                "SASL_SSL",
+                "ssl.truststore.type",
+                "PEM",
+                "ssl.truststore.location",
+                cluster.ca().toString(),
+                "sasl.mechanism",
+                "PLAIN",
+                "sasl.jaas.config",
+                "org.apache.kafka.common.security.plain.PlainLoginModule required username=\"any\" password=\"%s\";"
+                        .formatted(token.isEmpty() ? "none" : token)));
+        settings.putAll(more);
+        return settings;
+    }
+}

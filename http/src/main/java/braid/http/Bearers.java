@@ -1,0 +1,91 @@
+package braid.http;
+
+import braid.client.BraidClient;
+import braid.host.real.NettyLoop;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.server.Callers;
+import braid.server.Callers.Visit;
+import braid.server.Door;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Finds whom a request acts as, from its {@code Authorization} header. */
+final class Bearers {
+    static final String NEEDS_TLS = """
+            HTTP/1.1 400 Bad Request\r
+            Content-Type: text/plain\r
+            Connection: close\r
+            \r
+            This cluster needs TLS. Use https:// and its ca.pem.
+            """;
+
+    private static final String SCHEME = "Bearer ";
+
+    /** Load balancers ask these with no token. They tell nothing of tables, feeds or groups. */
+    private static final List<String> PROBES = List.of("/health", "/ready");
+
+    /** One token's way into the cluster. */
+    record Bearer(BraidClient client, BatchSender sender) implements Callers.Caller {
+        @Override
+        public void close() {
+            client.abort();
+            sender.close();
+        }
+    }
+
+    private final Door.Context context;
+    private final NettyLoop loop;
+    private final Callers<Bearer> callers;
+    private final Bearer own;
+
+    Bearers(Door.Context context, NettyLoop loop) {
+        this.context = context;
+        this.loop = loop;
+        this.callers = new Callers<>(context, loop, (token, owner) -> open(token));
+        this.own = open(context.protection().doorsToken());
+    }
+
+    static BraidException noToken() {
+        return new BraidException(
+                ErrorCode.UNAUTHENTICATED, "This cluster needs a token. Send it as 'Authorization: Bearer TOKEN'.");
+    }
+
+    /** Returns whether a request needs a token for anything of the cluster's, and names none. */
+    boolean isAnonymous(HttpRequest request) {
+        return needsToken(request) && !header(request).regionMatches(true, 0, SCHEME, 0, SCHEME.length());
+    }
+
+    Visit<Bearer> admit(HttpRequest request, Consumer<BraidException> onRevoked) {
+        if (!needsToken(request)) {
+            return new Visit<>(CompletableFuture.completedFuture(own), () -> {});
+        }
+        if (isAnonymous(request)) {
+            return new Visit<>(CompletableFuture.failedFuture(noToken()), () -> {});
+        }
+        return callers.admit(header(request).substring(SCHEME.length()).strip(), onRevoked);
+    }
+
+    private boolean needsToken(HttpRequest request) {
+        return context.protection().isOn()
+                && !(request.method().equals(HttpMethod.GET) && PROBES.contains(request.uri()));
+    }
+
+    private Bearer open(String token) {
+        BraidClient client = BraidClient.builder()
+                .servers(context.nodeAddress())
+                .token(token)
+                .timeout(Site.PATIENCE)
+                .loop(loop, loop.network())
+                .build();
+        return new Bearer(client, new BatchSender(loop, loop.network(), context.nodeAddress(), token));
+    }
+
+    private static String header(HttpRequest request) {
+        return request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
+    }
+}
