@@ -48,3 +48,13 @@ Eleven rules were removed one at a time. Ten made a test fail: one open proposal
 every fence, and above the last; an abort using up its number; fencing a revived stream; the two conditions for a first
 election; asking before dropping a replica; and the entry that proves a refresh. Founding after one founder's answer instead
 of all did not, since a first election needs every founder's vote anyway.
+
+## Rolling restarts
+
+Twelve nodes at 15,000 writes a second, on a shared machine, were each stopped with SIGTERM and started again. The longest
+wait was 578 ms, with a peak at the stop of most nodes that were in use.
+
+The first guess was that a cold process took its leaderships back too soon. Following for 5 s under load first changed
+nothing (590 ms, with the restarts further apart), and was dropped. The peaks match a silence at exit: a node's sockets stayed
+open for 392 to 463 ms after the signal, and for 111 to 133 ms if it closed its host before the JVM began to exit (three stops
+each). The one rolling restart with that change ran on an overloaded machine, and its waits say nothing.
