@@ -136,10 +136,10 @@ public final class Settings {
                     "%s must list %d different addresses, those of the first nodes in the order of their ids."
                             .formatted(FOUNDERS.name(), foundersOf(size)));
         }
-        int place = founders.indexOf(own);
-        if (place != (id < founders.size() ? id : -1)) {
+        // Later nodes may be listed too, in the places of founders that have retired.
+        if (id < founders.size() && !founders.get(id).equals(own)) {
             throw file.invalid("This is node %d at %s, but %s has node %d at %s. Correct one of them."
-                    .formatted(id, own, FOUNDERS.name(), place < 0 ? id : place, place < 0 ? founders.get(id) : own));
+                    .formatted(id, own, FOUNDERS.name(), id, founders.get(id)));
         }
     }
 

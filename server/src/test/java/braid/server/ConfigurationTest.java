@@ -63,6 +63,11 @@ final class ConfigurationTest {
     }
 
     @Test
+    void aLaterNodeMayStandInForARetiredFounder() throws IOException {
+        assertThat(config(LEAST.replace("id = 0", "id = 5")).founders()).containsExactly("127.0.0.1:7400");
+    }
+
+    @Test
     void aFileAsPeopleSaveItMeansTheSame() throws IOException {
         String untidy =
                 "\uFEFF# Node 0\r\n\r\n\tid=\u00A00  \r\ndata = \"d\" # here\r\n cluster.founders =127.0.0.1:7400";
