@@ -8,8 +8,8 @@ import braid.server.Callers;
 import braid.server.Callers.Visit;
 import braid.server.Door;
 import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -70,9 +70,12 @@ final class Bearers {
         return callers.admit(header(request).substring(SCHEME.length()).strip(), onRevoked);
     }
 
+    static boolean hasBody(HttpRequest request) {
+        return HttpUtil.getContentLength(request, 0L) > 0 || HttpUtil.isTransferEncodingChunked(request);
+    }
+
     private boolean needsToken(HttpRequest request) {
-        return context.protection().isOn()
-                && !(request.method().equals(HttpMethod.GET) && PROBES.contains(request.uri()));
+        return context.protection().isOn() && (!PROBES.contains(request.uri()) || hasBody(request));
     }
 
     private Bearer open(String token) {

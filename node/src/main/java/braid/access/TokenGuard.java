@@ -22,7 +22,9 @@ import braid.protocol.GroupProtocol.ToGroup;
 import braid.protocol.KafkaProtocol.Produce;
 import braid.protocol.ReadProtocol.Ended;
 import braid.protocol.ReadProtocol.Subscribe;
+import braid.protocol.SecurityProtocol.CreateToken;
 import braid.protocol.SecurityProtocol.Identity;
+import braid.protocol.SecurityProtocol.RevokeToken;
 import braid.protocol.SecurityProtocol.WhoAmI;
 import braid.protocol.WriteProtocol.Write;
 import braid.wire.Message;
@@ -112,6 +114,7 @@ final class TokenGuard implements Access {
         }
         Client client = clientOf(link);
         return rights.check(client.token, request)
+                .thenCompose(allowed -> confirm(link, request))
                 .thenCompose(allowed -> request instanceof Produce produce
                         ? client.writes.screen(produce, handler).thenApply(Message.class::cast)
                         : handler.apply(request).thenApply(reply -> visibleTo(client.token, reply)));
@@ -127,6 +130,13 @@ final class TokenGuard implements Access {
                 ? token.mayEverywhere(Level.SEE)
                 : (request instanceof SeekGroup || request instanceof DropGroup) && token.mayEverywhere(Level.ADMIN);
         return anyGroup ? "" : token.owner();
+    }
+
+    /** A revoked admin must not make itself a new token through a node whose copy of the catalog is behind. */
+    private CompletableFuture<?> confirm(Link link, Message request) {
+        return request instanceof CreateToken || request instanceof RevokeToken
+                ? context.catalog().refresh().thenApply(fresh -> clientOf(link))
+                : completedFuture(null);
     }
 
     private static Message visibleTo(Token token, Message reply) {

@@ -1,0 +1,115 @@
+package braid.access;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.client.BraidClient;
+import braid.config.NodeConfig;
+import braid.host.tls.Secrets;
+import braid.link.Futures;
+import braid.model.BraidException;
+import braid.model.Right;
+import braid.model.Right.Level;
+import braid.model.Token;
+import braid.node.Node;
+import braid.protocol.SecurityProtocol.WhoAmI;
+import braid.testing.SimHost;
+import braid.testing.World;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Tokens on node 3, which holds no replica of the catalog, while its copy is behind. */
+final class LaggingNodeTest {
+    private static final List<String> FOUNDERS = List.of("node0:1", "node1:1", "node2:1");
+    private static final List<Right> EVERYTHING = List.of(new Right(Level.ADMIN, "*"));
+
+    private final World world = new World(1);
+    private final String first = Secrets.newToken();
+    private final BraidClient admin = connect(0, first);
+
+    @BeforeEach
+    void start() throws IOException {
+        for (int node = 0; node < 4; node++) {
+            String address = "node" + node + ":1";
+            NodeConfig config = new NodeConfig(
+                    node,
+                    address,
+                    address,
+                    "",
+                    FOUNDERS,
+                    4,
+                    0,
+                    "",
+                    "",
+                    NodeConfig.Policy.DEFAULT,
+                    NodeConfig.Tuning.DEFAULT);
+            Node.start(world.host("node" + node), config, Security.of(Token.hashOf(first), "none"));
+        }
+        world.await(admin.admin().awaitReady());
+    }
+
+    @Test
+    void aKnownTokenWorksWhileTheCatalogIsOutOfReachAndANewOneIsNotCalledWrong() {
+        String known = create("known");
+        cutOff();
+        String fresh = create("fresh");
+        assertThat(outcome(connect(3, known).call(new WhoAmI()))).isEqualTo("OK");
+        assertThat(outcome(connect(3, fresh).call(new WhoAmI()))).isEqualTo("UNAVAILABLE");
+
+        world.network().heal();
+        assertThat(outcome(connect(3, fresh).call(new WhoAmI()))).isEqualTo("OK");
+    }
+
+    @Test
+    void aNodeThatMissedARevocationActsOnItWhenItIsBack() {
+        BraidClient leaver = connect(3, create("leaver"));
+        cutOff();
+        world.await(admin.tokens().revoke("leaver"));
+        assertThat(outcome(leaver.call(new WhoAmI()))).isEqualTo("OK");
+
+        world.network().heal();
+        world.runFor(Duration.ofSeconds(3));
+        assertThat(outcome(leaver.call(new WhoAmI()))).isEqualTo("UNAUTHENTICATED");
+    }
+
+    @Test
+    void aRevokedAdminMakesNoTokenThroughANodeThatHasNotHeard() {
+        BraidClient leaver = connect(3, create("leaver"));
+        cutOff();
+        world.await(admin.tokens().revoke("leaver"));
+        CompletableFuture<String> backDoor = leaver.tokens().create("back-door", "leaver", EVERYTHING);
+        world.runFor(Duration.ofSeconds(4));
+        world.network().heal();
+
+        assertThat(outcome(backDoor)).isEqualTo("UNAUTHENTICATED");
+        assertThat(world.await(admin.tokens().list())).extracting(Token::name).containsExactly("first", "leaver");
+    }
+
+    private String create(String name) {
+        String secret = world.await(admin.tokens().create(name, name, EVERYTHING));
+        world.runFor(Duration.ofSeconds(1));
+        return secret;
+    }
+
+    private void cutOff() {
+        List.of("node0", "node1", "node2").forEach(other -> world.network().cut("node3", other));
+    }
+
+    private BraidClient connect(int node, String token) {
+        SimHost host = world.host("client");
+        return BraidClient.builder()
+                .servers("node" + node + ":1")
+                .token(token)
+                .loop(host.loop(), host.network())
+                .build();
+    }
+
+    private String outcome(CompletableFuture<?> result) {
+        return world.await(result.handle((value, failure) -> failure == null
+                ? "OK"
+                : ((BraidException) Futures.cause(failure)).code().name()));
+    }
+}
