@@ -51,8 +51,8 @@ final class Broker {
         loop.every(SWEEP_MICROS, this::sweep);
     }
 
-    void accept(SocketChannel channel) {
-        Connection connection = new Connection(this, channel, new Login(anyone));
+    void accept(SocketChannel channel, String host) {
+        Connection connection = new Connection(this, channel, host, new Login(anyone));
         connections.add(connection);
         if (connections.size() > maxConnections) {
             connection.drop("the door has " + maxConnections + " connections already");

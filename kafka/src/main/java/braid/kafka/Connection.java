@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One client's connection. Requests take effect and are answered in the order in which they came. The next one starts
- * when the last is answered, or has said that its place in that order is safe.
+ * when the last is answered, or has said that its place in that order is safe. Netty calls its handlers on a socket
+ * thread, and they pass everything to the door's loop.
  */
 final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     private static final int REQUEST_BYTES = 8 << 20;
@@ -57,15 +58,17 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     private long backlogBytes;
     private boolean advancing;
 
-    Connection(Broker broker, SocketChannel channel, Login login) {
+    Connection(Broker broker, SocketChannel channel, String host, Login login) {
         this.login = login;
         this.broker = broker;
         this.channel = channel;
-        this.host = channel.remoteAddress().getHostString();
+        this.host = host;
         if (!login.isDone()) {
             channel.pipeline().addLast(login.limit(this, broker.loop));
         }
         channel.pipeline().addLast(new LengthFieldBasedFrameDecoder(REQUEST_BYTES, 0, 4, 0, 4), this);
+        channel.closeFuture().addListener(closed -> broker.loop.execute(this::onClosed));
+        channel.config().setAutoRead(true);
     }
 
     String host() {
@@ -87,30 +90,29 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         started.getLast().wantsReply = false;
     }
 
+    /** Any thread may call. */
     void drop(String why) {
         if (channel.isOpen()) {
-            broker.complaints.log(this, "was disconnected: " + why);
+            broker.loop.execute(() -> broker.complaints.log(this, "was disconnected: " + why));
             var unused = channel.close();
         }
     }
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
-        waiting.add(ByteBuffer.wrap(ByteBufUtil.getBytes(frame)));
-        backlogBytes += frame.readableBytes() + REQUEST_OVERHEAD_BYTES;
-        advance();
+        byte[] request = ByteBufUtil.getBytes(frame);
+        broker.loop.execute(() -> {
+            waiting.add(ByteBuffer.wrap(request));
+            backlogBytes += request.length + REQUEST_OVERHEAD_BYTES;
+            advance();
+        });
     }
 
     @Override
     public void channelWritabilityChanged(ChannelHandlerContext context) {
-        advance();
-    }
-
-    @Override
-    public void channelInactive(ChannelHandlerContext context) {
-        broker.forget(this);
-        login.end();
-        advance();
+        if (channel.isWritable()) {
+            broker.loop.execute(this::advance);
+        }
     }
 
     @Override
@@ -120,6 +122,12 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         } else {
             drop(cause.toString());
         }
+    }
+
+    private void onClosed() {
+        broker.forget(this);
+        login.end();
+        advance();
     }
 
     /** Requests that came before the end of the connection still count: with acks=0 a producer waits for nothing. */

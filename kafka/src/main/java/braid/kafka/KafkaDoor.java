@@ -9,14 +9,25 @@ import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannel;
+import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.socket.SocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.Closeable;
 import java.net.InetSocketAddress;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Listens for Kafka clients. Until the first one comes, it costs a sleeping thread and loads nothing of Kafka's. */
 public final class KafkaDoor implements Door {
+    /** Copying each batch to every consumer's socket is most of the work, and more than one thread can do. */
+    private static final int SOCKET_THREADS =
+            Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 4));
+
+    private static final WriteBufferWaterMark UNSENT_BYTES = new WriteBufferWaterMark(1 << 20, 2 << 20);
+
     @Override
     public String name() {
         return "kafka";
@@ -27,30 +38,39 @@ public final class KafkaDoor implements Door {
         InetSocketAddress address = context.listen().resolve();
         NettyLoop loop =
                 new NettyLoop("braid-kafka", context.protection().secure(NetworkOptions.DEFAULT), context::fail);
+        EventLoopGroup sockets = new MultiThreadIoEventLoopGroup(
+                SOCKET_THREADS, new DefaultThreadFactory("braid-kafka-sockets", true), Sockets.ioHandlers());
+        Runnable close = () -> {
+            loop.close();
+            var unused = sockets.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+        };
         ChannelFactory<ServerChannel> channels = Sockets::newServerChannel;
         ChannelFuture bound = new ServerBootstrap()
-                .group(loop.eventLoop())
+                .group(loop.eventLoop(), sockets)
                 .channelFactory(channels)
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .childOption(ChannelOption.TCP_NODELAY, true)
+                .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, UNSENT_BYTES)
+                .childOption(ChannelOption.AUTO_READ, false)
                 .childHandler(new ChannelInitializer<SocketChannel>() {
                     private @Nullable Broker broker;
 
                     @Override
                     protected void initChannel(SocketChannel channel) {
-                        if (broker == null) {
-                            broker = new Broker(context, loop);
-                        }
+                        String host = channel.remoteAddress().getHostString();
                         context.protection().accept(channel, ""); // Kafka's protocol has no way to say why.
-                        broker.accept(channel);
+                        loop.execute(() -> {
+                            broker = broker != null ? broker : new Broker(context, loop);
+                            broker.accept(channel, host);
+                        });
                     }
                 })
                 .bind(address)
                 .awaitUninterruptibly();
         if (!bound.isSuccess()) {
-            loop.close();
+            close.run();
             throw Sockets.cannotListen(context.listen(), bound.cause());
         }
-        return loop::close;
+        return close::run;
     }
 }

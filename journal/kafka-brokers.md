@@ -1,0 +1,35 @@
+# Where Kafka clients are sent
+
+Any node can serve any partition, so the leaders in a metadata answer are Braid's to choose. A request costs far more than
+its bytes, and every node that serves a partition must encode it.
+
+| Option | Requests a tick, for 240 consumers | Times a change is encoded |
+| --- | --- | --- |
+| A leader for each partition, spread over all nodes, as in Kafka | 1,920 | 1 |
+| Four fixed leaders for neighbouring partitions | 240 with the range assignor, 960 with round robin | 1 |
+| **One of four nodes for all of a client's partitions** | 240 | up to 4 |
+| One of all 48 nodes for each client | 240 | up to 48 |
+
+The counts are arithmetic. The second and third were built, and the second is in `experiments/kafka-fixed-leaders`. It has
+no usable timing, because correctness decided first.
+
+**kafkajs lost records with fixed leaders.** One of its sends goes to several brokers. If one dies, it retries only toward
+brokers that have not answered, so partitions that have moved to one that has are left out, and the send succeeds
+(`sendMessages.js` in 2.2.4). In the test with a killed node this showed as a reused sequence number. With one leader for
+all partitions a send is one request, and it fails or succeeds whole. Beyond 96 shards a topic spans districts, and a
+partition moves only within its own, so that still holds.
+
+The price, in CPU profiles at 150,000 changes a second on three nodes, was 0.25 cores for encoding everything three times
+with Kafka's record builder. Writing to the consumers' sockets took 0.9.
+
+## What went wrong on the way
+
+These runs shared the machine with other work, at a load average of 30 to 60 on 32 cores.
+
+- **A 64 MiB cache held 1.4 seconds** of a whole feed. Consumers that fell out of it each needed a window of their own,
+  and a window's turn could end before its search had found the start. The cache now grows while consumers lag, and a
+  turn begins with the first batch.
+- **One thread for the cache and the sockets** delivered 8 to 9 million records a second from three nodes, and so never
+  worked off its first backlog: the median wait stayed at 3.7 s. Sockets now have threads of their own.
+
+Batches are not compressed: kafkajs reads only gzip, and every consumer would pay to expand them.
