@@ -1,5 +1,5 @@
 # Example alert rules for Prometheus. They expect the nodes to be scraped under the job "braid".
-# Every node reports the metrics of the cluster and of its groups, hence the max and min.
+# Three nodes report the metrics of the cluster and of its groups, hence the max and min.
 # When one fires, run "braid doctor": it names the cause and the remedy.
 groups:
   - name: braid

@@ -29,7 +29,7 @@ public final class MonitorProtocol implements Vocabulary.Protocol {
      *
      * @param live the wait of changes that were saved while their reader was connected
      * @param catchUp the wait of the others
-     * @param cluster null if it could not be gathered in time
+     * @param cluster null on a node without a replica of the catalog, or if it could not be gathered in time
      */
     @Tag(258)
     public record Metrics(
@@ -46,7 +46,7 @@ public final class MonitorProtocol implements Vocabulary.Protocol {
     /** One replica. On a leader, {@code slowestFollowerEntries} is how much of the log that follower lacks. */
     public record ReplicaMetrics(int shard, boolean leads, boolean serves, long slowestFollowerEntries) {}
 
-    /** What every node's metrics say about the whole cluster. The shards include the catalog. Groups are null until measured. */
+    /** What the metrics say about the whole cluster. The shards include the catalog. Groups are null until measured. */
     @Tag(259)
     public record Summary(
             int nodes,

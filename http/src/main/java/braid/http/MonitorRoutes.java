@@ -4,14 +4,17 @@ import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 
 import braid.json.OverviewView;
+import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.protocol.MonitorProtocol.GetMetrics;
 import braid.protocol.MonitorProtocol.GetOverview;
-import braid.protocol.MonitorProtocol.GetReadiness;
 import braid.protocol.MonitorProtocol.Readiness;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 
 /** The page, the metrics, and the two probes of a load balancer or a supervisor. */
 final class MonitorRoutes {
@@ -55,11 +58,11 @@ final class MonitorRoutes {
 
     /** Any answer at all shows that the node's loop runs. */
     private void health(Exchange exchange) {
-        exchange.reply(OK, readiness(exchange).thenApply(any -> Map.of("alive", true)));
+        exchange.reply(OK, readiness().thenApply(any -> Map.of("alive", true)));
     }
 
     private void ready(Exchange exchange) {
-        exchange.reply(OK, readiness(exchange).thenApply(readiness -> {
+        exchange.reply(OK, readiness().thenApply(readiness -> {
             if (!readiness.reasons().isEmpty()) {
                 throw new BraidException(ErrorCode.UNAVAILABLE, String.join(" ", readiness.reasons()), RETRY_MILLIS);
             }
@@ -67,7 +70,15 @@ final class MonitorRoutes {
         }));
     }
 
-    private CompletableFuture<Readiness> readiness(Exchange exchange) {
-        return exchange.client().call(new GetReadiness(node));
+    private CompletableFuture<Readiness> readiness() {
+        return site.context
+                .readiness()
+                .get()
+                .orTimeout(Site.PATIENCE.toSeconds(), TimeUnit.SECONDS)
+                .exceptionally(failure -> {
+                    throw Futures.cause(failure) instanceof TimeoutException
+                            ? new BraidException(ErrorCode.UNAVAILABLE, "The node does not answer.", RETRY_MILLIS)
+                            : new CompletionException(failure);
+                });
     }
 }

@@ -73,11 +73,16 @@ export class PartitionMap {
 
   #paint(cell, colour, level) {
     const mix = (i) => IDLE[i] + (colour[i] - IDLE[i]) * level;
-    const pixel = 255 << 24 | mix(2) << 16 | mix(1) << 8 | mix(0);
+    this.#fill(cell, 0, this.pitch);
+    // A small cell takes its gap too while it is lit, or it would be hard to see.
+    this.#fill(cell, 255 << 24 | mix(2) << 16 | mix(1) << 8 | mix(0), level > 0.3 && this.pitch < 5 ? this.pitch : this.side);
+  }
+
+  #fill(cell, pixel, side) {
     const corner = (Math.floor(cell / this.columns) * this.image.width + cell % this.columns) * this.pitch;
-    for (let row = 0; row < this.side; row++) {
+    for (let row = 0; row < side; row++) {
       const start = corner + row * this.image.width;
-      this.pixels.fill(pixel, start, start + this.side);
+      this.pixels.fill(pixel, start, start + side);
     }
   }
 }

@@ -145,6 +145,7 @@ function showNodes({nodes}) {
     const [tone, state] = !node.up ? ["critical", "down"]
       : node.disk_full ? ["critical", "disk full"]
       : node.draining ? ["note", "draining"]
+      : node.leads === 0 ? ["good follows", "follows"]
       : ["good", number(node.rate)];
     const details = [
       node.address,

@@ -4,11 +4,13 @@ import braid.link.Futures;
 import braid.link.LinkProtocol.Failure;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.model.Stamps;
 import braid.monitor.ProbeProtocol.CountAll;
 import braid.monitor.ProbeProtocol.Outcome;
 import braid.peer.NodeContext;
 import braid.shard.ShardProtocol.Count;
 import braid.shard.ShardProtocol.Counted;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,18 +18,25 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the counts of one turn of the loop as one message for each leader, and equal counts once. Sixty groups of 32
  * streams need over ten thousand. It does not retry: the next round of measuring will.
+ *
+ * <p>A count at a closed stamp never changes, so it is handed on from round to round. Otherwise each group that has
+ * stopped would make every shard read its history again and again.
  */
 final class BatchedCounts {
     private final NodeContext context;
     private final Sighting sighting;
     private final Map<Integer, Map<Count, CompletableFuture<Counted>>> byNode = new TreeMap<>();
     private final Set<String> expiries = new HashSet<>();
+    private final Map<Count, Counted> settled = new HashMap<>();
+    private final Map<Count, Counted> settledBefore;
 
-    BatchedCounts(NodeContext context, Sighting sighting) {
+    BatchedCounts(NodeContext context, Sighting sighting, @Nullable BatchedCounts previous) {
+        this.settledBefore = previous == null ? new HashMap<>() : previous.settled;
         this.context = context;
         this.sighting = sighting;
     }
@@ -41,6 +50,11 @@ final class BatchedCounts {
         if (leader == null) {
             return CompletableFuture.failedFuture(noLeader(count.shard()));
         }
+        Counted known = settled.getOrDefault(count, settledBefore.get(count));
+        if (known != null && !mayBeTrimmed(count)) {
+            settled.put(count, known);
+            return CompletableFuture.completedFuture(known);
+        }
         if (byNode.isEmpty()) {
             context.loop().execute(this::flush);
         }
@@ -53,27 +67,38 @@ final class BatchedCounts {
         return expiries.contains(problem);
     }
 
+    /** Then the shard must be asked, since its refusal is how an expired group is found. */
+    private boolean mayBeTrimmed(Count count) {
+        Long kept = sighting.keptMillis(count.shard());
+        return kept == null || context.loop().wallMicros() / 1000 - Stamps.toMillis(count.stamp()) >= kept;
+    }
+
     private void flush() {
         Map<Integer, Map<Count, CompletableFuture<Counted>>> due = new TreeMap<>(byNode);
         byNode.clear();
         due.forEach((node, counts) -> {
+            List<Count> asked = List.copyOf(counts.keySet());
             List<CompletableFuture<Counted>> results = List.copyOf(counts.values());
             Futures.whenDone(
                     context.loop(),
-                    context.peers().call(node, new CountAll(List.copyOf(counts.keySet()))),
+                    context.peers().call(node, new CountAll(asked)),
                     all -> {
                         for (int i = 0; i < results.size(); i++) {
-                            settle(results.get(i), all.outcomes().get(i));
+                            settle(asked.get(i), results.get(i), all.outcomes().get(i));
                         }
                     },
                     refusal -> results.forEach(result -> result.completeExceptionally(refusal)));
         });
     }
 
-    private void settle(CompletableFuture<Counted> result, Outcome outcome) {
+    private void settle(Count count, CompletableFuture<Counted> result, Outcome outcome) {
         Failure failure = outcome.failure();
         if (failure == null) {
-            result.complete(new Counted(outcome.changes(), outcome.stamp()));
+            Counted counted = new Counted(outcome.changes(), outcome.stamp());
+            if (counted.stamp() == count.stamp()) {
+                settled.put(count, counted);
+            }
+            result.complete(counted);
             return;
         }
         if (failure.code() == ErrorCode.CURSOR_EXPIRED) {

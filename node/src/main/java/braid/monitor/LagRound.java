@@ -36,17 +36,17 @@ final class LagRound {
     private final List<Progress> measured = new ArrayList<>();
     private final Map<StreamOf, Long> keptMillis = new HashMap<>();
 
-    private LagRound(NodeContext context, Sighting sighting) {
+    private LagRound(NodeContext context, Sighting sighting, BatchedCounts counts) {
         this.context = context;
         this.sighting = sighting;
-        this.counts = new BatchedCounts(context, sighting);
+        this.counts = counts;
         this.probe = new GroupProbe(context, counts::count);
         this.names = sighting.groups();
     }
 
     /** Returns the groups by name. */
-    static CompletableFuture<List<Progress>> run(NodeContext context, Sighting sighting) {
-        return new LagRound(context, sighting).measureFrom(0);
+    static CompletableFuture<List<Progress>> run(NodeContext context, Sighting sighting, BatchedCounts counts) {
+        return new LagRound(context, sighting, counts).measureFrom(0);
     }
 
     private CompletableFuture<List<Progress>> measureFrom(int first) {

@@ -1,5 +1,6 @@
 package braid.monitor;
 
+import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.control.Control;
 import braid.link.Dispatcher;
@@ -46,13 +47,19 @@ public final class Monitor {
         this.overview = new Recent<>(context.loop(), () -> askReporter(new GetOverview(), reporter::overview));
     }
 
-    public static void start(NodeContext context, Shards shards, CatalogCopy catalog, Control control) {
-        new Monitor(context, shards, catalog, control).listen(context.dispatcher());
+    public static Monitor start(NodeContext context, Shards shards, CatalogCopy catalog, Control control) {
+        Monitor monitor = new Monitor(context, shards, catalog, control);
+        monitor.listen(context.dispatcher());
+        return monitor;
+    }
+
+    public CompletableFuture<Readiness> readiness() {
+        return readiness.within(REUSE_MICROS);
     }
 
     private void listen(Dispatcher dispatcher) {
         probe.start();
-        dispatcher.serve(GetReadiness.class, (link, get) -> on(get.node(), get, () -> readiness.within(REUSE_MICROS)));
+        dispatcher.serve(GetReadiness.class, (link, get) -> on(get.node(), get, this::readiness));
         dispatcher.serve(GetMetrics.class, (link, get) -> on(get.node(), get, this::metrics));
         dispatcher.serve(GetSummary.class, (link, get) -> reporter.summary());
         dispatcher.serve(
@@ -60,7 +67,11 @@ public final class Monitor {
         dispatcher.serve(Diagnose.class, (link, diagnose) -> reporter.diagnose());
     }
 
+    /** Only the catalog's three nodes repeat the cluster's figures. On all, they would be most of a scrape's cost. */
     private CompletableFuture<Metrics> metrics() {
+        if (!context.catalog().replicasOf(Catalog.SHARD).contains(context.self())) {
+            return probe.metrics(null);
+        }
         return summary.withinOrLast(REUSE_MICROS, SUMMARY_PATIENCE_MICROS)
                 .thenCompose(cluster -> probe.metrics(cluster.orElse(null)));
     }

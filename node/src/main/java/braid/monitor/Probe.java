@@ -30,6 +30,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Measures this node. What is counted for a shard is counted on its leader alone, so that sums over nodes are right. */
@@ -81,13 +82,21 @@ final class Probe {
                     counters,
                     context.counters().waits().live(),
                     context.counters().waits().catchUp(),
-                    shards.all().stream()
-                            .map(shard -> shards.replicas().status(shard.id()))
-                            .filter(Objects::nonNull)
-                            .map(Probe::metricsOf)
-                            .toList(),
+                    replicas().map(Probe::metricsOf).toList(),
                     cluster);
         });
+    }
+
+    private Stream<ReplicaStatus> replicas() {
+        return shards.all().stream()
+                .map(shard -> shards.replicas().status(shard.id()))
+                .filter(Objects::nonNull);
+    }
+
+    private static boolean isCalm(ReplicaStatus replica) {
+        return replica.trusted()
+                && replica.inTouch()
+                && replica.followers().stream().allMatch(follower -> follower.trusted() && follower.reachable());
     }
 
     private static ReplicaMetrics metricsOf(ReplicaStatus replica) {
@@ -115,6 +124,7 @@ final class Probe {
                 all.stream()
                         .mapToLong(shard -> shard.logs().history().bytesStored())
                         .sum(),
+                !shards.replicas().isDiskFull() && replicas().allMatch(Probe::isCalm),
                 led().stream()
                         .map(shard -> new Led(shard.id(), keptMillis(shard)))
                         .toList(),

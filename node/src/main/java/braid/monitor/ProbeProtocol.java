@@ -20,6 +20,7 @@ public final class ProbeProtocol implements Vocabulary.Protocol {
      * What one node sees.
      *
      * @param freeBytes -1 if its disk did not say
+     * @param calm its disk takes writes, and all its replicas and their followers are trusted and in touch
      * @param groups the names in all its replicas, so that a group is still listed while its shard has no leader
      * @param tables by cell, over the shards that it leads
      * @param feeds by stream, over the same
@@ -30,6 +31,7 @@ public final class ProbeProtocol implements Vocabulary.Protocol {
             long wallMillis,
             long freeBytes,
             long storedBytes,
+            boolean calm,
             List<Led> led,
             List<Integer> damagedShards,
             List<String> groups,

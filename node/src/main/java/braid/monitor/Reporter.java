@@ -41,12 +41,17 @@ final class Reporter {
     private final Recent<Sighting> sighting;
     private final Recent<List<Progress>> groups;
     private final Recent<Overview> overview;
+    private @Nullable BatchedCounts counts;
     private long streamsMeasured;
+
+    /** The last status, unless the catalog has changed since. */
+    private @Nullable ClusterStatus lastStatus;
 
     Reporter(NodeContext context, CatalogCopy catalog, Control control) {
         Loop loop = context.loop();
         this.context = context;
-        this.status = new Recent<>(loop, control::status);
+        this.status = new Recent<>(loop, () -> control.status().thenApply(fresh -> lastStatus = fresh));
+        catalog.onChange(() -> lastStatus = null);
         this.map = new Recent<>(loop, () -> Sighting.take(context, catalog, true));
         this.sighting = new Recent<>(loop, () -> Sighting.take(context, catalog, false));
         this.groups = new Recent<>(loop, this::measureGroups);
@@ -66,7 +71,8 @@ final class Reporter {
     }
 
     CompletableFuture<Summary> summary() {
-        return status.within(METRICS_AGE_MICROS)
+        return sighting.within(METRICS_AGE_MICROS)
+                .thenCompose(seen -> statusGiven(seen, METRICS_AGE_MICROS))
                 .thenCombine(
                         groups.withinOrLast(lagAge(METRICS_AGE_MICROS), METRICS_PATIENCE_MICROS), Reporter::summaryOf);
     }
@@ -90,27 +96,38 @@ final class Reporter {
 
     /** The map is live, so it does not wait for the slower parts. They show their last values meanwhile. */
     private CompletableFuture<Overview> gatherOverview() {
-        CompletableFuture<ClusterStatus> asking = status.withinOrLast(PAGE_AGE_MICROS, PAGE_PATIENCE_MICROS)
-                .thenCompose(last ->
-                        last.map(CompletableFuture::completedFuture).orElseGet(() -> status.within(PAGE_AGE_MICROS)));
         CompletableFuture<Optional<List<Progress>>> measuring =
                 groups.withinOrLast(lagAge(PAGE_AGE_MICROS), PAGE_PATIENCE_MICROS);
         return map.within(0)
-                .thenCompose(seen -> asking.thenCombine(
-                        measuring,
-                        (cluster, measured) -> new Overview(
-                                cluster,
-                                seen.loads(),
-                                seen.cellPartitions,
-                                seen.tables(),
-                                seen.feeds(),
-                                lagsOf(measured),
-                                examine(cluster, seen, measured.orElse(List.of())))));
+                .thenCompose(seen -> statusGiven(seen, PAGE_AGE_MICROS)
+                        .thenCombine(
+                                measuring,
+                                (cluster, measured) -> new Overview(
+                                        cluster,
+                                        seen.loads(),
+                                        seen.cellPartitions,
+                                        seen.tables(),
+                                        seen.feeds(),
+                                        lagsOf(measured),
+                                        examine(cluster, seen, measured.orElse(List.of())))));
+    }
+
+    /** A survey of all replicas costs more than all the rest, so a healthy one stands for as long as sightings agree. */
+    private CompletableFuture<ClusterStatus> statusGiven(Sighting seen, long maxAgeMicros) {
+        if (lastStatus != null && seen.confirms(lastStatus)) {
+            return CompletableFuture.completedFuture(lastStatus);
+        }
+        return status.withinOrLast(maxAgeMicros, PAGE_PATIENCE_MICROS)
+                .thenCompose(last ->
+                        last.map(CompletableFuture::completedFuture).orElseGet(() -> status.within(maxAgeMicros)));
     }
 
     private CompletableFuture<List<Progress>> measureGroups() {
         return sighting.within(0)
-                .thenCompose(seen -> LagRound.run(context, seen))
+                .thenCompose(seen -> {
+                    counts = new BatchedCounts(context, seen, counts);
+                    return LagRound.run(context, seen, counts);
+                })
                 .thenApply(measured -> {
                     streamsMeasured = measured.stream()
                             .mapToLong(group -> group.streams().size())

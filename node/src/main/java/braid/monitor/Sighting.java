@@ -1,5 +1,6 @@
 package braid.monitor;
 
+import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.catalog.Schema.Member;
 import braid.link.Futures;
@@ -9,6 +10,7 @@ import braid.monitor.ProbeProtocol.Look;
 import braid.monitor.ProbeProtocol.Seen;
 import braid.monitor.ProbeProtocol.Tally;
 import braid.peer.NodeContext;
+import braid.protocol.AdminProtocol.ClusterStatus;
 import braid.protocol.MonitorProtocol.FeedRates;
 import braid.protocol.MonitorProtocol.NodeLoad;
 import braid.protocol.MonitorProtocol.TableMap;
@@ -80,6 +82,16 @@ final class Sighting {
     @Nullable
     Long keptMillis(int shard) {
         return keptMillis.get(shard);
+    }
+
+    /** Returns whether a status was healthy, and nothing that was seen now says otherwise. */
+    boolean confirms(ClusterStatus status) {
+        return status.healthy()
+                && nodes.size() == status.nodes().size()
+                && nodes.stream().allMatch(Seen::calm)
+                && status.shards().stream()
+                        .filter(shard -> shard.shard() != Catalog.SHARD)
+                        .allMatch(shard -> Objects.equals(leaderOf(shard.shard()), shard.leader()));
     }
 
     List<String> groups() {

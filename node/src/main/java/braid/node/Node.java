@@ -42,6 +42,7 @@ public final class Node {
     private final NodeContext context;
     private final Shards shards;
     private final Control control;
+    private final Monitor monitor;
 
     private Node(Host host, NodeConfig config, @Nullable Security security) throws IOException {
         Loop loop = host.loop();
@@ -68,7 +69,7 @@ public final class Node {
         Groups.start(context, shards, access::ownerFor);
         control = Control.start(context, shards, catalog);
         access.manageWith(control.editor());
-        Monitor.start(context, shards, catalog, control);
+        monitor = Monitor.start(context, shards, catalog, control);
 
         Counters counters = context.counters();
         counters.add("links", links::count);
@@ -98,6 +99,10 @@ public final class Node {
 
     public Control control() {
         return control;
+    }
+
+    public Monitor monitor() {
+        return monitor;
     }
 
     public Shards shards() {

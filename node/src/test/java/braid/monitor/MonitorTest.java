@@ -113,6 +113,15 @@ final class MonitorTest {
     }
 
     @Test
+    void thePageNoticesAFaultThatChangesNoLeader() {
+        assertThat(ward.ask(new GetOverview()).findings()).isEmpty();
+        ward.world.network().cut("node1", "node2");
+        ward.runFor(5);
+
+        assertThat(ward.ask(new GetOverview()).findings()).isNotEmpty();
+    }
+
+    @Test
     void theWaitCountsEachDeliveryAndKeepsOldChangesApart() {
         ward.write(100);
         ward.runFor(5);

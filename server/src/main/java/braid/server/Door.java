@@ -1,8 +1,11 @@
 package braid.server;
 
 import braid.host.real.Address;
+import braid.protocol.MonitorProtocol.Readiness;
 import java.io.Closeable;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Another protocol that a node's process serves, on its own threads, as a user of the client library. A module lists
@@ -20,6 +23,7 @@ public interface Door {
      *
      * @param advertised the address that clients are told for this door
      * @param nodeAddress where the client library finds this node
+     * @param readiness asks this node, from any thread and with no token, whether it has caught up
      * @param onFailure stops the process
      */
     record Context(
@@ -29,6 +33,7 @@ public interface Door {
             String nodeAddress,
             Configuration configuration,
             Protection protection,
+            Supplier<CompletableFuture<Readiness>> readiness,
             Consumer<Throwable> onFailure) {
         /** Reports a bug. */
         public void fail(Throwable cause) {

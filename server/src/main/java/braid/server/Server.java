@@ -7,7 +7,9 @@ import braid.host.real.NetworkOptions;
 import braid.host.real.RealHost;
 import braid.link.Futures;
 import braid.model.BraidException;
+import braid.monitor.Monitor;
 import braid.node.Node;
+import braid.protocol.MonitorProtocol.Readiness;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -70,8 +72,7 @@ public final class Server implements AutoCloseable {
     public static Server start(Configuration file) {
         Server server = new Server(file);
         try {
-            server.startNode();
-            server.openDoors();
+            server.openDoors(server.startNode());
         } catch (RuntimeException e) {
             server.close();
             throw e;
@@ -97,7 +98,7 @@ public final class Server implements AutoCloseable {
         }
     }
 
-    private void startNode() {
+    private Node startNode() {
         CompletableFuture<Node> started = new CompletableFuture<>();
         host.loop().execute(() -> {
             try {
@@ -111,9 +112,10 @@ public final class Server implements AutoCloseable {
             }
         });
         CompletableFuture.anyOf(started, failure).join();
+        return started.join();
     }
 
-    private void openDoors() {
+    private void openDoors(Node node) {
         Address listen = Settings.listenIn(file);
         String own = (listen.isWildcard() ? new Address("127.0.0.1", listen.port()) : listen).toString();
         for (Door door : ServiceLoader.load(Door.class, Door.class.getClassLoader())) {
@@ -128,9 +130,14 @@ public final class Server implements AutoCloseable {
                         own,
                         file,
                         protection,
+                        () -> readinessOf(node),
                         failure::completeExceptionally)));
             }
         }
+    }
+
+    private CompletableFuture<Readiness> readinessOf(Node node) {
+        return CompletableFuture.completedFuture(node.monitor()).thenComposeAsync(Monitor::readiness, host.loop());
     }
 
     private static void haltAtEndOfInput() {
