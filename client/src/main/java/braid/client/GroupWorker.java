@@ -42,12 +42,10 @@ public final class GroupWorker implements Source {
 
     static CompletableFuture<GroupWorker> join(LoopGate gate, Switchboard switchboard, GroupOptions options) {
         Opener opener = new Opener(gate, switchboard, options.reading);
-        return opener.describe().thenCompose(described -> {
-            options.choice.streams().forEach(stream -> opener.checkExists(described.feed(), stream));
-            return opener.openIntake(described.feed(), List.of())
-                    .thenCompose(intake ->
-                            new GroupWorker(gate, switchboard.nodes, options, intake).enter(opener, described));
-        });
+        return opener.describe(options.choice.streams())
+                .thenCompose(described -> opener.openIntake(described.feed(), List.of())
+                        .thenCompose(intake ->
+                                new GroupWorker(gate, switchboard.nodes, options, intake).enter(opener, described)));
     }
 
     @Override

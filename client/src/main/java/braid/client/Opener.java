@@ -1,5 +1,6 @@
 package braid.client;
 
+import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
@@ -29,17 +30,26 @@ final class Opener {
 
     CompletableFuture<Reader> openReader() {
         List<Integer> streams = options.selection();
-        return describe().thenCompose(described -> {
+        return describe(streams).thenCompose(described -> {
             Feed feed = described.feed();
             options.start.cursors.forEach(cursor -> checkCursor(cursor, feed, streams));
-            streams.forEach(stream -> checkExists(feed, stream));
+
             return cursors(described, streams)
                     .thenCompose(cursors -> openIntake(feed, streams).thenApply(intake -> new Reader(intake, cursors)));
         });
     }
 
-    CompletableFuture<Described> describe() {
-        return switchboard.nodes.call(new Describe(options.feed), options.via);
+    /** Describes the feed, and refuses unless it has these streams. */
+    CompletableFuture<Described> describe(List<Integer> streams) {
+        return switchboard.nodes.call(new Describe(options.feed), options.via).thenCompose(described -> {
+            Feed feed = described.feed();
+            for (int stream : streams) {
+                if (!new View(feed.id(), feed.identity(), stream, options.firstLayout).existsIn(feed)) {
+                    return confirmExists(feed, stream).thenCompose(exists -> describe(streams));
+                }
+            }
+            return CompletableFuture.completedFuture(described);
+        });
     }
 
     /** Returns the stamp at which these streams start, or with none named, all. */
@@ -83,17 +93,26 @@ final class Opener {
         }
     }
 
-    void checkExists(Feed feed, int stream) {
-        if (new View(feed.id(), feed.identity(), stream, options.firstLayout).existsIn(feed)) {
-            return;
+    /** A node that is cut off describes a feed as it last knew it, but never locates by that what a resize may have made. */
+    private CompletableFuture<Located> confirmExists(Feed feed, int stream) {
+        if (stream < 0 || options.firstLayout) {
+            throw missing(feed, stream);
         }
+        return locate(feed, List.of(stream), Edge.EARLIEST)
+                .exceptionallyCompose(error -> CompletableFuture.failedFuture(
+                        Futures.cause(error) instanceof BraidException no && no.code() == ErrorCode.NOT_FOUND
+                                ? missing(feed, stream)
+                                : error));
+    }
+
+    private BraidException missing(Feed feed, int stream) {
         int streams = options.firstLayout ? feed.layouts().get(0).streams() : feed.streams();
         String remedy = stream >= 0
                 ? "Its streams are 0 to " + (streams - 1) + "."
                 : feed.isTable()
                         ? "Its partitions are 0 to " + (feed.tables().get(0).partitions() - 1) + "."
                         : "Read the partition from its table.";
-        throw new BraidException(
+        return new BraidException(
                 ErrorCode.NOT_FOUND, "'%s' has no %s. %s".formatted(feed.name(), nameOf(stream), remedy));
     }
 

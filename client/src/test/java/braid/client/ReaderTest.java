@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.link.Dispatcher;
+import braid.link.Futures;
 import braid.link.Link;
 import braid.link.LinkProtocol.Failure;
 import braid.model.BraidException;
@@ -309,12 +310,19 @@ class ReaderTest {
                         completedFuture(new Relays(List.of(new Relay(find.streams(), List.of("b:1", "c:1", "a:1"))))));
         dispatcher.serve(
                 Locate.class,
-                (link, locate) -> completedFuture(new Located(
-                        switch (locate.edge()) {
-                            case EARLIEST -> 0;
-                            case LATEST -> LATEST;
-                        },
-                        0)));
+                (link, locate) -> locate.streams().stream()
+                                .anyMatch(stream -> stream
+                                        >= (locate.feed() == ScriptedCluster.ORDERS.id()
+                                                        ? ScriptedCluster.ORDERS
+                                                        : ScriptedCluster.CHANGES)
+                                                .streams())
+                        ? Futures.refused(ErrorCode.NOT_FOUND, "The feed has no such stream.")
+                        : completedFuture(new Located(
+                                switch (locate.edge()) {
+                                    case EARLIEST -> 0;
+                                    case LATEST -> LATEST;
+                                },
+                                0)));
         dispatcher.on(Subscribe.class, (link, subscribe) -> outlets.add(new Outlet(node, link, subscribe)));
         dispatcher.on(
                 Credit.class,

@@ -112,7 +112,10 @@ final class HostedReplica implements Replica {
             if (now.isLeader && now.term != termLed) {
                 termLed = now.term;
                 node.onElected().run();
-                LOG.info("Leading shard {} in term {}", shard, now.term);
+                LOG.info("Leading {} in term {}", name(), now.term);
+            }
+            if (now.trusted && !standing.trusted) {
+                LOG.info("The replica of {} has caught up", name());
             }
             standing = now;
             machine.onStatusChanged();
@@ -262,7 +265,7 @@ final class HostedReplica implements Replica {
     }
 
     private void startFetch(Fetch fetch) {
-        LOG.info("Shard {} is copying entry {} from node {}", shard, fetch.checkpoint.index(), fetch.fromNode);
+        LOG.info("The replica of {} is catching up from the checkpoint of node {}", name(), fetch.fromNode);
         fetchDue = null;
         installing = true;
         CompletableFuture<Void> fetched = machine.fetch(fetch.checkpoint, fetch.fromNode);
@@ -290,6 +293,10 @@ final class HostedReplica implements Replica {
         LOG.info("Shard {} could not copy a checkpoint, and will try again: {}", shard, cause.getMessage());
         installing = false;
         touch().onFetchFailed();
+    }
+
+    private String name() {
+        return shard < 0 ? "the catalog" : "shard " + shard;
     }
 
     private Standing standing() {

@@ -264,7 +264,7 @@ public final class Replicas {
 
         @Override
         public void onUnreachable(int node) {
-            LOG.info("Lost touch with node {}", node);
+            LOG.warn("Lost touch with node {}", node);
             all.forEach(replica -> replica.touch().onPeerUnreachable(node));
         }
 

@@ -80,9 +80,11 @@ final class Operator {
                 refusal -> {
                     unanswered--;
                     log.accept("refused: " + what + ": " + refusal.getMessage());
-                    // A random shape may make no sense, and a new node may not have joined yet.
-                    boolean senseless =
-                            refusal.code() == ErrorCode.INVALID_ARGUMENT || refusal.code() == ErrorCode.NOT_FOUND;
+                    // A shape may make no sense, a new node may not have joined, and too few may be left to remove one.
+                    boolean senseless = refusal.code() == ErrorCode.INVALID_ARGUMENT
+                            || refusal.code() == ErrorCode.NOT_FOUND
+                            || (refusal.code() == ErrorCode.CONFLICT
+                                    && refusal.getMessage().contains("Add a node first"));
                     check(
                             refusal.isRetryable() || senseless,
                             "An order was refused for good",

@@ -76,6 +76,24 @@ class ResumingTest extends Story {
         assertThat(resumed.changes).containsExactly(later);
     }
 
+    /** The same report, for a stream that the lagging node has not heard of. */
+    @Test
+    void aNodeThatMissedAResizeDoesNotDenyTheNewStream() {
+        start(6, 2, 20, 1);
+        SimNode lagging = node(5);
+        cutFromPeers(lagging);
+        world.await(cluster.operator.admin().resize("changes", 2));
+        Cursor cursor = readToEnd(reader(1).via(node(0))).lastCursor();
+        SimReader resumed = reader(1).after(cursor).via(lagging).open();
+        pass(3);
+        network.heal();
+        await(resumed::isOpen);
+        assertRefused(
+                ErrorCode.NOT_FOUND,
+                () -> world.await(
+                        cluster.operator.openReader(ReadOptions.feed("changes").streams(2))));
+    }
+
     /** CockroachDB, advisory 104309: the checkpoint overtook a committed write. */
     @Test
     void noChangeSurfacesBelowAMarkWithASlowReplicaAndAPausedLeader() {
