@@ -9,10 +9,9 @@ import braid.server.Callers.Visit;
 import braid.server.Door;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpUtil;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Finds whom a request acts as, from its {@code Authorization} header. */
 final class Bearers {
@@ -26,9 +25,6 @@ final class Bearers {
 
     private static final String SCHEME = "Bearer ";
 
-    /** Load balancers ask these with no token. They tell nothing of tables, feeds or groups. */
-    private static final List<String> PROBES = List.of("/health", "/ready");
-
     /** One token's way into the cluster. */
     record Bearer(BraidClient client, BatchSender sender) implements Callers.Caller {
         @Override
@@ -41,13 +37,13 @@ final class Bearers {
     private final Door.Context context;
     private final NettyLoop loop;
     private final Callers<Bearer> callers;
-    private final Bearer own;
+    private final @Nullable Bearer anyone;
 
     Bearers(Door.Context context, NettyLoop loop) {
         this.context = context;
         this.loop = loop;
         this.callers = new Callers<>(context, loop, (token, owner) -> open(token));
-        this.own = open(context.protection().doorsToken());
+        this.anyone = context.protection().isOn() ? null : open("");
     }
 
     static BraidException noToken() {
@@ -57,25 +53,17 @@ final class Bearers {
 
     /** Returns whether a request needs a token for anything of the cluster's, and names none. */
     boolean isAnonymous(HttpRequest request) {
-        return needsToken(request) && !header(request).regionMatches(true, 0, SCHEME, 0, SCHEME.length());
+        return context.protection().isOn() && !header(request).regionMatches(true, 0, SCHEME, 0, SCHEME.length());
     }
 
     Visit<Bearer> admit(HttpRequest request, Consumer<BraidException> onRevoked) {
-        if (!needsToken(request)) {
-            return new Visit<>(CompletableFuture.completedFuture(own), () -> {});
+        if (anyone != null) {
+            return new Visit<>(CompletableFuture.completedFuture(anyone), () -> {});
         }
         if (isAnonymous(request)) {
             return new Visit<>(CompletableFuture.failedFuture(noToken()), () -> {});
         }
         return callers.admit(header(request).substring(SCHEME.length()).strip(), onRevoked);
-    }
-
-    static boolean hasBody(HttpRequest request) {
-        return HttpUtil.getContentLength(request, 0L) > 0 || HttpUtil.isTransferEncodingChunked(request);
-    }
-
-    private boolean needsToken(HttpRequest request) {
-        return context.protection().isOn() && (!PROBES.contains(request.uri()) || hasBody(request));
     }
 
     private Bearer open(String token) {

@@ -115,7 +115,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         if (exchanges.size() >= PIPELINED) {
             throw new BraidException(ErrorCode.OVERLOADED, "A connection may have " + PIPELINED + " requests waiting.");
         }
-        if (Bearers.hasBody(request)) {
+        if (HttpUtil.getContentLength(request, 0L) > 0 || HttpUtil.isTransferEncodingChunked(request)) {
             checkTokenBeforeBody(request);
         }
     }

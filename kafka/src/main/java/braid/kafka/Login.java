@@ -30,7 +30,7 @@ final class Login {
     private static final long PATIENCE_MICROS = 20_000_000;
     private static final String MECHANISM = "PLAIN";
 
-    private @Nullable Caller caller;
+    private volatile @Nullable Caller caller; // The limit reads it on the socket's thread.
     private @Nullable Visit<Caller> visit;
     private Loop.Timer deadline = () -> {};
 
