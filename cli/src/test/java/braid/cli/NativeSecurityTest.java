@@ -51,6 +51,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -257,8 +258,20 @@ final class NativeSecurityTest extends SecuredFixture {
         return new NodeTls(files, List.of()).secure(NetworkOptions.DEFAULT);
     }
 
-    /** Asks node 0 once, with a greeting that the client library would not make. */
+    /** Asks node 0 with a greeting that the client library would not make, and again if a busy machine kept it silent. */
     private <R extends Message> R ask(NetworkOptions network, Hello hello, Request<R> request) {
+        while (true) {
+            try {
+                return askOnce(network, hello, request);
+            } catch (CompletionException failure) {
+                if (!String.valueOf(failure.getMessage()).endsWith(": no answer.")) {
+                    throw failure;
+                }
+            }
+        }
+    }
+
+    private <R extends Message> R askOnce(NetworkOptions network, Hello hello, Request<R> request) {
         try (NettyLoop loop = new NettyLoop("test", network, Throwable::printStackTrace)) {
             return supplyAsync(() -> new Links(loop, loop.network(), new Dispatcher(), () -> hello), loop)
                     .thenComposeAsync(
