@@ -32,7 +32,10 @@ final class ConfigurationTest {
         }
         NodeConfig asShipped = config(shipped);
         assertThat(asShipped.policy()).isEqualTo(Policy.DEFAULT);
-        assertThat(asShipped.tuning()).isEqualTo(Tuning.DEFAULT);
+        assertThat(asShipped.tuning())
+                .usingRecursiveComparison()
+                .ignoringFields("historyBytesPerSecond") // It is no setting, and follows the machine's cores.
+                .isEqualTo(Tuning.DEFAULT);
         String defaults =
                 "listen|advertise|cluster.size|retention|replace.after|\\w+.listen|\\w+.advertise|tuning.ring";
         assertThat(config(shipped.replaceAll("(?m)^#((" + defaults + ") =)", "$1")))
