@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -49,16 +50,23 @@ public final class Futures {
 
     /** Makes attempts, as far apart as each refusal asks, until one succeeds, a refusal is final, or time is up. */
     public static <T> CompletableFuture<T> retrying(Loop loop, long forMicros, Supplier<CompletableFuture<T>> attempt) {
+        return retrying(loop, forMicros, () -> true, attempt);
+    }
+
+    /** The same, but it also gives up once there is no hope. */
+    public static <T> CompletableFuture<T> retrying(
+            Loop loop, long forMicros, BooleanSupplier hope, Supplier<CompletableFuture<T>> attempt) {
         CompletableFuture<T> result = new CompletableFuture<>();
-        retry(loop, loop.nowMicros() + forMicros, attempt, result);
+        long deadline = loop.nowMicros() + forMicros;
+        retry(loop, () -> loop.nowMicros() < deadline && hope.getAsBoolean(), attempt, result);
         return result;
     }
 
     private static <T> void retry(
-            Loop loop, long deadline, Supplier<CompletableFuture<T>> attempt, CompletableFuture<T> result) {
+            Loop loop, BooleanSupplier goOn, Supplier<CompletableFuture<T>> attempt, CompletableFuture<T> result) {
         whenDone(loop, attempt.get(), result::complete, refusal -> {
-            if (refusal.isRetryable() && loop.nowMicros() < deadline) {
-                loop.schedule(refusal.retryAfterMillis() * 1000L, () -> retry(loop, deadline, attempt, result));
+            if (refusal.isRetryable() && goOn.getAsBoolean()) {
+                loop.schedule(refusal.retryAfterMillis() * 1000L, () -> retry(loop, goOn, attempt, result));
             } else {
                 result.completeExceptionally(refusal);
             }

@@ -108,7 +108,9 @@ public abstract class Inlet {
         if (giveUp == null) {
             giveUp = inlets.context
                     .loop()
-                    .schedule(GIVE_UP_MICROS, () -> fail(new BraidException(ErrorCode.UNAVAILABLE, trouble)));
+                    .schedule(
+                            inlets.context.peers().isCutOff() ? 0 : GIVE_UP_MICROS,
+                            () -> fail(new BraidException(ErrorCode.UNAVAILABLE, trouble)));
         }
     }
 

@@ -59,7 +59,7 @@ public final class Leaders {
 
     /** Sends a request to a shard's leader, trying for a few seconds. The request must be safe to repeat. */
     public <R extends Message> CompletableFuture<R> call(ToShard<R> request) {
-        return Futures.retrying(loop, CALL_MICROS, () -> callOnce(request));
+        return Futures.retrying(loop, CALL_MICROS, () -> !peers.isCutOff(), () -> callOnce(request));
     }
 
     /** Sends a request to the most likely leader. */

@@ -64,7 +64,24 @@ public final class Peers {
     /** Returns false from the moment a link to the node fails until it answers again. Asking keeps the attempts going. */
     public boolean isReachable(int node) {
         Link link = to(node);
-        return link != null && (link.remote() != null || !requireNonNull(peers.get(node)).failed);
+        return link != null
+                && (link.remote() != null || node == self || !(requireNonNull(peers.get(node)).failed || isCutOff()));
+    }
+
+    /**
+     * Returns whether links have failed and no other node is heard. Then waiting for yet another would only keep a
+     * client from going elsewhere.
+     */
+    public boolean isCutOff() {
+        boolean anyFailed = false;
+        for (Map.Entry<Integer, Peer> each : peers.entrySet()) {
+            Link link = each.getValue().link;
+            if (link != null && link.remote() != null && link.node() != self) {
+                return false;
+            }
+            anyFailed |= each.getValue().failed && (link == null || link.remote() == null);
+        }
+        return anyFailed;
     }
 
     /** Sends a message, which may be lost. */
