@@ -27,9 +27,17 @@ import org.apache.kafka.common.errors.TopicAuthorizationException;
 /** Lets two changes expire and a disk be replaced, then reads from between them and from after them. */
 final class Retention {
     static final Map<String, String> SETTINGS = Map.of("retention", "10s");
-    private static final String TABLE = "expiring";
     private static final String EXPIRED = "CURSOR_EXPIRED";
     private static final Duration PATIENCE = Duration.ofSeconds(60);
+
+    private enum Door {
+        NATIVE,
+        HTTP,
+        KAFKA
+    }
+
+    /** Each has its own table, so that the change that it should get is fresh however long the others took. */
+    private record Probe(Door door, int node, String table, List<Cursor> cursors) {}
 
     private final Recorder recorder;
     private final LocalCluster cluster;
@@ -43,31 +51,46 @@ final class Retention {
 
     void run() throws IOException, InterruptedException {
         try (BraidClient client = BraidClient.connect(cluster.servers())) {
-            client.await(client.admin().createTable(TABLE, 1, "", 1));
-            client.await(client.writer().put(TABLE, "first", ""));
-            client.await(client.writer().put(TABLE, "second", ""));
-            List<Change> old = read(client, ReadOptions.feed(TABLE));
-            Scene.await(PATIENCE, () -> isTrimmed(client));
+            List<Probe> probes = new ArrayList<>();
+            for (int node = 0; node < cluster.size(); node++) {
+                for (Door door : Door.values()) {
+                    String table = door + "-" + node;
+                    client.await(client.admin().createTable(table, 1, "", 1));
+                    probes.add(new Probe(
+                            door, node, table, List.of(save(client, table, "first"), save(client, table, "second"))));
+                }
+            }
+            Scene.await(PATIENCE, () -> probes.stream().allMatch(probe -> isTrimmed(client, probe.table)));
             cluster.kill(0);
             cluster.wipeDisk(0);
             cluster.start(0);
             cluster.awaitReady();
-            client.await(client.writer().put(TABLE, "third", ""));
-            for (int node = 0; node < cluster.size(); node++) {
-                for (int had = 1; had <= old.size(); had++) {
-                    Cursor cursor = old.get(had - 1).cursor();
-                    String expected = had < old.size() ? EXPIRED : "[third]";
-                    recorder.add(new AfterRetention("native@" + node, expected, readNative(client, node, cursor)));
-                    recorder.add(new AfterRetention("http@" + node, expected, readHttp(node, cursor)));
-                    recorder.add(new AfterRetention("kafka@" + node, expected, readKafka(node, had)));
-                }
+            for (Probe probe : probes) {
+                client.await(client.writer().put(probe.table, "third", ""));
+                recorder.add(new AfterRetention(probe.table, "[third]", readAfter(client, probe, 2)));
+                recorder.add(new AfterRetention(probe.table, EXPIRED, readAfter(client, probe, 1)));
             }
         }
     }
 
-    private static boolean isTrimmed(BraidClient client) {
+    private static Cursor save(BraidClient client, String table, String key) {
+        client.await(client.writer().put(table, key, ""));
+        List<Change> changes = read(client, ReadOptions.feed(table));
+        return changes.get(changes.size() - 1).cursor();
+    }
+
+    private String readAfter(BraidClient client, Probe probe, int changes) throws IOException, InterruptedException {
+        Cursor cursor = probe.cursors.get(changes - 1);
+        return switch (probe.door) {
+            case NATIVE -> readNative(client, probe, cursor);
+            case HTTP -> readHttp(probe, cursor);
+            case KAFKA -> readKafka(probe, changes);
+        };
+    }
+
+    private static boolean isTrimmed(BraidClient client, String table) {
         try {
-            return read(client, ReadOptions.feed(TABLE)).isEmpty();
+            return read(client, ReadOptions.feed(table)).isEmpty();
         } catch (BraidException e) {
             if (!e.code().name().equals(EXPIRED)) {
                 throw e;
@@ -89,28 +112,29 @@ final class Retention {
         return changes;
     }
 
-    private String readNative(BraidClient client, int node, Cursor cursor) {
+    private String readNative(BraidClient client, Probe probe, Cursor cursor) {
         try {
             ReadOptions options =
-                    ReadOptions.feed(TABLE).from(Start.after(cursor)).via(cluster.address(node));
+                    ReadOptions.feed(probe.table).from(Start.after(cursor)).via(cluster.address(probe.node));
             return read(client, options).stream().map(Change::keyText).toList().toString();
         } catch (BraidException refusal) {
             return refusal.code().name();
         }
     }
 
-    private String readHttp(int node, Cursor cursor) throws IOException, InterruptedException {
+    private String readHttp(Probe probe, Cursor cursor) throws IOException, InterruptedException {
         URI uri = URI.create("http://%s/v1/feeds/%s/changes?until_now=true&from=%s"
-                .formatted(cluster.httpAddress(node), TABLE, cursor));
+                .formatted(cluster.httpAddress(probe.node), probe.table, cursor));
         JsonNode answer = HttpClients.JSON.readTree(
                 http.send(HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.ofString())
                         .body());
         return answer.at("/error/code").asText(answer.findValuesAsText("key").toString());
     }
 
-    private String readKafka(int node, long offset) {
-        try (var consumer = KafkaClients.consumer(KafkaClients.settings(cluster.kafkaAddress(node), "late" + node))) {
-            TopicPartition partition = new TopicPartition(TABLE, 0);
+    private String readKafka(Probe probe, long offset) {
+        try (var consumer =
+                KafkaClients.consumer(KafkaClients.settings(cluster.kafkaAddress(probe.node), probe.table))) {
+            TopicPartition partition = new TopicPartition(probe.table, 0);
             consumer.assign(List.of(partition));
             consumer.seek(partition, offset);
             return consumer.poll(Duration.ofSeconds(5)).records(partition).stream()
