@@ -1,0 +1,29 @@
+package braid.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.model.ErrorCode;
+import braid.shard.ShardProtocol.Closed;
+import braid.simulation.check.Write;
+import org.junit.jupiter.api.Test;
+
+/** A node that its clients can reach, but its peers cannot. */
+final class CutOffTest extends Story {
+    @Test
+    void onceItKnowsItSendsRequestsAwayWithoutTryingNodeAfterNode() {
+        start(12, 24, 100, 2);
+        SimNode cutOff = node(11);
+        cutFromPeers(cutOff);
+        pass(2);
+        long askedAt = world.nowMicros();
+        assertRefused(
+                ErrorCode.UNAVAILABLE,
+                () -> world.await(cutOff.node().context().leaders().call(new Closed(0))));
+        assertThat(world.nowMicros() - askedAt).isLessThan(10_000);
+
+        network.heal();
+        awaitHealth();
+        Write write = save("key");
+        assertThat(readToEnd(reader().via(cutOff)).changes).containsExactly(write);
+    }
+}
