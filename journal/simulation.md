@@ -25,8 +25,9 @@ real node and client code runs in a simulated world, one seed a run. [Testing](.
 | 2 of 25,000 runs | Power failed everywhere just after forming, and one founder's disk was emptied. No copy of the catalog named that founder, so the cluster stayed down. | A founder needs no record to hold the catalog. |
 | 3 of 600 runs | A trim between two counts failed a rebalance with `CURSOR_EXPIRED`. | It counts again. |
 | The silent-node scenario | A node that could not hear reported that all the others were down, and suggested a forced recovery. | Status says whose view it is. |
+| 1 of 50,000 runs | A node that had missed a resize told a reader, for good, that the new stream did not exist. | The client has that confirmed against the present catalog. |
 
-Only the third gave a wrong answer, and no random run has given one. The replication fuzzer's finds are in
+Only the third lost a change for a reader, and no random run has lost, repeated or reordered one. The replication fuzzer's finds are in
 [the replication layer](replication-layer.md).
 
 ## Wrong guesses
@@ -39,6 +40,10 @@ Only the third gave a wrong answer, and no random run has given one. The replica
   relays they are 36,986, 34,397 and 34,340 in ten seconds, at 4,000, 40,000 and 400,000 partitions.
 - Seven early failures were the rig's own: a power cut armed on a machine that was down, and readers pinned to a node
   that had been destroyed.
+- In 4 of 50,000 runs the rig called it a failure that removing a node was refused, when too few were left.
+- One of 100,000 runs failed the check that no stamp is a second ahead of every clock, by 1 ms. A node's clock had
+  stepped forward while its beat still added nearly a second. That is within the beat's design, so the bound is now a
+  second and a tick.
 
 ## Can it fail?
 
