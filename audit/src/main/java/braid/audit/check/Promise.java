@@ -13,7 +13,7 @@ public enum Promise {
     FRESH("When healthy, a change is readable within 1 s"),
     RETRY_HINT("A refusal carries a retry hint"),
     IDLE("An idle partition is never read"),
-    EXPIRY("A read fails if, and only if, retention took a change after it"),
+    EXPIRY("A cursor fails before a trimmed change, and resumes after it"),
     CURSORS("A cursor has 48 URL-safe characters, and sorts in stream order"),
     NO_TROUBLE("No final error, endless wait or crashed node");
 

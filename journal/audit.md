@@ -1,0 +1,32 @@
+# Checking the promises from outside
+
+The simulation and the benchmark were written with the system, and the simulation has neither the Kafka door's clients nor
+the HTTP door. The audit was written from the docs and the client API, without reading either checker.
+
+## One reference, checked against the writes
+
+The audit could have computed each stream from the layouts, as the nodes do, but would then share their mistakes. It reads
+every stream once after the run instead, checks those reads against what the writers sent and were told, and checks every
+other read against them by index. The checking code imports nothing of Braid.
+
+## What it found
+
+| Seed | What clients saw | Cause |
+| --- | --- | --- |
+| 3 | An idempotent Java producer was told that 4 saved records were invalid. Then 310 were saved twice, and keys fell out of order. | The intake remembered five batches, as many as may be in flight on one connection. After a change of broker more can pass an unanswered one. An older retry now gets `DUPLICATE_SEQUENCE_NUMBER`. A longer memory would only have made it rarer. |
+| 5, 13 | A valid cursor got a final `NOT_FOUND`. | A node that was cut off described the feed from before a resize, and the client believed that the stream did not exist. |
+
+The cause of the first is inferred from the error and the code, since the record does not hold batches. Each has a test
+that fails without its fix.
+
+## What was wrong with the audit
+
+Its expiry probes shared one fresh change under a retention of 10 s. On a busy machine they took 13 to 15 s together, so
+the last rightly got `CURSOR_EXPIRED`. Each now has its own table.
+
+## What is left
+
+The 1-second check fails on a saturated machine, mostly in a run's first ten seconds. The Kafka door loads its classes at
+its first connection, which cost a node 1.4 s of CPU, and the audit's Kafka client loads its own meanwhile. The first
+Kafka delivery came 2.9 s into a run that started alone, and 9 to 10 s into runs that started beside three others. The
+limit and the 5 s of health before it applies were not changed.
