@@ -30,6 +30,8 @@ These runs shared the machine with other work, at a load average of 30 to 60 on 
   and a window's turn could end before its search had found the start. The cache now grows while consumers lag, and a
   turn begins with the first batch.
 - **One thread for the cache and the sockets** delivered 8 to 9 million records a second from three nodes, and so never
-  worked off its first backlog: the median wait stayed at 3.7 s. Sockets now have threads of their own.
+  worked off its first backlog: the median wait stayed at 3.7 s. The profile pointed at socket writes, so
+  sockets now have threads of their own. That is not confirmed: in the two runs since, at a load average above 100, the
+  load generator itself stalled for many seconds.
 
 Batches are not compressed: kafkajs reads only gzip, and every consumer would pay to expand them.

@@ -22,10 +22,14 @@ tick from each intake, on a lane that it never forgets, so no answer depends on 
 - **Refusing under load collapsed.** The first version refused batches beyond its buffers. Each refusal put the
   producer's later batches out of turn, and the Java client then resends one batch at a time and spins meanwhile. At
   150,000 writes a second offered to three nodes, it saved 60,000 to 110,000, with the producers' threads on 13.9 cores
-  and the doors on 0.07. The door now stops reading from producers instead.
+  and the doors on 0.07. The door now makes producers wait instead. That cut their threads to 2.0 cores, but the rate
+  stayed near 100,000, with nodes spending 40% of the time in the serial collector. With G1 it held 150,000.
 - **kafkajs reuses sequence numbers.** After a failed send it takes the numbers back, and gives them to other records.
   The intake keeps a checksum of the last five batches and refuses a mismatch, which is how the fault in
   [kafka-brokers.md](kafka-brokers.md) showed itself instead of losing records.
+- **Five remembered batches were not enough.** A producer has five requests in flight on each connection, so after a
+  change of broker any number of batches can pass one that is saved but unanswered. Its retry was refused as a reuse, and
+  an audit with killed nodes found 310 records saved twice. Such a retry is now told that it is a duplicate.
 
 ## What is left
 

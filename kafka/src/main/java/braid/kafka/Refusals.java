@@ -51,6 +51,7 @@ final class Refusals {
         return switch (why.code()) {
             case NOT_FOUND -> Errors.UNKNOWN_TOPIC_OR_PARTITION;
             case INVALID_ARGUMENT, CONFLICT -> Errors.INVALID_RECORD;
+            case ALREADY_EXISTS -> Errors.DUPLICATE_SEQUENCE_NUMBER; // Saved long ago; the Java client reports success.
             case TOO_LARGE -> Errors.MESSAGE_TOO_LARGE;
             case UNAUTHENTICATED, FORBIDDEN -> Errors.TOPIC_AUTHORIZATION_FAILED;
             case OUT_OF_ORDER -> Errors.NOT_ENOUGH_REPLICAS; // Not saved; send it again, unchanged.

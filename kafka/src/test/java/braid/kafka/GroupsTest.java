@@ -7,6 +7,9 @@ import braid.client.GroupOptions;
 import braid.client.Start;
 import braid.protocol.GroupProtocol.GroupStatus;
 import braid.protocol.GroupProtocol.Kind;
+import braid.protocol.KafkaProtocol.Brokers;
+import braid.protocol.KafkaProtocol.FindBrokers;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -15,6 +18,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.GroupListing;
 import org.apache.kafka.clients.consumer.CommitFailedException;
+import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.CooperativeStickyAssignor;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -23,8 +27,8 @@ import org.apache.kafka.clients.consumer.RangeAssignor;
 import org.apache.kafka.common.GroupState;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.FencedInstanceIdException;
 import org.apache.kafka.common.errors.GroupNotEmptyException;
+import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -120,15 +124,21 @@ class GroupsTest {
     }
 
     @Test
-    void staticMemberRestartsWithoutARebalanceAndFencesItsOldSelf() {
+    void staticMemberRestartsWithoutARebalanceAndFencesItsOldSelf() throws IOException {
         try (var old = member("static", "orders", "group.instance.id", "a");
                 var restarted = member("static", "orders", "group.instance.id", "a")) {
             awaitShares(4, List.of(old));
+            ConsumerGroupMetadata before = old.groupMetadata();
             awaitShares(4, List.of(restarted));
-            assertThat(restarted.groupMetadata().generationId())
-                    .isEqualTo(old.groupMetadata().generationId());
-            assertThatThrownBy(() -> old.commitSync(Map.of(FIRST, new OffsetAndMetadata(1))))
-                    .isInstanceOf(FencedInstanceIdException.class);
+            assertThat(restarted.groupMetadata().generationId()).isEqualTo(before.generationId());
+
+            // What the Java client throws depends on whether its heartbeat or its commit is refused first.
+            Brokers brokers = cluster.braid.await(cluster.braid.call(new FindBrokers()));
+            try (Wire wire = new Wire(Directory.coordinatorOf(brokers, "static").address())) {
+                assertThat(wire.commit(before, "orders", 1)).isEqualTo(Errors.FENCED_INSTANCE_ID);
+                assertThat(restarted.committed(Set.of(FIRST)).get(FIRST)).isNull();
+                assertThat(wire.commit(restarted.groupMetadata(), "orders", 1)).isEqualTo(Errors.NONE);
+            }
         }
     }
 

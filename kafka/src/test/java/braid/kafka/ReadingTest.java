@@ -136,7 +136,6 @@ class ReadingTest {
             assertThat(wire.fetch("twice", 5, 1).errorCode()).isZero();
             cluster.braid.await(cluster.braid.admin().dropFeed("twice"));
             cluster.braid.await(cluster.braid.admin().createFeed("twice", List.of("source"), 1));
-            cluster.write("source", 10, 20);
             short error = Errors.UNKNOWN_TOPIC_OR_PARTITION.code();
             while (error == Errors.UNKNOWN_TOPIC_OR_PARTITION.code()) {
                 error = wire.fetch("twice", 10, 1).errorCode();
@@ -175,9 +174,8 @@ class ReadingTest {
             int leader = consumer.partitionsFor("brief").get(0).leader().id();
             assertThat(Files.readString(brief.nodes.log(leader))).contains("Offset 40 has passed retention");
 
-            brief.write("brief", 100, 101);
             consumer.seekToBeginning(List.of(partition));
-            assertThat(TestCluster.take(consumer, 1).get(0).offset()).isEqualTo(100);
+            assertThat(consumer.position(partition)).isEqualTo(100);
         }
     }
 

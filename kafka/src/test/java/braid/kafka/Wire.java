@@ -8,11 +8,14 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -70,6 +73,20 @@ final class Wire implements AutoCloseable {
                 .get(0)
                 .partitions()
                 .get(0);
+    }
+
+    Errors commit(ConsumerGroupMetadata member, String topic, long offset) throws IOException {
+        var partition = new OffsetCommitRequestData.OffsetCommitRequestPartition().setCommittedOffset(offset);
+        OffsetCommitRequestData request = new OffsetCommitRequestData()
+                .setGroupId(member.groupId())
+                .setGenerationIdOrMemberEpoch(member.generationId())
+                .setMemberId(member.memberId())
+                .setGroupInstanceId(member.groupInstanceId().orElse(null))
+                .setTopics(List.of(new OffsetCommitRequestData.OffsetCommitRequestTopic()
+                        .setName(topic)
+                        .setPartitions(List.of(partition))));
+        var reply = (OffsetCommitResponseData) call(request, 8);
+        return Errors.forCode(reply.topics().get(0).partitions().get(0).errorCode());
     }
 
     ApiMessage call(ApiMessage request, int version) throws IOException {

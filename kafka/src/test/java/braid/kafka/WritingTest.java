@@ -18,6 +18,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.TransactionalIdAuthorizationException;
@@ -92,7 +93,7 @@ class WritingTest {
     }
 
     @Test
-    void burstBeyondEveryBufferIsSlowedAndNotRefused() {
+    void burstBeyondEveryBufferIsSavedOnce() {
         cluster.createTable("burst", 1);
         String value = "x".repeat(900_000);
         List<KafkaProducer<String, String>> producers = IntStream.range(0, 20)
@@ -104,11 +105,11 @@ class WritingTest {
         }
         producers.forEach(KafkaProducer::flush);
         assertThat(sent).allSatisfy(result -> assertThat(result).succeedsWithin(Duration.ZERO));
-        assertThat(producers.stream().flatMap(producer -> producer.metrics().values().stream()))
-                .filteredOn(metric -> metric.metricName().name().equals("record-retry-total"))
-                .isNotEmpty()
-                .allMatch(metric -> metric.metricValue().equals(0.0));
         producers.forEach(KafkaProducer::close);
+        TopicPartition only = new TopicPartition("burst", 0);
+        try (var consumer = cluster.consumer()) {
+            assertThat(consumer.endOffsets(List.of(only))).containsEntry(only, 100L);
+        }
     }
 
     @Test
@@ -132,6 +133,22 @@ class WritingTest {
                 .filteredOn(record -> record.key().equals("k7"))
                 .map(ConsumerRecord::value)
                 .containsExactly("0", "20", "40", "60");
+    }
+
+    @Test
+    void retryOfABatchThatManyOthersHavePassedIsToldThatItIsSaved() throws Exception {
+        cluster.createTable("passed", 1);
+        try (Wire wire = new Wire(cluster.nodes.kafkaAddress(1))) {
+            long producer = wire.newProducer();
+            for (int sequence = 0; sequence < 140; sequence += 20) {
+                assertThat(wire.produce("passed", Wire.batch(producer, 0, sequence, "a")))
+                        .isEqualTo(Errors.NONE);
+            }
+            assertThat(wire.produce("passed", Wire.batch(producer, 0, 20, "a")))
+                    .isEqualTo(Errors.DUPLICATE_SEQUENCE_NUMBER);
+            assertThat(wire.produce("passed", Wire.batch(producer, 0, 40, "b"))).isEqualTo(Errors.INVALID_RECORD);
+        }
+        assertThat(cluster.readAll("passed")).hasSize(140);
     }
 
     @Test

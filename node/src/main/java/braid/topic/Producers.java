@@ -26,7 +26,7 @@ final class Producers {
     private static final String MARKS = "intake/mark/";
     private static final String FORGOTTEN = "intake/forgotten";
 
-    /** As many as a producer may have in flight. */
+    /** As many as a producer may have in flight on one connection. */
     private static final int RECENT_BATCHES = 5;
 
     private static final int FEW_MARKS = 1024;
@@ -69,9 +69,16 @@ final class Producers {
         } else {
             // Sequence numbers have 31 bits, and wrap.
             requireInTurn((batch.sequence() - mark.next) << 1 < 0, batch);
+            if ((batch.sequence() - (int) (mark.recent[0] >>> 32)) << 1 < 0) {
+                // While one node owes a producer this answer, any number of later batches can pass through another.
+                throw new BraidException(
+                        ErrorCode.ALREADY_EXISTS,
+                        "Sequence number %d was saved before the producer's last %d batches."
+                                .formatted(batch.sequence(), mark.recent.length));
+            }
             throw new BraidException(
                     ErrorCode.CONFLICT,
-                    "The producer has used sequence number %d before, for other records or long ago. Make a new producer."
+                    "The producer has used sequence number %d before, for other records. Make a new producer."
                             .formatted(batch.sequence()));
         }
         int kept = Math.min(recent.length, RECENT_BATCHES - 1);
