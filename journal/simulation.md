@@ -42,8 +42,8 @@ Only the third lost a change for a reader, and no random run has lost, repeated 
   that had been destroyed.
 - In 4 of 50,000 runs the rig called it a failure that removing a node was refused, when too few were left.
 - One of 100,000 runs failed the check that no stamp is a second ahead of every clock, by 1 ms. A node's clock had
-  stepped forward while its beat still added nearly a second. That is within the beat's design, so the bound is now a
-  second and a tick.
+  stepped forward while its beat still added nearly a second. The first answer was to widen the check. That was undone, and
+  the beat now adds less than half a second.
 
 ## Can it fail?
 

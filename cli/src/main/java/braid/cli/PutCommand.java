@@ -99,7 +99,11 @@ final class PutCommand extends WriteCommand {
         } catch (BraidException bad) {
             window.drainTo(0);
             throw new BraidException(
-                    bad.code(), bad.getMessage() + " Saved the " + changes(window.saved) + " before it, and no more.");
+                    bad.code(),
+                    bad.getMessage()
+                            + (window.saved == 0
+                                    ? " Nothing was saved."
+                                    : " Saved the " + changes(window.saved) + " before it, and no more."));
         }
     }
 

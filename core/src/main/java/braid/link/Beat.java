@@ -14,8 +14,8 @@ import java.util.function.Supplier;
  * The other clock is read only while this one is in use.
  */
 public final class Beat {
-    /** A larger difference is someone's wrong clock, and only its place within the second is followed. */
-    private static final long MAX_NUDGE_MICROS = 1_000_000;
+    /** A larger difference is someone's wrong clock, and only its place within half a second is followed. */
+    private static final long MAX_NUDGE_MICROS = 500_000;
 
     private static final long FIRST_READINGS_APART_MICROS = 500_000;
     private static final long READINGS_APART_MICROS = 4_000_000;

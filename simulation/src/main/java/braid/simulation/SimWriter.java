@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A program that writes through the client library, and reports each write and its outcome to the history. */
 final class SimWriter {
-    /** A leader stamps an entry with the end of its tick, by a {@link braid.link.Beat} that may be a second ahead. */
-    private static final long STAMP_LEAD_MILLIS = 1_000 + 20;
+    /** A leader stamps an entry with the end of its tick. */
+    private static final long STAMP_LEAD_MILLIS = 1_000;
 
     final SimHost host;
     private final SimCluster cluster;
