@@ -1,0 +1,28 @@
+# Journal
+
+One entry for each key decision: the problem, the options, and why one was chosen. Figures here date from the decision;
+the current ones are in [docs/](../README.md#documentation). Options that were built and lost are in
+[experiments/](../experiments).
+
+| Entry | Decision |
+| --- | --- |
+| [main-job](main-job.md) | Which job comes first, and the jobs that lost |
+| [few-messages](few-messages.md) | Gateways, cells and relays, and one leader for each cell |
+| [readiness](readiness.md) | Finding the partitions with news, against polling and scanning |
+| [cursors](cursors.md) | Fitting a cursor into 36 bytes, and what "expired" means |
+| [lanes](lanes.md) | Saving a retried write once, though a shard forgets writers |
+| [replication-layer](replication-layer.md) | A Raft core of our own, against the libraries |
+| [journal](journal.md) | One journal for each node, in reused files |
+| [history-files](history-files.md) | What a checkpoint holds, and how history is copied and aged |
+| [catalog](catalog.md) | Spreading the catalog, and the acts that an old copy must not decide |
+| [client](client.md) | How the client rides through faults |
+| [groups](groups.md) | One register for a group, and which reports release a hand-off |
+| [overload](overload.md) | Coming back after many readers fall behind together |
+| [http](http.md) | An HTTP door with no state, and its safe retries |
+| [kafka-brokers](kafka-brokers.md) | Which nodes Kafka clients are sent to |
+| [kafka-writes](kafka-writes.md) | Saving a Kafka producer's batches once |
+| [security](security.md) | Where rights are enforced, and what TLS runs on |
+| [watching](watching.md) | What the live page and the metrics cost |
+| [processes](processes.md) | Timers, socket writes, and how nodes and commands start |
+| [jvm](jvm.md) | The nodes' compiler, collector and threads |
+| [simulation](simulation.md) | The seeded simulation, and the bugs that it found |
