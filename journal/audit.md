@@ -29,4 +29,5 @@ the last rightly got `CURSOR_EXPIRED`. Each now has its own table.
 The 1-second check fails on a saturated machine, mostly in a run's first ten seconds. The Kafka door loads its classes at
 its first connection, which cost a node 1.4 s of CPU, and the audit's Kafka client loads its own meanwhile. The first
 Kafka delivery came 2.9 s into a run that started alone, and 9 to 10 s into runs that started beside three others. The
-limit and the 5 s of health before it applies were not changed.
+limit and the 5 s of health before it applies were not changed. A run spent 174 s of CPU in its first 12 s, so four at once
+want more than the 32 cores that there were.
