@@ -9,5 +9,5 @@ producer.flush()
 consumer = Consumer({**servers, "group.id": "billing", "auto.offset.reset": "earliest"})
 consumer.subscribe(["orders"])
 message = consumer.poll(30)
-print(message.key().decode(), message.value().decode())
+print(message.key().decode(), (message.value() or b"").decode())  # A delete has no value.
 consumer.close()
