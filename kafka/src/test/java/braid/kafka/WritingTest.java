@@ -93,7 +93,7 @@ class WritingTest {
     }
 
     @Test
-    void burstBeyondEveryBufferIsSavedOnce() {
+    void burstBeyondEveryBufferIsSlowedAndSavedOnce() {
         cluster.createTable("burst", 1);
         String value = "x".repeat(900_000);
         List<KafkaProducer<String, String>> producers = IntStream.range(0, 20)
@@ -105,6 +105,10 @@ class WritingTest {
         }
         producers.forEach(KafkaProducer::flush);
         assertThat(sent).allSatisfy(result -> assertThat(result).succeedsWithin(Duration.ZERO));
+        assertThat(producers.stream().flatMap(producer -> producer.metrics().values().stream()))
+                .filteredOn(metric -> metric.metricName().name().equals("record-retry-total"))
+                .isNotEmpty()
+                .allMatch(metric -> metric.metricValue().equals(0.0));
         producers.forEach(KafkaProducer::close);
         TopicPartition only = new TopicPartition("burst", 0);
         try (var consumer = cluster.consumer()) {
