@@ -26,3 +26,7 @@ the current ones are in [docs/](../README.md#documentation). Options that were b
 | [processes](processes.md) | Timers, socket writes, and how nodes and commands start |
 | [jvm](jvm.md) | The nodes' compiler, collector and threads |
 | [simulation](simulation.md) | The seeded simulation, and the bugs that it found |
+| [audit](audit.md) | The independent check of the promises, on real processes |
+| [checker](checker.md) | Checking every delivery of a benchmark without remembering the writes |
+| [baseline](baseline.md) | The baseline that speed is compared against |
+| [kafka-tuning](kafka-tuning.md) | The settings tried for Kafka's side of the comparison |
