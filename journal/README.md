@@ -30,3 +30,4 @@ the current ones are in [docs/](../README.md#documentation). Options that were b
 | [checker](checker.md) | Checking every delivery of a benchmark without remembering the writes |
 | [baseline](baseline.md) | The baseline that speed is compared against |
 | [kafka-tuning](kafka-tuning.md) | The settings tried for Kafka's side of the comparison |
+| [scaling](scaling.md) | What runs on separate machines showed |
