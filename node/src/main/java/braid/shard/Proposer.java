@@ -26,7 +26,7 @@ final class Proposer {
     private static final int ENTRY_BYTES = 1 << 20;
     private static final int BATCH_OVERHEAD_BYTES = 48;
     /** Beyond this much that is not applied yet, writers are pushed back. */
-    private static final long BACKLOG_BYTES = 8 << 20;
+    private static final long BACKLOG_BYTES = 3 << 20;
 
     /** What waits for one entry: the senders of its batches, in order, and whoever wants its stamp. */
     private record Proposal(

@@ -8,8 +8,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A connection as its owner's loop sees it, while a {@link SocketThread} has the socket. */
 final class BridgedConnection implements Connection {
-    /** Messages on their way between the threads, each way, beyond which their source is held back. */
+    /** Messages on their way to the socket thread, beyond which senders should wait. */
     private static final int IN_TRANSIT = 48;
+
+    /** Bytes read that the owner has not come to, beyond which the other side is held back. */
+    private static final int READ_AHEAD_BYTES = 512 << 10;
 
     private final SocketThread thread;
     private final NettyConnection socket;
@@ -21,7 +24,7 @@ final class BridgedConnection implements Connection {
     private volatile long consumed;
 
     // Written by the socket thread.
-    private long received;
+    private boolean paused;
     private volatile long sent;
     private volatile boolean socketWritable = true;
 
@@ -80,14 +83,18 @@ final class BridgedConnection implements Connection {
     private final class Events implements Listener {
         @Override
         public void onMessage(Envelope envelope) {
-            long number = ++received;
+            long read = socket.bytesRead();
             tell(owner -> {
-                consumed = number;
+                consumed = read;
                 owner.onMessage(envelope);
             });
-            if (number - consumed == IN_TRANSIT) {
+            if (!paused && read - consumed > READ_AHEAD_BYTES) {
+                paused = true;
                 socket.setReading(false);
-                thread.back.post(() -> thread.there.post(() -> socket.setReading(true)));
+                thread.back.post(() -> thread.there.post(() -> {
+                    paused = false;
+                    socket.setReading(true);
+                }));
             }
         }
 

@@ -52,6 +52,7 @@ final class NettyConnection implements Connection {
     private @Nullable Listener listener;
     private State state = State.OPEN;
     private long backlogBytes;
+    private long bytesRead;
     private boolean blocked;
     private boolean deaf;
     private boolean flushWanted;
@@ -119,6 +120,10 @@ final class NettyConnection implements Connection {
             loop.schedule(LINGER_MICROS, () -> abort("closed by this side"));
             shutDownIfDone();
         }
+    }
+
+    long bytesRead() {
+        return bytesRead;
     }
 
     /** Holds back the other side, or lets it go on. */
@@ -269,6 +274,7 @@ final class NettyConnection implements Connection {
         @Override
         public void channelRead(ChannelHandlerContext context, Object input) {
             ByteBuf in = (ByteBuf) input;
+            bytesRead += in.readableBytes();
             loop.run(() -> receive(in));
             in.release();
         }
