@@ -31,3 +31,4 @@ the current ones are in [docs/](../README.md#documentation). Options that were b
 | [baseline](baseline.md) | The baseline that speed is compared against |
 | [kafka-tuning](kafka-tuning.md) | The settings tried for Kafka's side of the comparison |
 | [scaling](scaling.md) | What runs on separate machines showed |
+| [merging](merging.md) | One common order against a vector cursor, relays against direct subscriptions, and adaptive batching |

@@ -18,3 +18,17 @@ Sixty teams set back by one hiccup made sixty times the work, which kept them be
 2.4 s for three seconds, and there were 212 elections. Two causes were found together. History reads ran flat out on
 every node. And the collector answered the burst by growing each heap toward 1 GB, touching every page in advance.
 History reads are now paced for each node, and the heap grows only when it must.
+
+**A third cliff: memory.** With a heap of 1 GB, nodes ran out of memory in two cases.
+
+- *Values of 1 MiB* (`faults/stalled-teams.json`) killed a node in three runs of four. My guess was too many trailing
+  flows, and a lower limit on them changed nothing. The collector's log showed 416 MB live in a heap of 1,024 MB. With
+  regions of 1 MB each value was an array that G1 never moves, and the heap was in pieces. With regions of 4 MB, three
+  runs of three survived; with 8 MB, two of two.
+- *Three times Tidewell's rate on three nodes, from cold*, killed two nodes in 5 s. A socket thread read up to 48
+  messages ahead of the loop whatever their size, and each shard took 8 MiB of backlog. Now it is 512 KiB and 3 MiB. The
+  three changes went in together; one run then lasted 45 s, far behind but alive.
+
+**Still open.** While 236 stalled workers first fill their buffers, about 1 GB, the healthy team waited up to 8.6 s on a
+busy machine. After that its waits were under 0.3 s in the seconds that I looked at. Nothing yet gives a live reader's
+pages priority over those of a reader that is behind.
