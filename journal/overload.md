@@ -29,6 +29,9 @@ History reads are now paced for each node, and the heap grows only when it must.
   messages ahead of the loop whatever their size, and each shard took 8 MiB of backlog. Now it is 512 KiB and 3 MiB. The
   three changes went in together; one run then lasted 45 s, far behind but alive.
 
-**Still open.** While 236 stalled workers first fill their buffers, about 1 GB, the healthy team waited up to 8.6 s on a
-busy machine. After that its waits were under 0.3 s in the seconds that I looked at. Nothing yet gives a live reader's
-pages priority over those of a reader that is behind.
+With all three, one full run of the stalled teams had a longest wait of 387 ms for the healthy team in its two measured
+minutes, and the largest node reached 1,025 MB.
+
+**Still open.** In that run's warm-up, while 236 stalled workers first filled their buffers, the healthy team waited
+1.3 s; in an earlier run on a busier machine, 8.6 s. Nothing gives a live reader's pages priority over those of a reader
+that is behind.
