@@ -144,6 +144,10 @@
                 <plugin>
                     <artifactId>maven-surefire-plugin</artifactId>
                     <version>3.6.1</version>
+                    <configuration>
+                        <!-- Many tests start node processes of their own, so each JVM of tests gets eight cores. -->
+                        <forkCount>0.125C</forkCount>
+                    </configuration>
                 </plugin>
                 <plugin>
                     <artifactId>maven-jar-plugin</artifactId>

@@ -108,18 +108,21 @@ final class ClusterCommand {
                             .withSettings(settings)
                             .withSecurity(secure)
                             .detach());
-            String text = "%s up in %s.\nNode 0 is at %s, with HTTP at %s and Kafka at %s.\n"
+            List<Integer> running = cluster.running();
+            int node = running.get(0);
+            String text = "%s up in %s.\nNode %d is at %s, with HTTP at %s and Kafka at %s.\n"
                     .formatted(
-                            count == 1 ? "One node is" : count + " nodes are",
+                            running.size() == 1 ? "One node is" : running.size() + " nodes are",
                             folder.path,
-                            cluster.address(0),
-                            cluster.httpAddress(0),
-                            cluster.kafkaAddress(0));
+                            node,
+                            cluster.address(node),
+                            cluster.httpAddress(node),
+                            cluster.kafkaAddress(node));
             if (cluster.authority().exists()) {
                 text += "For its first token: " + SecurityCommand.exportsFor(cluster.authority()) + "\n";
             }
-            boolean found = servers().equals(cluster.address(0));
-            return report(cluster, found ? text : text + "To use it: export BRAID_SERVER=" + cluster.address(0));
+            boolean found = servers().equals(cluster.address(node));
+            return report(cluster, found ? text : text + "To use it: export BRAID_SERVER=" + cluster.address(node));
         }
     }
 

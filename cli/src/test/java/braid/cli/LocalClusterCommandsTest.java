@@ -68,6 +68,16 @@ final class LocalClusterCommandsTest {
     }
 
     @Test
+    void aRemovedNodeDoesNotComeUpWithItsCluster() {
+        up(4);
+        shell.run("node", "remove", 3).succeeded();
+        shell.run("cluster", "down", "--dir", dir).succeeded();
+
+        assertThat(shell.run("cluster", "up", "--dir", dir).succeeded()).startsWith("3 nodes are up");
+        assertThat(processes()).isEqualTo(3);
+    }
+
+    @Test
     void aFolderOrAPortInUseIsRefusedAndItsUserIsUnharmed() throws IOException {
         up(1);
         Path config = dir.resolve("node0/braid.conf");

@@ -7,6 +7,7 @@ import braid.host.real.FolderLock;
 import braid.host.tls.Credentials;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.protocol.AdminProtocol.NodeStatus;
 import braid.server.Settings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -21,6 +22,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -152,6 +154,14 @@ public final class LocalCluster implements AutoCloseable {
         return node(node).process().stream().mapToLong(ProcessHandle::pid).findAny();
     }
 
+    /** Returns the nodes that have a process. */
+    public List<Integer> running() {
+        return IntStream.range(0, size())
+                .filter(id -> pid(id).isPresent())
+                .boxed()
+                .toList();
+    }
+
     /** Returns the folder of the node's data. Its identity is elsewhere, so it starts on whatever this holds. */
     public Path dataDir(int node) {
         return node(node).data();
@@ -213,6 +223,25 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Waits until every node is up and trusted, and every shard has its preferred leader. */
     public void awaitReady() {
+        retry(client -> client.await(client.admin().awaitReady()));
+    }
+
+    /** A node that was removed starts like any other, and ends when the cluster turns it away. */
+    private void awaitMembers() {
+        retry(client -> {
+            List<Integer> members = client.await(client.admin().status()).nodes().stream()
+                    .map(NodeStatus::id)
+                    .toList();
+            for (int id : running()) {
+                if (!members.contains(id)) {
+                    LockSupport.parkNanos(POLL_NANOS);
+                    throw new BraidException(ErrorCode.UNAVAILABLE, "Node " + id + " has not joined the cluster.");
+                }
+            }
+        });
+    }
+
+    private void retry(Consumer<BraidClient> question) {
         try (BraidClient client = BraidClient.builder()
                 .servers(servers())
                 .credentials(credentials())
@@ -221,7 +250,7 @@ public final class LocalCluster implements AutoCloseable {
             long deadline = System.nanoTime() + PATIENCE.toNanos();
             while (true) {
                 try {
-                    client.await(client.admin().awaitReady());
+                    question.accept(client);
                     return;
                 } catch (BraidException notReady) {
                     nodes.forEach(LocalNode::requireNoCrash);
@@ -253,7 +282,8 @@ public final class LocalCluster implements AutoCloseable {
 
     private void bringUp() throws IOException {
         Runtime.getRuntime().addShutdownHook(onExit);
-        if (nodes.isEmpty()) {
+        boolean isNew = nodes.isEmpty();
+        if (isNew) {
             if (plan.secured()) {
                 authority().provide(List.of(Ports.HOST), List.of("localhost"));
             }
@@ -270,6 +300,9 @@ public final class LocalCluster implements AutoCloseable {
         launcher.writeOptions(plan.nodes(), plan.javaOptions());
         launch(nodes);
         awaitReady();
+        if (!isNew) {
+            awaitMembers();
+        }
         if (plan.detached()) {
             stayAtExit();
         }

@@ -118,7 +118,7 @@ final class LocalNode {
         return outputSinceLaunch().contains(Server.STARTED);
     }
 
-    /** Throws the reason if a process that was started here has ended without being killed here. */
+    /** Throws the reason if a process that was started here has ended, unless it was killed here or removed. */
     synchronized void requireNoCrash() {
         Process started = child;
         if (started == null || started.isAlive()) {
@@ -127,6 +127,9 @@ final class LocalNode {
         String output = outputSinceLaunch();
         Matcher refusal = REFUSAL.matcher(output);
         if (refusal.find()) {
+            if (refusal.group(1).equals(ErrorCode.CONFLICT.name()) && output.contains(Server.STARTED)) {
+                return;
+            }
             throw new BraidException(ErrorCode.valueOf(refusal.group(1)), "Node " + id + ": " + refusal.group(2));
         }
         throw new BraidException(ErrorCode.INTERNAL, "Node " + id + " has stopped. Its log says:\n" + output.strip());

@@ -1,12 +1,20 @@
 package braid.local;
 
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import braid.host.real.Address;
 import braid.host.real.Sockets;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import java.io.IOException;
 import java.net.ServerSocket;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Path;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 
 /** The loopback ports of a cluster: three for each node, in a row. */
 final class Ports {
@@ -20,14 +28,21 @@ final class Ports {
     private static final int DRAWS = 100;
     private static final int SPARE_NODES = 16;
 
+    /** A locked byte for each drawn port. Nodes bind theirs only later, and a killed node's lie free meanwhile. */
+    private static @Nullable FileChannel reservations;
+
     private Ports() {}
 
-    /** Returns the first of enough free ports for these nodes, and for a few that may be added. */
-    static int findFree(int nodes) {
+    /**
+     * Returns the first of enough free ports for these nodes, and for a few that may be added. No other process of
+     * this user draws them while this one lives.
+     */
+    static int findFree(int nodes) throws IOException {
         int count = (nodes + SPARE_NODES) * PER_NODE;
         for (int draw = 1; ; draw++) {
             int first = ThreadLocalRandom.current().nextInt(LEAST_DRAWN, MOST_DRAWN - count);
             try {
+                reserve(first, count);
                 requireFree(first, count);
                 return first;
             } catch (BraidException taken) {
@@ -36,6 +51,22 @@ final class Ports {
                 }
             }
         }
+    }
+
+    private static synchronized void reserve(int first, int count) throws IOException {
+        if (reservations == null) {
+            String name = "braid-ports-" + System.getProperty("user.name");
+            reservations = FileChannel.open(
+                    Path.of(System.getProperty("java.io.tmpdir"), name), CREATE, WRITE, NOFOLLOW_LINKS);
+        }
+        try {
+            if (reservations.tryLock(first, count, false) != null) {
+                return;
+            }
+        } catch (OverlappingFileLockException ours) {
+            // Another cluster of this process has some of them.
+        }
+        throw new BraidException(ErrorCode.PORT_IN_USE, "Other local clusters hold the ports. Name some with --port.");
     }
 
     static void requireFree(int first, int count) {

@@ -1,0 +1,126 @@
+package braid.cli;
+
+import static braid.model.ErrorCode.FORBIDDEN;
+import static braid.model.ErrorCode.UNAUTHENTICATED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.authority.Authority;
+import braid.local.ClusterPlan;
+import braid.local.LocalCluster;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Starts today's nodes on what a release left when it was killed: ended and open history files, changes that are only
+ * in the journals, a feed with a move, two kinds of group, and tokens. {@code src/test/releases/record} makes that, with
+ * what the release's own commands printed.
+ */
+@Timeout(300)
+final class UpgradeTest {
+    @TempDir
+    Path folder;
+
+    private Shell shell = new Shell("");
+
+    @ParameterizedTest
+    @ValueSource(strings = "0.1.0")
+    void whatAReleaseStoredOpensWhole(String release) throws IOException, InterruptedException {
+        try (LocalCluster cluster = start(release)) {
+            shell = new Shell(cluster.servers());
+            assertChangesAndCursorsAreTheSame();
+            assertGroupsAreWhereTheyWere();
+            assertTokensHaveTheirRights();
+
+            JsonNode last = recorded("wh1.jsonl").get(0);
+            admin("put", "stock", "wh1/apples", "6").succeeded();
+            assertThat(tail("wh1", last.get("cursor").asText()))
+                    .singleElement()
+                    .satisfies(change -> assertThat(change.get("sequence").asLong())
+                            .isEqualTo(last.get("sequence").asLong() + 1));
+        }
+    }
+
+    private void assertChangesAndCursorsAreTheSame() throws IOException {
+        List<JsonNode> all = recorded("changes.jsonl");
+        assertThat(all).hasSize(262);
+        assertThat(tail("changes", "earliest")).isEqualTo(all);
+        assertThat(tail("wh1", "earliest")).isEqualTo(recorded("wh1.jsonl"));
+        for (List<JsonNode> changes : List.of(all, recorded("stream-1.jsonl"))) {
+            for (int at = 0; at < changes.size(); at += 37) {
+                assertThat(tail("changes", changes.get(at).get("cursor").asText()))
+                        .isEqualTo(changes.subList(at + 1, changes.size()));
+            }
+        }
+    }
+
+    private void assertGroupsAreWhereTheyWere() throws IOException {
+        assertThat(as("search.token", "tail", "changes", "--group", "search", "--join", "--until-now", "--json")
+                        .jsonLines())
+                .containsExactlyInAnyOrderElementsOf(recorded("search.jsonl"));
+        JsonNode billing =
+                admin("group", "show", "billing", "--json").jsonLines().get(0);
+        for (String field : List.of("offset", "lag_changes")) {
+            assertThat(billing.findValues(field))
+                    .isEqualTo(recorded("billing.json").get(0).findValues(field));
+        }
+    }
+
+    private void assertTokensHaveTheirRights() {
+        as("search.token", "put", "orders", "order-1", "forged").failedWith(FORBIDDEN);
+        as("revoked.token", "feed", "list").failedWith(UNAUTHENTICATED, "revoked");
+    }
+
+    private LocalCluster start(String release) throws IOException, InterruptedException {
+        Process tar = new ProcessBuilder("tar", "-xzf", "src/test/releases/" + release + ".tar.gz", "-C", "" + folder)
+                .inheritIO()
+                .start();
+        assertThat(tar.waitFor()).isZero();
+        authority().provide(List.of("127.0.0.1"), List.of());
+        while (true) {
+            try {
+                return LocalCluster.up(folder.resolve("cluster"), ClusterPlan.of(3));
+            } catch (BraidException refusal) {
+                // The nodes' ports are in their catalog, so another run of this test may hold them for a moment.
+                if (refusal.code() != ErrorCode.PORT_IN_USE) {
+                    throw refusal;
+                }
+                Thread.sleep(1000);
+            }
+        }
+    }
+
+    private Authority authority() {
+        return new Authority(folder.resolve("cluster/local-security"));
+    }
+
+    private List<JsonNode> recorded(String file) throws IOException {
+        return Files.readAllLines(folder.resolve(file)).stream()
+                .map(Shell::json)
+                .toList();
+    }
+
+    private List<JsonNode> tail(String feed, String from) {
+        return admin("tail", feed, "--from", from, "--until-now", "--json").jsonLines();
+    }
+
+    private Shell.Result admin(String... arguments) {
+        return as(authority().firstToken().toString(), arguments);
+    }
+
+    private Shell.Result as(String tokenFile, String... arguments) {
+        return shell.run(Stream.concat(
+                        Stream.of(arguments),
+                        Stream.of("--ca", authority().ca(), "--token-file", folder.resolve(tokenFile)))
+                .toArray());
+    }
+}
