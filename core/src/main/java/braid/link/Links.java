@@ -51,6 +51,10 @@ public final class Links {
         return open.size();
     }
 
+    public long countToNodes() {
+        return open.stream().filter(link -> link.node() != LinkProtocol.CLIENT).count();
+    }
+
     public void close() {
         sweeper.cancel();
         List.copyOf(open).forEach(link -> link.close(new BraidException(ErrorCode.CLOSED, "The client was closed.")));

@@ -147,4 +147,10 @@ public final class WriteProtocol implements Vocabulary.Protocol {
     /** The gateway lost its way to these shards, so batches sent to them may never be answered. */
     @Tag(16)
     public record Resend(List<Integer> shards) implements Message {}
+
+    /** Writers' batches from an entrance, which a gateway takes and answers as if it were one writer. */
+    @Tag(27)
+    public record Pass(List<Batch> batches) implements Message {
+        public static final int SINCE_VERSION = 2;
+    }
 }

@@ -1,7 +1,6 @@
 package braid.fanout;
 
 import braid.catalog.Catalog;
-import braid.gateway.Districts;
 import braid.link.Dispatcher;
 import braid.link.Futures;
 import braid.link.Link;
@@ -18,16 +17,8 @@ import braid.peer.Outlets;
 import braid.protocol.ReadProtocol.Deliver;
 import braid.protocol.ReadProtocol.Describe;
 import braid.protocol.ReadProtocol.Described;
-import braid.protocol.ReadProtocol.FindRelays;
-import braid.protocol.ReadProtocol.Relay;
-import braid.protocol.ReadProtocol.Relays;
 import braid.protocol.ReadProtocol.Subscribe;
-import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /** The front of the read path: says where streams are best read, checks each request, and hands it to the flows. */
@@ -66,9 +57,6 @@ public final class Subscriptions {
                         .thenCompose(catalog::requireFeed)
                         .thenApply(
                                 feed -> new Described(feed, catalog.recoveries().size())));
-        dispatcher.serve(
-                FindRelays.class,
-                (link, find) -> catalog.requireFeed(find.feed()).thenApply(feed -> relays(feed, find.streams())));
         dispatcher.on(Subscribe.class, this::subscribe);
         dispatcher.on(
                 Deliver.class,
@@ -129,37 +117,5 @@ public final class Subscriptions {
             recoveries = now;
             flows.endAll(new BraidException(ErrorCode.UNAVAILABLE, "A shard was recovered by force."));
         }
-    }
-
-    /**
-     * Sends a worker, for each district, to a random one of the nodes that merge its streams there. That spreads the
-     * sending, and keeps workers with the same streams on few relays.
-     */
-    private Relays relays(Feed feed, List<Integer> streams) {
-        Map<Integer, List<Integer>> byDistrict = new TreeMap<>();
-        for (int stream : streams) {
-            byDistrict
-                    .computeIfAbsent(Districts.of(homeOf(feed, stream)), key -> new ArrayList<>())
-                    .add(stream);
-        }
-        List<Relay> relays = new ArrayList<>();
-        for (List<Integer> together : byDistrict.values()) {
-            Set<Integer> nodes = new LinkedHashSet<>();
-            int first = context.loop().random().nextInt(together.size());
-            for (int rank = 0; rank < 3; rank++) {
-                for (int i = 0; i < together.size() && nodes.size() < 8; i++) {
-                    List<Integer> replicas =
-                            context.catalog().replicasOf(homeOf(feed, together.get((first + i) % together.size())));
-                    nodes.addAll(replicas.subList(0, Math.min(rank + 1, replicas.size())));
-                }
-            }
-            relays.add(new Relay(together, Districts.addresses(context.catalog(), nodes)));
-        }
-        return new Relays(relays);
-    }
-
-    private static int homeOf(Feed feed, int stream) {
-        View view = View.of(feed, stream);
-        return view.existsIn(feed) ? view.homeIn(feed) : 0; // Subscribing says whether it is new or wrong.
     }
 }

@@ -6,7 +6,6 @@ import braid.link.Link;
 import braid.link.LinkProtocol;
 import braid.link.LinkProtocol.ReadBeat;
 import braid.link.LinkProtocol.Time;
-import braid.link.Pacer;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Limits;
@@ -17,60 +16,54 @@ import braid.protocol.WriteProtocol.Batch;
 import braid.protocol.WriteProtocol.GetRoutes;
 import braid.protocol.WriteProtocol.LaneOpened;
 import braid.protocol.WriteProtocol.OpenLane;
+import braid.protocol.WriteProtocol.Pass;
 import braid.protocol.WriteProtocol.Resend;
 import braid.protocol.WriteProtocol.Write;
 import braid.protocol.WriteProtocol.Written;
 import braid.shard.ShardProtocol.Closed;
 import braid.shard.Shards;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import org.agrona.collections.Long2ObjectHashMap;
+import java.util.stream.IntStream;
 
-/** The first stop of every write. Any node can be one; {@link Districts} says which few are best. */
+/**
+ * The first stop of every write, and in a large cluster also the second. Any node can be either; {@link Districts} says
+ * which few are best. Only a client's batches are ever passed to another gateway, so none goes round in circles.
+ */
 public final class Gateway {
-    private static final long FORGET_LANES_MICROS = 30_000_000;
-    private static final int MESSAGE_BYTES = 2 << 20;
+    private static final long KEEP_OPENINGS_MICROS = 2_000_000;
 
     private final NodeContext context;
+    private final Districts districts;
     private final Shards shards;
     private final Gather forwarding;
-    private final Pacer answering;
-    private final List<Batch> waiting = new ArrayList<>();
-    private final Map<Link, List<Ack>> answers = new LinkedHashMap<>();
-    private final Set<Link> writers = new LinkedHashSet<>();
-    /** Where each shard's batches last went. */
-    private final Map<Integer, Integer> sentTo = new TreeMap<>();
+    private final Senders senders;
+    private final Onward toLeaders;
+    private final Onward toGateways;
+    /** Every writer opens a lane to every shard, and any recent stamp of the shard will do for all of them. */
+    private final Map<Integer, LaneOpened> recentOpenings = new HashMap<>();
 
-    private Long2ObjectHashMap<Link> lanes = new Long2ObjectHashMap<>();
-    private Long2ObjectHashMap<Link> olderLanes = new Long2ObjectHashMap<>();
     private Consumer<Ack> ownAnswers = ack -> {};
     private long batchesForwarded;
 
-    public Gateway(NodeContext context, Shards shards) {
+    public Gateway(NodeContext context, Districts districts, Shards shards) {
         this.context = context;
+        this.districts = districts;
         this.shards = shards;
         this.forwarding = new Gather(context.loop(), context::tickMicros, 3, this::forward);
-        this.answering = new Pacer(context.loop(), context.beat()::micros, this::sendAnswers);
+        this.senders = new Senders(context);
+        this.toLeaders = new Onward(context, 1, context.leaders()::of, Write::new, this::refuse, this::answer);
+        this.toGateways =
+                new Onward(context, Districts.SHARDS, districts::gatewayTo, Pass::new, toLeaders::add, this::answer);
     }
 
     public void start() {
         Dispatcher dispatcher = context.dispatcher();
-        dispatcher.serve(
-                GetRoutes.class, (link, request) -> CompletableFuture.completedFuture(Districts.routes(context)));
-        dispatcher.serve(
-                OpenLane.class,
-                (link, open) -> context.leaders()
-                        .callOnce(new Closed(open.shard()))
-                        .thenApply(closed -> new LaneOpened(closed.stamp())));
+        dispatcher.serve(GetRoutes.class, (link, request) -> CompletableFuture.completedFuture(districts.routes()));
+        dispatcher.serve(OpenLane.class, this::open);
         dispatcher.serve(
                 ReadBeat.class,
                 (link, read) -> CompletableFuture.completedFuture(
@@ -82,30 +75,11 @@ public final class Gateway {
                 shards.write(link, write.batches());
             }
         });
-        dispatcher.on(Written.class, (leader, written) -> written.acks().forEach(ack -> onAnswer(leader.node(), ack)));
+        dispatcher.on(Pass.class, (entrance, pass) -> accept(entrance, pass.batches()));
+        dispatcher.on(Written.class, (from, written) -> written.acks().forEach(ack -> onAnswer(from.node(), ack)));
+        dispatcher.on(Resend.class, (gateway, resend) -> senders.tellWriters(resend));
         context.peers().onLost(this::onLost);
-        context.loop().every(FORGET_LANES_MICROS, () -> {
-            olderLanes = lanes;
-            lanes = new Long2ObjectHashMap<>();
-        });
         context.counters().add("gateway_batches_total", () -> batchesForwarded);
-    }
-
-    private void accept(Link writer, List<Batch> batches) {
-        if (writers.add(writer)) {
-            writer.onClosed(reason -> writers.remove(writer));
-        }
-        for (Batch batch : batches) {
-            if (batch.shard() < 0 || batch.changes().length() > Limits.BATCH_BYTES) {
-                throw new BraidException(ErrorCode.INVALID_ARGUMENT, "A batch has no shard, or is over the limit.");
-            }
-            if (Batch.isPermanent(batch.lane())) {
-                throw new BraidException(ErrorCode.INVALID_ARGUMENT, "Lane " + batch.lane() + " belongs to the nodes.");
-            }
-            lanes.put(key(batch.lane(), batch.shard()), writer);
-        }
-        waiting.addAll(batches);
-        forwarding.heard(writer);
     }
 
     /** Says who hears the answers on {@linkplain Batch#isPermanent permanent} lanes. */
@@ -115,55 +89,60 @@ public final class Gateway {
 
     /** Passes a batch on with the next tick. A part of this node calls it for a permanent lane. */
     public void submit(Batch batch) {
-        waiting.add(batch);
+        toLeaders.add(batch);
+        batchesForwarded++;
         forwarding.heard(this);
     }
 
+    private CompletableFuture<LaneOpened> open(Link sender, OpenLane open) {
+        int shard = open.shard();
+        int gateway = isFar(sender, shard) ? districts.gatewayTo(shard) : Leaders.UNKNOWN;
+        if (gateway == Leaders.UNKNOWN) {
+            return context.leaders().callOnce(new Closed(shard)).thenApply(closed -> new LaneOpened(closed.stamp()));
+        }
+        LaneOpened recent = recentOpenings.get(shard);
+        if (recent != null) {
+            return CompletableFuture.completedFuture(recent);
+        }
+        return context.peers().call(gateway, open).thenApply(opened -> keep(shard, opened));
+    }
+
+    private LaneOpened keep(int shard, LaneOpened opened) {
+        if (recentOpenings.isEmpty()) {
+            context.loop().schedule(KEEP_OPENINGS_MICROS, recentOpenings::clear);
+        }
+        recentOpenings.put(shard, opened);
+        return opened;
+    }
+
+    private void accept(Link sender, List<Batch> batches) {
+        for (Batch batch : batches) {
+            if (batch.shard() < 0 || batch.changes().length() > Limits.BATCH_BYTES) {
+                throw new BraidException(ErrorCode.INVALID_ARGUMENT, "A batch has no shard, or is over the limit.");
+            }
+            if (Batch.isPermanent(batch.lane())) {
+                throw new BraidException(ErrorCode.INVALID_ARGUMENT, "Lane " + batch.lane() + " belongs to the nodes.");
+            }
+        }
+        senders.heard(sender, batches);
+        for (Batch batch : batches) {
+            (isFar(sender, batch.shard()) ? toGateways : toLeaders).add(batch);
+        }
+        batchesForwarded += batches.size();
+        forwarding.heard(sender);
+    }
+
+    private boolean isFar(Link sender, int shard) {
+        return sender.node() == LinkProtocol.CLIENT && districts.isFar(shard);
+    }
+
     private void forward() {
-        long tick = context.tickMicros();
-        answering.setTick(tick, tick * 9 / 10); // Just before the writers' next batches.
-        Map<Integer, Integer> leaders = new HashMap<>();
-        Map<Integer, List<Batch>> byLeader = new TreeMap<>();
-        for (Batch batch : waiting) {
-            int leader = leaders.computeIfAbsent(batch.shard(), this::route);
-            byLeader.computeIfAbsent(leader, key -> new ArrayList<>()).add(batch);
-        }
-        batchesForwarded += waiting.size();
-        waiting.clear();
-        byLeader.forEach(this::send);
+        toGateways.flush(); // First, since what finds no gateway goes straight to its leader.
+        toLeaders.flush();
     }
 
-    private int route(int shard) {
-        int leader = context.leaders().of(shard);
-        if (leader != Leaders.UNKNOWN) {
-            sentTo.put(shard, leader);
-        }
-        return leader;
-    }
-
-    private void send(int leader, List<Batch> batches) {
-        Link link = leader == Leaders.UNKNOWN ? null : context.peers().to(leader);
-        if (link == null || !link.isWritable()) {
-            for (Batch batch : batches) {
-                answer(Ack.refusing(
-                        batch,
-                        link == null
-                                ? context.leaders().unreachable(batch.shard())
-                                : new BraidException(
-                                        ErrorCode.OVERLOADED, "Node " + leader + " is slow to take writes.")));
-            }
-            return;
-        }
-        int first = 0;
-        int bytes = 0;
-        for (int i = 0; i < batches.size(); i++) {
-            bytes += batches.get(i).changes().length() + 64;
-            if (bytes >= MESSAGE_BYTES || i == batches.size() - 1) {
-                link.send(new Write(batches.subList(first, i + 1)));
-                first = i + 1;
-                bytes = 0;
-            }
-        }
+    private void refuse(Batch batch) {
+        answer(Ack.refusing(batch, context.leaders().unreachable(batch.shard())));
     }
 
     private void onAnswer(int from, Ack ack) {
@@ -176,38 +155,17 @@ public final class Gateway {
     private void answer(Ack ack) {
         if (Batch.isPermanent(ack.lane())) {
             ownAnswers.accept(ack);
-            return;
+        } else {
+            senders.answer(ack);
         }
-        long key = key(ack.lane(), ack.shard());
-        Link writer = lanes.get(key);
-        writer = writer != null ? writer : olderLanes.get(key);
-        if (writer != null) {
-            answers.computeIfAbsent(writer, link -> new ArrayList<>()).add(ack);
-            answering.request();
-        }
-    }
-
-    private void sendAnswers() {
-        Map<Link, List<Ack>> due = new LinkedHashMap<>(answers);
-        answers.clear();
-        due.forEach((writer, acks) -> {
-            if (writer.isWritable()) { // One that does not read its answers will send again, and be answered then.
-                writer.send(new Written(acks));
-            }
-        });
     }
 
     private void onLost(int node) {
-        List<Integer> affected = sentTo.keySet().stream()
-                .filter(shard -> Objects.equals(sentTo.get(shard), node))
+        List<Integer> affected = IntStream.concat(toLeaders.takeShardsSentTo(node), toGateways.takeShardsSentTo(node))
+                .boxed()
                 .toList();
         if (!affected.isEmpty()) {
-            affected.forEach(sentTo::remove);
-            writers.forEach(writer -> writer.send(new Resend(affected)));
+            senders.tellAll(new Resend(affected));
         }
-    }
-
-    private static long key(long lane, int shard) {
-        return lane + shard * 0x9E37_79B9_7F4A_7C15L;
     }
 }

@@ -1,7 +1,7 @@
 /**
  * Takes the batches of many writers and passes them to the shards' leaders in one message a tick, and the answers back
- * likewise. A gateway keeps nothing that matters: after any doubt the writer sends again. Depends on
- * {@code braid.shard} and {@code braid.peer}.
+ * likewise. A gateway keeps nothing that matters: after any doubt the writer sends again. It also says which nodes
+ * clients had best use, for writing and for reading. Depends on {@code braid.shard} and {@code braid.peer}.
  */
 @NullMarked
 package braid.gateway;

@@ -8,6 +8,7 @@ import braid.control.Control;
 import braid.fanout.Subscriptions;
 import braid.gateway.Districts;
 import braid.gateway.Gateway;
+import braid.gateway.Usher;
 import braid.group.Groups;
 import braid.host.Host;
 import braid.host.Loop;
@@ -40,6 +41,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Node {
     private final NodeContext context;
+    private final Districts districts;
     private final Shards shards;
     private final Control control;
     private final Monitor monitor;
@@ -50,20 +52,22 @@ public final class Node {
         CatalogCopy catalog = new CatalogCopy(host, config);
         Links links = new Links(loop, host.network(), dispatcher, () -> Hello.of(catalog.cluster(), config.id(), ""));
         Peers peers = new Peers(loop, links, catalog, config.id());
-        Beat beat = new Beat(loop, () -> Districts.readBeat(context(), shards().all()));
+        Beat beat = new Beat(loop, () -> districts().readBeat(shards().all()));
         context = new NodeContext(
                 host, config, dispatcher, catalog, peers, new Leaders(loop, catalog, peers), beat, new Counters());
 
+        districts = new Districts(context);
         Storage storage = new Storage(host, config.tuning().windowsPerFile());
         Upkeep upkeep = new Upkeep(context);
         Outlets outlets = new Outlets(dispatcher);
         Inlets inlets = new Inlets(context);
         new Locator(context);
         shards = new Shards(context, storage, upkeep, outlets);
-        Gateway gateway = new Gateway(context, shards);
+        Gateway gateway = new Gateway(context, districts, shards);
         gateway.start();
         Topics.start(context, shards, gateway);
         new Subscriptions(context, outlets, inlets, new Mergers(context, inlets)).start();
+        Usher.start(context, districts);
         upkeep.start(shards);
         Access access = Access.start(context, security);
         Groups.start(context, shards, access::ownerFor);
@@ -73,6 +77,7 @@ public final class Node {
 
         Counters counters = context.counters();
         counters.add("links", links::count);
+        counters.add("links_to_nodes", links::countToNodes);
         counters.add("partition_reads_total", storage::partitionReads);
         counters.add("empty_partition_reads_total", storage::emptyPartitionReads);
         counters.add("history_read_bytes_total", storage::bytesRead);
@@ -107,5 +112,9 @@ public final class Node {
 
     public Shards shards() {
         return shards;
+    }
+
+    private Districts districts() {
+        return districts;
     }
 }

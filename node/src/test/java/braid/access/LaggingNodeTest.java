@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Test;
 
 /** Tokens on node 3, which holds no replica of the catalog, while its copy is behind. */
 final class LaggingNodeTest {
-    private static final List<String> FOUNDERS = List.of("node0:1", "node1:1", "node2:1");
+    private static final List<String> FOUNDERS = List.of("db0:1", "db1:1", "db2:1");
     private static final List<Right> EVERYTHING = List.of(new Right(Level.ADMIN, "*"));
 
     private final World world = new World(1);
@@ -33,7 +33,7 @@ final class LaggingNodeTest {
     @BeforeEach
     void start() throws IOException {
         for (int node = 0; node < 4; node++) {
-            String address = "node" + node + ":1";
+            String address = "db" + node + ":1";
             NodeConfig config = new NodeConfig(
                     node,
                     address,
@@ -46,7 +46,7 @@ final class LaggingNodeTest {
                     "",
                     NodeConfig.Policy.DEFAULT,
                     NodeConfig.Tuning.DEFAULT);
-            Node.start(world.host("node" + node), config, Security.of(Token.hashOf(first), "none"));
+            Node.start(world.host("db" + node), config, Security.of(Token.hashOf(first), "none"));
         }
         world.await(admin.admin().awaitReady());
     }
@@ -95,13 +95,13 @@ final class LaggingNodeTest {
     }
 
     private void cutOff() {
-        List.of("node0", "node1", "node2").forEach(other -> world.network().cut("node3", other));
+        List.of("db0", "db1", "db2").forEach(other -> world.network().cut("db3", other));
     }
 
     private BraidClient connect(int node, String token) {
         SimHost host = world.host("client");
         return BraidClient.builder()
-                .servers("node" + node + ":1")
+                .servers("db" + node + ":1")
                 .token(token)
                 .loop(host.loop(), host.network())
                 .build();

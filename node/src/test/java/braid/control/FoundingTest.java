@@ -66,8 +66,7 @@ class FoundingTest {
 
         IntStream.range(Catalog.SHARD, 6).forEach(shard -> cluster.await(cluster.admin.recover(shard)));
         IntStream.range(0, 3).forEach(node -> cluster.await(cluster.admin.remove(node)));
-        cluster.start(
-                cluster.host(6), cluster.config(6, "node6:7400", List.of("node3:7400", "node4:7400", "node5:7400")));
+        cluster.start(cluster.host(6), cluster.config(6, "db6:7400", List.of("db3:7400", "db4:7400", "db5:7400")));
 
         cluster.awaitStatus(now ->
                 now.healthy() && now.nodes().size() == 4 && now.nodes().get(3).replicas() > 0);
@@ -126,7 +125,7 @@ class FoundingTest {
 
         cluster.world.runUntil(() -> !cluster.refusals.isEmpty());
         assertThat(cluster.refusals).containsOnlyKeys("twin");
-        assertThat(cluster.refusals.get("twin")).hasMessageContaining("Node 1 is already running at node1:7400");
+        assertThat(cluster.refusals.get("twin")).hasMessageContaining("Node 1 is already running at db1:7400");
         assertThat(cluster.status().healthy()).isTrue();
     }
 
@@ -135,7 +134,7 @@ class FoundingTest {
         TestCluster cluster = TestCluster.of(4);
         cluster.kill(3);
 
-        assertThatThrownBy(() -> cluster.start(cluster.host(3), cluster.config(7, "node3:7400", cluster.founders())))
+        assertThatThrownBy(() -> cluster.start(cluster.host(3), cluster.config(7, "db3:7400", cluster.founders())))
                 .hasMessageContaining("belongs to node 3, not to node 7");
     }
 
@@ -148,8 +147,8 @@ class FoundingTest {
         cluster.start(node);
         cluster.runFor(10_000);
 
-        assertThat(cluster.refusals).containsOnlyKeys("node" + node);
-        assertThat(requireNonNull(cluster.refusals.get("node" + node)).code()).isEqualTo(ErrorCode.WRONG_CLUSTER);
+        assertThat(cluster.refusals).containsOnlyKeys("db" + node);
+        assertThat(requireNonNull(cluster.refusals.get("db" + node)).code()).isEqualTo(ErrorCode.WRONG_CLUSTER);
     }
 
     @Test
@@ -173,10 +172,10 @@ class FoundingTest {
         TestCluster cluster = TestCluster.of(6);
         cluster.runFor(1000);
         cluster.kill(0, 1, 2, 3, 4, 5);
-        List<String> founders = List.of("node0:7500", "node1:7500", "node2:7500");
+        List<String> founders = List.of("db0:7500", "db1:7500", "db2:7500");
         List<Node> moved = IntStream.range(0, 6)
                 .mapToObj(node ->
-                        cluster.start(cluster.host(node), cluster.config(node, "node" + node + ":7500", founders)))
+                        cluster.start(cluster.host(node), cluster.config(node, "db" + node + ":7500", founders)))
                 .toList();
         cluster.runFor(8000);
 

@@ -99,7 +99,7 @@ class MovesTest {
     @Test
     void proposalMadeFromALayoutThatIsNoLongerTheLastIsRefused() {
         // The first request waits for a far home, while the second overtakes it.
-        IntStream.of(3, 4, 5).forEach(node -> cluster.world.network().delay("node" + node, Duration.ofMillis(100)));
+        IntStream.of(3, 4, 5).forEach(node -> cluster.world.network().delay("db" + node, Duration.ofMillis(100)));
         CompletableFuture<Reshaped> slow = askLeader(1, new Shape.Share(2, 50, 3));
         cluster.runFor(30);
         cluster.await(askLeader(2, new Shape.Share(0, 50, 1)));

@@ -86,8 +86,8 @@ class NodesTest {
         assertAllKept();
 
         cluster.start(0);
-        cluster.world.runUntil(() -> cluster.refusals.containsKey("node0"));
-        assertThat(cluster.refusals.get("node0")).hasMessageContaining("ids are never reused");
+        cluster.world.runUntil(() -> cluster.refusals.containsKey("db0"));
+        assertThat(cluster.refusals.get("db0")).hasMessageContaining("ids are never reused");
     }
 
     @Test

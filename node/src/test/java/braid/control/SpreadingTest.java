@@ -39,7 +39,7 @@ class SpreadingTest {
     @Test
     void changesGetAroundDeadAndCutOffParents() {
         cluster.kill(0, 3);
-        cluster.world.network().isolate("node4");
+        cluster.world.network().isolate("db4");
         cluster.runFor(3000);
 
         cluster.await(cluster.connect(1).admin().createTable("orders", 10));
@@ -71,7 +71,7 @@ class SpreadingTest {
     @Test
     void refreshNeverSucceedsOnTheWordOfADeposedLeader() {
         for (int node : List.of(1, 2)) {
-            cluster.world.network().cut("node0", "node" + node);
+            cluster.world.network().cut("db0", "db" + node);
         }
         assertThat(cluster.refusal(cluster.copy(0).refresh()).isRetryable()).isTrue();
         cluster.await(cluster.connect(1).admin().createTable("orders", 10));

@@ -70,7 +70,7 @@ final class TestCluster {
     }
 
     static String address(int node) {
-        return "node" + node + ":7400";
+        return "db" + node + ":7400";
     }
 
     BraidClient connect(int... through) {
@@ -83,7 +83,7 @@ final class TestCluster {
     }
 
     SimHost host(int node) {
-        return world.host("node" + node);
+        return world.host("db" + node);
     }
 
     Node node(int node) {

@@ -27,7 +27,7 @@ import java.util.stream.IntStream;
 final class Rig {
     static final String FEED = "changes";
 
-    private static final List<String> NODES = List.of("node0:1", "node1:1", "node2:1");
+    private static final List<String> NODES = List.of("db0:1", "db1:1", "db2:1");
     private static final int PARTITIONS = 48;
     private static final int KEYS = 200;
 
@@ -54,7 +54,7 @@ final class Rig {
     }
 
     SimHost host(int node) {
-        return world.host("node" + node);
+        return world.host("db" + node);
     }
 
     void start(int node) {

@@ -33,7 +33,7 @@ final class DoctorTest {
 
         Finding finding = ward.only(Ailment.NODE_DOWN);
         assertThat(finding.subject()).isEqualTo("node 0");
-        assertThat(finding.cause()).contains("node0:1", "12 shards");
+        assertThat(finding.cause()).contains("db0:1", "12 shards");
         assertThat(finding.remedy()).startsWith("Start it");
 
         ward.start(0);

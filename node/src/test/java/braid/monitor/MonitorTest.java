@@ -115,7 +115,7 @@ final class MonitorTest {
     @Test
     void thePageNoticesAFaultThatChangesNoLeader() {
         assertThat(ward.ask(new GetOverview()).findings()).isEmpty();
-        ward.world.network().cut("node1", "node2");
+        ward.world.network().cut("db1", "db2");
         ward.runFor(5);
 
         assertThat(ward.ask(new GetOverview()).findings()).isNotEmpty();

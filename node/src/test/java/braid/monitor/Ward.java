@@ -35,7 +35,7 @@ final class Ward {
     private final List<String> addresses;
 
     Ward(int nodes) {
-        addresses = IntStream.range(0, nodes).mapToObj(n -> "node" + n + ":1").toList();
+        addresses = IntStream.range(0, nodes).mapToObj(n -> "db" + n + ":1").toList();
         IntStream.range(0, nodes).forEach(this::start);
         client = connect("operator", addresses);
         world.await(client.admin().awaitReady());
@@ -44,7 +44,7 @@ final class Ward {
     }
 
     SimHost host(int node) {
-        return world.host("node" + node);
+        return world.host("db" + node);
     }
 
     void start(int node) {

@@ -48,17 +48,17 @@ final class ConfigurationTest {
                 id = 7
                 data = d
                 listen = 0.0.0.0:7400
-                advertise = node7:17400
+                advertise = db7:17400
                 zone = Zürich
-                cluster.founders = node0:7400, node1:7400, node2:7400
+                cluster.founders = db0:7400, db1:7400, db2:7400
                 cluster.size = 48
                 retention = 7d
                 retention.size = 2 TB
                 kafka.listen = 0.0.0.0:9092
                 """);
         assertThat(config.listen()).isEqualTo("0.0.0.0:7400");
-        assertThat(config.http()).isEqualTo("node7:17401");
-        assertThat(config.kafka()).isEqualTo("node7:9092");
+        assertThat(config.http()).isEqualTo("db7:17401");
+        assertThat(config.kafka()).isEqualTo("db7:9092");
         assertThat(config.zone()).isEqualTo("Zürich");
         assertThat(config.policy().retention()).isEqualTo(Duration.ofDays(7));
         assertThat(config.policy().retentionBytes()).isEqualTo(2_000_000_000_000L);

@@ -163,7 +163,8 @@ public final class Simulation {
         Tuning tuning =
                 tuning(pick(600, 3_000, 20_000), pick(1, 3, 8), pick(1, 500, 256 << 10), pick(1_000, 20_000, 1 << 20));
         boolean large = random.nextInt(30) == 0;
-        return new Plan(large ? 12 : pick(5, 5, 5, 6, 7), large ? 12 : pick(2, 3, 4, 6), policy, tuning);
+        // With 200 shards there are three districts, and writers go through entrances.
+        return new Plan(large ? 12 : pick(5, 5, 5, 6, 7), large ? pick(12, 12, 200) : pick(2, 3, 4, 6), policy, tuning);
     }
 
     static Tuning tuning(int windowBytes, int windowsPerFile, int pageBytes, long ringBytes) {

@@ -1,0 +1,143 @@
+package braid.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.protocol.ReadProtocol.Deliver;
+import braid.protocol.WriteProtocol;
+import braid.simulation.check.Write;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Who carries changes for whom, which is what keeps a node's work and links the same in a larger cluster. */
+class DistrictsTest extends Story {
+    private static final int DISTRICTS = 3;
+    private static final int SHARDS = DISTRICTS * 96;
+
+    private record Watch(Class<?> kind, Map<String, Set<String>> receivers) {}
+
+    private final List<Watch> watches = new ArrayList<>();
+
+    enum Stop {
+        ENTRANCE,
+        GATEWAY,
+        LEADER
+    }
+
+    @Test
+    void aWriterSendsToOneNodeAndEachNodeToOneDistrictsLeaders() {
+        start(36, SHARDS, 5_000, 12);
+        Map<String, Set<String>> writes = watch(WriteProtocol.Write.class);
+        Map<String, Set<String>> passes = watch(WriteProtocol.Pass.class);
+        save(2_000, i -> "key" + i);
+
+        Set<String> entrances = writes.remove(writer.host.name());
+        assertThat(entrances).hasSize(1);
+        assertThat(passes.keySet()).isEqualTo(entrances);
+        assertThat(passes.values()).singleElement().isEqualTo(writes.keySet());
+        assertThat(writes.values())
+                .hasSize(DISTRICTS)
+                .allSatisfy(leaders -> assertThat(leaders).hasSize(4));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void writesGoOnWhenAStopOnTheirWayFallsSilent(Stop stop) {
+        start(36, SHARDS, 5_000, 12);
+        SimReader team = team().open();
+        Map<String, Set<String>> writes = watch(WriteProtocol.Write.class);
+        Map<String, Set<String>> passes = watch(WriteProtocol.Pass.class);
+        String key = keyIn(100);
+        save(key);
+        String entrance = only(writes, writer.host.name());
+        String gateway = only(passes, entrance);
+        network.isolate(
+                switch (stop) {
+                    case ENTRANCE -> entrance;
+                    case GATEWAY -> gateway;
+                    case LEADER -> only(writes, gateway);
+                });
+
+        Write late = writer.write(orders, key, "value");
+        assertThat(await(() -> team.changes.contains(late))).isLessThan(Duration.ofSeconds(2));
+    }
+
+    @Test
+    void aDistrictTakesWritesWithAllItsGatewaysDead() {
+        start(36, SHARDS, 5_000, 12);
+        Map<String, Set<String>> passes = watch(WriteProtocol.Pass.class);
+        String key = keyIn(100);
+        for (int dead = 0; dead < 3; dead++) {
+            save(key);
+            passes.clear();
+            save(key);
+            String gateway = only(passes, passes.keySet().iterator().next());
+            cluster.nodes.stream().filter(node -> node.name().equals(gateway)).forEach(node -> node.host.kill());
+        }
+        Write late = writer.write(orders, key, "value");
+        assertThat(await(writer::isDone)).isLessThan(Duration.ofSeconds(1));
+        assertThat(readToEnd(team()).changes).endsWith(late);
+    }
+
+    @Test
+    void manyReadersAreSpreadEvenlyOverFollowersAndFewShareOneRelay() {
+        start(24, 48, 1_000, 16);
+        Map<String, Set<String>> pages = watch(Deliver.class);
+        openTeams(4);
+        assertThat(readersByRelay(pages).values()).containsExactly(4L);
+
+        openTeams(100);
+        Map<String, Long> readers = readersByRelay(pages);
+        assertThat(readers.values())
+                .hasSize(13)
+                .allSatisfy(count -> assertThat(count).isBetween(7L, 9L));
+        assertThat(readers)
+                .doesNotContainKeys(IntStream.range(0, 48)
+                        .mapToObj(shard -> leaderOf(shard).name())
+                        .toArray(String[]::new));
+    }
+
+    private void openTeams(int count) {
+        IntStream.range(0, count).forEach(i -> team().open());
+        save("key");
+        pass(1);
+    }
+
+    private static Map<String, Long> readersByRelay(Map<String, Set<String>> pages) {
+        Map<String, Long> readers = new TreeMap<>();
+        pages.forEach((from, to) -> to.stream()
+                .filter(host -> host.startsWith("team"))
+                .forEach(host -> readers.merge(from, 1L, Long::sum)));
+        return readers;
+    }
+
+    private static String only(Map<String, Set<String>> receivers, String sender) {
+        assertThat(receivers.get(sender)).hasSize(1);
+        return receivers.getOrDefault(sender, Set.of()).iterator().next();
+    }
+
+    /** Returns a map that collects, from now on, to whom each host sends a kind of message. */
+    private Map<String, Set<String>> watch(Class<?> kind) {
+        Map<String, Set<String>> receivers = new TreeMap<>();
+        watches.add(new Watch(kind, receivers));
+        network.intercept((from, to, envelope, forward) -> {
+            for (Watch watch : watches) {
+                if (watch.kind.isInstance(envelope.message())) {
+                    watch.receivers
+                            .computeIfAbsent(from, key -> new TreeSet<>())
+                            .add(to);
+                }
+            }
+            forward.accept(envelope, 0);
+        });
+        return receivers;
+    }
+}
