@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * The subscriptions that fill one consumer's inbox, within one budget of bytes. Made and owned by the loop, but
@@ -39,7 +40,9 @@ final class Intake {
     private final int bufferBytes;
     private final Set<Subscription> subscriptions = new LinkedHashSet<>();
     private final Loop.Timer reviewer;
+    private final CompletableFuture<Boolean> expiredAtOnce = new CompletableFuture<>();
     private Runnable onAllComplete = () -> {};
+    private int streamsServed;
     private boolean failed;
 
     Intake(LoopGate gate, Switchboard switchboard, Feed feed, ReadOptions options, long lastStamp) {
@@ -85,6 +88,22 @@ final class Intake {
         });
     }
 
+    /**
+     * Says whether a stream's start was refused as expired, once that has happened or all have had a page. After any
+     * other failure, or the client's timeout, the answer is no.
+     */
+    CompletableFuture<Boolean> expiresAtOnce() {
+        Nodes nodes = switchboard.nodes;
+        Loop.Timer timeout = nodes.loop.schedule(nodes.timeoutMicros, () -> expiredAtOnce.complete(false));
+        return expiredAtOnce.whenComplete((expired, never) -> timeout.cancel());
+    }
+
+    void onFirstPage() {
+        if (++streamsServed == subscriptions.size()) {
+            expiredAtOnce.complete(false);
+        }
+    }
+
     int windowBytes() {
         return Math.max(2, Math.min(MAX_WINDOW_BYTES, bufferBytes / Math.max(1, subscriptions.size())));
     }
@@ -102,6 +121,7 @@ final class Intake {
             switchboard.intakes.remove(this);
             subscriptions.forEach(Subscription::stop);
             inbox.fail(why);
+            expiredAtOnce.complete(why.code() == ErrorCode.CURSOR_EXPIRED);
         }
     }
 

@@ -1,5 +1,7 @@
 package braid.client;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.Cursor;
@@ -34,9 +36,28 @@ final class Opener {
             Feed feed = described.feed();
             options.start.cursors.forEach(cursor -> checkCursor(cursor, feed, streams));
 
-            return cursors(described, streams)
-                    .thenCompose(cursors -> openIntake(feed, streams).thenApply(intake -> new Reader(intake, cursors)));
+            return openAt(described, streams, List.of());
         });
+    }
+
+    /**
+     * Retention may pass the earliest point between finding it and subscribing. So such a reader is given out only once
+     * every stream has been served from its start, and until then an expired start is found anew. If that gives the
+     * same cursors, what has expired is a cursor of the caller's.
+     */
+    private CompletableFuture<Reader> openAt(Described described, List<Integer> streams, List<Cursor> expired) {
+        return cursors(described, streams)
+                .thenCompose(cursors -> openIntake(described.feed(), streams).thenCompose(intake -> {
+                    Reader reader = new Reader(intake, cursors);
+                    if (!options.start.isEarliest()
+                            || options.start.cursors.size() == cursors.size()
+                            || cursors.equals(expired)) {
+                        return completedFuture(reader);
+                    }
+                    return intake.expiresAtOnce()
+                            .thenCompose(
+                                    expires -> expires ? openAt(described, streams, cursors) : completedFuture(reader));
+                }));
     }
 
     /** Describes the feed, and refuses unless it has these streams. */
@@ -48,7 +69,7 @@ final class Opener {
                     return confirmExists(feed, stream).thenCompose(exists -> describe(streams));
                 }
             }
-            return CompletableFuture.completedFuture(described);
+            return completedFuture(described);
         });
     }
 
@@ -60,7 +81,7 @@ final class Opener {
     CompletableFuture<Intake> openIntake(Feed feed, List<Integer> streams) {
         CompletableFuture<Long> lastStamp = options.untilNow
                 ? locate(feed, streams, Edge.LATEST).thenApply(Located::stamp)
-                : CompletableFuture.completedFuture(Intake.NEVER);
+                : completedFuture(Intake.NEVER);
         return lastStamp.thenApply(stamp -> new Intake(gate, switchboard, feed, options, stamp));
     }
 
@@ -69,7 +90,7 @@ final class Opener {
         List<Integer> others = new ArrayList<>(streams);
         others.removeAll(cursors.stream().map(Cursor::stream).toList());
         CompletableFuture<?> located = others.isEmpty()
-                ? CompletableFuture.completedFuture(null)
+                ? completedFuture(null)
                 : locateStart(described, others)
                         .thenAccept(at ->
                                 others.forEach(stream -> cursors.add(Start.cursorAt(at, described.feed(), stream))));

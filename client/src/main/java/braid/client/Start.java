@@ -69,6 +69,10 @@ public final class Start {
         return new Start(cursors, other.edge, other.stamp);
     }
 
+    boolean isEarliest() {
+        return edge == Edge.EARLIEST;
+    }
+
     Start forAllStreams() {
         ReadOptions.require(
                 cursors.isEmpty(), "A group starts at one point for all its streams: earliest, latest or a time.");

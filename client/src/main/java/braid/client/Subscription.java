@@ -32,6 +32,7 @@ final class Subscription {
     /** What the node may still send. */
     private int credit;
 
+    private boolean served;
     private boolean stopped;
 
     Subscription(Intake intake, Switchboard switchboard, View view, Cursor after, long epoch) {
@@ -101,6 +102,10 @@ final class Subscription {
         if (position.completeStamp() >= intake.lastStamp) {
             stop();
             intake.onStreamComplete();
+        }
+        if (!served) {
+            served = true;
+            intake.onFirstPage();
         }
     }
 

@@ -36,6 +36,7 @@ import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -74,6 +75,39 @@ class ReaderTest {
     private final ScriptedCluster cluster = new ScriptedCluster(this::script);
     private final World world = cluster.world;
     private final BraidClient client = cluster.client().build();
+    private long earliest;
+
+    @Test
+    void aTrimJustAfterTheEarliestPointWasFoundMovesTheStartOfAllStreams() {
+        CompletableFuture<Reader> opening =
+                client.openReader(ReadOptions.feed("changes").streams(0, 1));
+        world.runUntil(() -> outlets.size() == 2);
+        earliest = 7;
+        outlets.get(0).send(page(Position.START, 3, "before the trim"));
+        outlets.get(1).end(ErrorCode.CURSOR_EXPIRED);
+        world.runUntil(() -> outlets.size() == 4);
+        outlets.get(2).send(page(Position.passed(7), 8, "a"));
+        outlets.get(3).send(page(Position.passed(7), 8, "b"));
+
+        Reader reader = world.await(opening);
+        assertThat(reader.start()).extracting(Cursor::position).containsExactly(Position.passed(7), Position.passed(7));
+        assertThat(next(reader)).extracting(Change::keyText).containsExactly("a");
+        assertThat(next(reader)).extracting(Change::keyText).containsExactly("b");
+    }
+
+    @Test
+    void anExpiredCursorBesideAStreamThatStartsAtEarliestIsStillAnError() {
+        Start start = Start.after(new Cursor(CHANGES.identity(), 0, Position.START, 0));
+        CompletableFuture<Reader> opening =
+                client.openReader(ReadOptions.feed("changes").streams(0, 1).from(start.orElse(Start.earliest())));
+        for (int attempt = 0; attempt < 2; attempt++) {
+            world.runUntil(() -> outlets.size() == 2);
+            outlets.get(0).end(ErrorCode.CURSOR_EXPIRED);
+            outlets.clear();
+        }
+
+        assertRefused(ErrorCode.CURSOR_EXPIRED, "Ended by", () -> next(world.await(opening)));
+    }
 
     @Test
     void everyChangeHasACursorThatResumesInsideItsPage() {
@@ -319,7 +353,7 @@ class ReaderTest {
                         ? Futures.refused(ErrorCode.NOT_FOUND, "The feed has no such stream.")
                         : completedFuture(new Located(
                                 switch (locate.edge()) {
-                                    case EARLIEST -> 0;
+                                    case EARLIEST -> earliest;
                                     case LATEST -> LATEST;
                                 },
                                 0)));

@@ -24,14 +24,24 @@ public interface Loop extends Executor {
 
     Timer schedule(long delayMicros, Runnable task);
 
-    /** Runs a task again and again, with this pause before each run. */
+    /**
+     * Runs a task again and again, about this far apart. Waking costs an idle process more than what it then does, so
+     * periods of 50 ms or more end on a common grid, where all that is due shares one wake-up.
+     */
     default Timer every(long periodMicros, Runnable task) {
         class Repeating implements Timer, Runnable {
-            private Timer next = schedule(periodMicros, this);
+            private static final long GRID_MICROS = 50_000;
+
+            private Timer next = schedule(pause(), this);
+
+            private long pause() {
+                long offGrid = Math.floorMod(nowMicros() + periodMicros + GRID_MICROS / 2, GRID_MICROS);
+                return periodMicros < GRID_MICROS ? periodMicros : periodMicros + GRID_MICROS / 2 - offGrid;
+            }
 
             @Override
             public void run() {
-                next = schedule(periodMicros, this);
+                next = schedule(pause(), this);
                 task.run();
             }
 

@@ -31,9 +31,9 @@ public final class Link {
     private static final long CALL_MICROS = 15_000_000;
     private static final int MAX_REQUESTS = 16_384;
     /** The side that dialled must notice trouble fast, to go elsewhere. The other side only has to tidy up. */
-    private static final Patience DIALLER = new Patience(16, 6);
+    private static final Patience DIALLER = new Patience(26, 5);
 
-    private static final Patience ACCEPTOR = new Patience(2, 160);
+    private static final Patience ACCEPTOR = new Patience(2, 133);
 
     private record Patience(int pingAfterSweeps, int closeAfterSweeps) {}
 

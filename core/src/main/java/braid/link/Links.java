@@ -13,16 +13,16 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
-/** All the links of one node or client, and the one timer that watches over them. */
+/** All the links of one node or client, and the one timer that watches over them while there are any. */
 public final class Links {
-    static final long SWEEP_MICROS = 125_000;
+    static final long SWEEP_MICROS = 150_000;
 
     final Loop loop;
     final Dispatcher dispatcher;
     private final Network network;
     private final Supplier<Hello> self;
     private final Set<Link> open = new LinkedHashSet<>();
-    private final Loop.Timer sweeper;
+    private Loop.Timer sweeper = () -> {};
 
     /** Makes links that greet with whatever {@code self} returns at the time. */
     public Links(Loop loop, Network network, Dispatcher dispatcher, Supplier<Hello> self) {
@@ -30,7 +30,6 @@ public final class Links {
         this.network = network;
         this.dispatcher = dispatcher;
         this.self = self;
-        this.sweeper = loop.every(SWEEP_MICROS, () -> List.copyOf(open).forEach(Link::sweep));
     }
 
     /** Returns a link that can be used at once. It closes within a second if the other side falls silent. */
@@ -56,7 +55,6 @@ public final class Links {
     }
 
     public void close() {
-        sweeper.cancel();
         List.copyOf(open).forEach(link -> link.close(new BraidException(ErrorCode.CLOSED, "The client was closed.")));
     }
 
@@ -66,6 +64,9 @@ public final class Links {
 
     void forget(Link link) {
         open.remove(link);
+        if (open.isEmpty()) {
+            sweeper.cancel();
+        }
     }
 
     private Connection.Listener accept(Connection connection) {
@@ -73,6 +74,9 @@ public final class Links {
     }
 
     private Link start(Link link, Function<Connection.Listener, Connection> connector) {
+        if (open.isEmpty()) {
+            sweeper = loop.every(SWEEP_MICROS, () -> List.copyOf(open).forEach(Link::sweep));
+        }
         open.add(link);
         link.start(connector.apply(link.listener));
         return link;

@@ -1,11 +1,9 @@
 package braid.fanout;
 
-import braid.link.Gather;
 import braid.merge.PageSource;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
-import braid.model.Page;
 import braid.model.Position;
 import braid.model.Stamps;
 import braid.peer.NodeContext;
@@ -36,31 +34,27 @@ final class Flows {
         PageSource create(Feed feed, Topic topic, Position after, PageSource.Sink sink);
     }
 
+    final Courier courier;
+
     private final NodeContext context;
     private final Sources sources;
-    private final Gather gather;
     private final Map<Topic, List<Flow>> byTopic = new HashMap<>();
     private final Set<Flow> all = new LinkedHashSet<>();
-    private final Set<Flow> due = new LinkedHashSet<>();
     /** Subscribers with no flow, longest waiting first. */
     private final Set<Subscriber> queued = new LinkedHashSet<>();
 
     private boolean placingSoon;
-    private long deliveredChanges;
-    private long deliveredBytes;
 
     Flows(NodeContext context, Sources sources) {
         this.context = context;
         this.sources = sources;
-        this.gather = new Gather(context.loop(), context::tickMicros, 2, this::flush);
+        this.courier = new Courier(context);
         context.loop().every(SWEEP_MICROS, this::sweep);
         context.counters().add("flows", all::size);
         context.counters()
                 .add(
                         "ring_bytes",
                         () -> all.stream().mapToLong(flow -> flow.ring.bytes()).sum());
-        context.counters().add("delivered_changes_total", () -> deliveredChanges);
-        context.counters().add("delivered_bytes_total", () -> deliveredBytes);
     }
 
     /** Finds or starts a flow for a subscriber, or queues it. */
@@ -96,13 +90,7 @@ final class Flows {
 
     void onPage(Flow flow) {
         joinSiblings(flow);
-        if (flow.topic.relayed()) {
-            // A worker takes many streams on one connection; waiting for the others makes it one write a tick.
-            due.add(flow);
-            gather.heard(flow);
-        } else {
-            flow.pump();
-        }
+        courier.onPage(flow, isTrailing(flow));
     }
 
     /** Returns whether a flow trails, and another is racing toward it from not far behind. */
@@ -117,17 +105,8 @@ final class Flows {
                                 && other.isRacing());
     }
 
-    void onDelivered(Subscriber subscriber, Page page) {
-        if (subscriber.topic.relayed()) {
-            context.counters().waits().record(page, subscriber.subscribedAt, wallMicros());
-            deliveredChanges += page.changes();
-            deliveredBytes += page.weight();
-        }
-    }
-
     void forget(Flow flow) {
         all.remove(flow);
-        due.remove(flow);
         byTopic.computeIfPresent(
                 flow.topic, (topic, siblings) -> siblings.remove(flow) && siblings.isEmpty() ? null : siblings);
         placeQueuedSoon();
@@ -150,10 +129,6 @@ final class Flows {
 
     int recoveries() {
         return context.catalog().recoveries().size();
-    }
-
-    long wallMicros() {
-        return context.loop().wallMicros();
     }
 
     long now() {
@@ -200,12 +175,6 @@ final class Flows {
         }
     }
 
-    private void flush() {
-        List<Flow> flows = List.copyOf(due);
-        due.clear();
-        flows.forEach(Flow::pump);
-    }
-
     private void placeQueuedSoon() {
         if (!placingSoon && !queued.isEmpty()) {
             placingSoon = true;
@@ -230,6 +199,7 @@ final class Flows {
     }
 
     private boolean isTrailing(Flow flow) {
-        return flow.siblings.stream().anyMatch(other -> other.hasLeftBehind(flow.ring.head()));
+        return flow.siblings.size() > 1
+                && flow.siblings.stream().anyMatch(other -> other.hasLeftBehind(flow.ring.head()));
     }
 }

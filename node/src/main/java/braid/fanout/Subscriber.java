@@ -24,7 +24,7 @@ final class Subscriber extends Outlet {
         super(link, request.id(), request.creditBytes());
         this.flows = flows;
         this.topic = new Topic(request.view(), link.node() == LinkProtocol.CLIENT);
-        this.subscribedAt = flows.wallMicros();
+        this.subscribedAt = flows.courier.wallMicros();
         this.position = request.after();
     }
 
@@ -88,7 +88,7 @@ final class Subscriber extends Outlet {
     private void deliver(Page page) {
         answered = true;
         position = page.to();
-        flows.onDelivered(this, page);
+        flows.courier.onDelivered(this, page);
         send(new Deliver(id(), page), page.weight());
     }
 }

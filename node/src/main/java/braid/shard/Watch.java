@@ -5,6 +5,7 @@ import braid.link.Futures;
 import braid.link.Link;
 import braid.model.Position;
 import braid.model.Run;
+import braid.model.Stamps;
 import braid.partition.Registration;
 import braid.partition.Slice;
 import braid.peer.Outlet;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 final class Watch extends Outlet {
     private static final int MIN_READ_BYTES = 32 << 10;
     private static final int MAX_READ_BYTES = 512 << 10;
+
+    /** A reader this near the end of the log counts as live. */
+    private static final long LIVE_STAMPS = Stamps.ofMillis(1_500);
 
     private final Shard shard;
     private final Loop loop;
@@ -107,24 +111,29 @@ final class Watch extends Outlet {
         int maxBytes = (int) Math.max(MIN_READ_BYTES, Math.min(MAX_READ_BYTES, credit()));
         CompletableFuture<Slice> result = shard.logs().read(request.partitions(), position, limit, maxBytes);
         boolean fromMemory = result.isDone();
+        boolean live = shard.closedStamp() - position.stamp() < LIVE_STAMPS;
         Futures.whenDone(
                 loop,
                 result,
                 slice -> {
-                    ready |= slice.through() < limit;
-                    if (isOpen()) {
-                        report(slice.through(), filter.apply(slice.runs()));
-                    }
                     if (fromMemory) {
-                        reading = false;
+                        passOn(slice, limit);
                     } else {
-                        pace.after(slice.runs(), () -> {
-                            reading = false;
+                        pace.admit(slice.runs(), live, () -> {
+                            passOn(slice, limit);
                             pump();
                         });
                     }
                 },
                 this::end);
+    }
+
+    private void passOn(Slice slice, long limit) {
+        reading = false;
+        ready |= slice.through() < limit;
+        if (isOpen()) {
+            report(slice.through(), filter.apply(slice.runs()));
+        }
     }
 
     private void report(long through, List<Run> runs) {

@@ -16,7 +16,9 @@ import java.util.function.Consumer;
 final class ClientLoops implements AutoCloseable {
     private static final double WRITES_EACH = 40_000;
     private static final double DELIVERIES_EACH = 800_000;
+    private static final double DELIVERED_BYTES_EACH = 200e6;
 
+    private final double start;
     private final NetworkOptions network;
     private final Consumer<Throwable> onFailure;
     private final Pool writers;
@@ -27,6 +29,7 @@ final class ClientLoops implements AutoCloseable {
     /** Sizes the pools for one of so many generators. A {@code liveThreads} of 0 is chosen by the rate. */
     ClientLoops(
             Workload workload, int generators, int liveThreads, NetworkOptions network, Consumer<Throwable> onFailure) {
+        this.start = -workload.warmup();
         this.network = network;
         this.onFailure = onFailure;
         int cores = Runtime.getRuntime().availableProcessors();
@@ -36,8 +39,9 @@ final class ClientLoops implements AutoCloseable {
                 .mapToInt(TeamSet::count)
                 .sum();
         writers = new Pool("writers", Math.min(cores, (int) (writes / WRITES_EACH) + 1));
-        live = new Pool(
-                "live", liveThreads > 0 ? liveThreads : Math.min(cores, (int) (writes * teams / DELIVERIES_EACH) + 1));
+        double bytes = workload.peakValueBytes() / generators;
+        int busy = (int) (teams * Math.max(writes / DELIVERIES_EACH, bytes / DELIVERED_BYTES_EACH));
+        live = new Pool("live", liveThreads > 0 ? liveThreads : Math.min(cores, busy + 1));
         behind = new Pool("behind", cores / 4 + 1);
     }
 
@@ -62,7 +66,7 @@ final class ClientLoops implements AutoCloseable {
     }
 
     private boolean isLive(TeamSet set) {
-        return set.join() < 0 && set.maxRate() == 0 && set.reconnectEvery() == 0;
+        return set.join() <= start && set.maxRate() == 0 && set.reconnectEvery() == 0;
     }
 
     private final class Pool {

@@ -3,6 +3,7 @@ package braid.bench.run;
 import braid.bench.check.OrderSample;
 import braid.bench.check.Tally;
 import braid.bench.measure.CatchUps.CatchUp;
+import braid.bench.measure.HistoryReads;
 import braid.bench.measure.Timeline;
 import braid.bench.system.Counter;
 import braid.bench.workload.Workload;
@@ -22,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Merges the generators' findings, makes the checks that need all of them, and lays out the report. */
 final class ReportWriter {
+    private static final int REPLICAS = 3;
+
     private final Stage stage;
     private final Workload workload;
     private final List<Findings> parts;
@@ -47,9 +50,10 @@ final class ReportWriter {
                 .put("measure_s", workload.measure())
                 .put("ended_at_s", round(endedAt));
         writeWrites(last);
+        Usage.Figures servers = usage.ofServers();
         ObjectNode teams = report.putObject("teams");
         for (int set = 0; set < workload.teams().size(); set++) {
-            writeSet(set, teams.putObject(workload.teams().get(set).name()), ranToEnd);
+            writeSet(set, teams.putObject(workload.teams().get(set).name()), ranToEnd, usage.historyReads);
         }
         report.put(
                 "cursor_bytes_max",
@@ -59,7 +63,7 @@ final class ReportWriter {
                         .mapToInt(Findings.OfTeam::cursorBytesMax)
                         .max()
                         .orElse(0));
-        writeUsage(usage.ofProcesses(), usage.ofServers());
+        writeUsage(usage.ofProcesses(), servers);
         ArrayNode list = report.putArray("events");
         events.forEach(outcome -> writeEvent(outcome, list.addObject(), ranToEnd));
         writeGenerators();
@@ -77,7 +81,7 @@ final class ReportWriter {
         writeBySecond(acknowledgements, writes.putArray("acknowledged_ms_by_second"));
     }
 
-    private void writeSet(int set, ObjectNode out, boolean ranToEnd) {
+    private void writeSet(int set, ObjectNode out, boolean ranToEnd, HistoryReads reads) {
         List<Findings.OfTeam> shares = parts.stream()
                 .flatMap(part -> part.sets().get(set).teams().stream())
                 .toList();
@@ -109,22 +113,28 @@ final class ReportWriter {
         out.set("expired_at_s", expired);
         writeDelays(waits.between(0, Integer.MAX_VALUE), out.putObject("wait_ms"));
         writeDelays(waits.between(Integer.MIN_VALUE, 0), out.putObject("warmup_wait_ms"));
-        writeLongestCatchUp(shares, out);
+        writeLongestCatchUp(shares, out, reads);
         writeBySecond(waits, out.putArray("wait_ms_by_second"));
     }
 
-    private static void writeLongestCatchUp(List<Findings.OfTeam> shares, ObjectNode out) {
+    private void writeLongestCatchUp(List<Findings.OfTeam> shares, ObjectNode out, HistoryReads reads) {
         shares.stream()
                 .flatMap(share -> share.catchUps().stream())
                 .collect(Collectors.toMap(chase -> List.of(chase.team(), chase.start()), chase -> chase, CatchUp::with))
                 .values()
                 .stream()
                 .max(Comparator.comparingLong(CatchUp::micros))
-                .ifPresent(longest -> out.putObject("longest_catch_up")
-                        .put("from_s", round(longest.start() / 1e6))
-                        .put("seconds", round(longest.micros() / 1e6))
-                        .put("changes", longest.changes())
-                        .put("changes_per_s", Math.round(longest.changes() * 1e6 / Math.max(1, longest.micros()))));
+                .ifPresent(longest -> writeCatchUp(longest, out.putObject("longest_catch_up"), reads));
+    }
+
+    private void writeCatchUp(CatchUp chase, ObjectNode out, HistoryReads reads) {
+        out.put("from_s", round(chase.start() / 1e6))
+                .put("seconds", round(chase.micros() / 1e6))
+                .put("changes", chase.changes())
+                .put("changes_per_s", Math.round(chase.changes() * 1e6 / Math.max(1, chase.micros())));
+        reads.around(chase.start(), chase.start() + chase.micros())
+                .ifPresent(span -> out.put("history_bytes_read", span.read())
+                        .put("history_bytes_stored", span.stored() / Math.min(REPLICAS, workload.nodes())));
     }
 
     private void writeUsage(Usage.Figures processes, Usage.Figures servers) {

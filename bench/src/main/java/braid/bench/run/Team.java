@@ -131,6 +131,10 @@ final class Team {
         private final Allowance allowance =
                 new Allowance(set.maxRate() / set.workers(), stage.clock().now());
 
+        private long firstDueOfBatch;
+        private long lastDueOfBatch;
+        private long lastTakenAt;
+
         Worker(Assignment assignment) {
             this.assignment = assignment;
         }
@@ -151,6 +155,9 @@ final class Team {
                     return false;
                 }
                 int taken = process(batch, allowed, now);
+                if (taken > 0) {
+                    catchUps.onBatch(batch.stream(), taken, firstDueOfBatch, lastDueOfBatch, lastTakenAt);
+                }
                 allowance.spend(taken);
                 byte[] cursor = batch.cursor();
                 cursors.put(batch.stream(), cursor);
@@ -159,6 +166,7 @@ final class Team {
             }
         }
 
+        /** Has no branch that only a late team takes: its first use would throw away the code that all teams run. */
         private int process(Batch batch, int allowed, long start) {
             long now = start;
             long first = 0;
@@ -175,9 +183,9 @@ final class Team {
                     now = stage.clock().now();
                 }
             }
-            if (taken > 0) {
-                catchUps.onBatch(batch.stream(), taken, first, due, now);
-            }
+            firstDueOfBatch = first;
+            lastDueOfBatch = due;
+            lastTakenAt = now;
             return taken;
         }
 

@@ -1,5 +1,6 @@
 package braid.bench.run;
 
+import braid.bench.measure.HistoryReads;
 import braid.bench.measure.ProcessCounters;
 import braid.bench.measure.Totals;
 import braid.bench.system.Counter;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 
@@ -33,16 +35,18 @@ final class Usage {
     record Figures(
             Map<String, Long> measured, Map<String, Long> whole, Map<String, Long> last, Map<String, Long> maxima) {}
 
+    final HistoryReads historyReads = new HistoryReads();
+
     private final Stage stage;
-    private final Meter generator = new Meter(this::sampleGenerator);
-    private final Meter processes = new Meter(this::sampleProcesses);
+    private final Meter generator = new Meter(this::sampleGenerator, (askedAt, sums) -> {});
+    private final Meter processes = new Meter(this::sampleProcesses, (askedAt, sums) -> {});
     private final Meter servers;
     /** For each of the last few samples, oldest first: the CPU time of each running process, by its id. */
     private final Deque<Map<Long, Long>> recentCpu = new ArrayDeque<>();
 
     Usage(Stage stage) {
         this.stage = stage;
-        servers = new Meter(() -> stage.target().counters());
+        servers = new Meter(() -> stage.target().counters(), this::noteHistory);
     }
 
     /** Starts sampling; the result completes after the measured span. */
@@ -96,6 +100,13 @@ final class Usage {
         return servers.finish();
     }
 
+    private void noteHistory(long askedAt, Map<String, Long> sums) {
+        Long read = sums.get(Counter.HISTORY_READ_BYTES);
+        if (read != null) {
+            historyReads.add(askedAt, stage.clock().now(), read, sums.getOrDefault(Counter.HISTORY_STORED_BYTES, 0L));
+        }
+    }
+
     private Map<String, Map<String, Long>> sampleGenerator() {
         Map<String, Long> counters = ProcessCounters.of(ProcessHandle.current().pid());
         counters.put(
@@ -130,11 +141,13 @@ final class Usage {
 
     private final class Meter {
         private final Supplier<Map<String, Map<String, Long>>> source;
+        private final BiConsumer<Long, Map<String, Long>> onSample;
         private final Totals totals = new Totals();
         private volatile Map<String, Long> atStart = Map.of();
         private volatile Map<String, Long> measured = Map.of();
 
-        Meter(Supplier<Map<String, Map<String, Long>>> source) {
+        Meter(Supplier<Map<String, Map<String, Long>>> source, BiConsumer<Long, Map<String, Long>> onSample) {
+            this.onSample = onSample;
             this.source = source;
         }
 
@@ -161,8 +174,11 @@ final class Usage {
         }
 
         private synchronized SortedMap<String, Long> sample() {
+            long askedAt = stage.clock().now();
             source.get().forEach(totals::update);
-            return totals.sums();
+            SortedMap<String, Long> sums = totals.sums();
+            onSample.accept(askedAt, sums);
+            return sums;
         }
     }
 }

@@ -15,5 +15,8 @@ public final class Counter {
     public static final String PARTITION_READS = "partition_reads_total";
     public static final String EMPTY_PARTITION_READS = "empty_partition_reads_total";
 
+    public static final String HISTORY_READ_BYTES = "history_read_bytes_total";
+    public static final String HISTORY_STORED_BYTES = "history_stored_bytes";
+
     private Counter() {}
 }

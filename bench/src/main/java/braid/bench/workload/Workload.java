@@ -1,6 +1,7 @@
 package braid.bench.workload;
 
 import java.util.List;
+import java.util.function.ToDoubleFunction;
 
 /** One run. Times are seconds from the start of measurement; {@code workloads/FORMAT.md} defines every field. */
 public record Workload(
@@ -70,13 +71,25 @@ public record Workload(
 
     /** Returns the most writes a second that are ever due. */
     public double peakRate() {
-        return loads.stream().mapToDouble(load -> rateAt(load.from)).max().orElse(0);
+        return peak(Load::rate);
     }
 
-    private double rateAt(double time) {
+    /** Returns the most bytes of values that are written in a second. */
+    public double peakValueBytes() {
+        return peak(load -> load.rate * load.valueBytes.mean());
+    }
+
+    private double peak(ToDoubleFunction<Load> figure) {
+        return loads.stream()
+                .mapToDouble(load -> sumAt(load.from, figure))
+                .max()
+                .orElse(0);
+    }
+
+    private double sumAt(double time, ToDoubleFunction<Load> figure) {
         return loads.stream()
                 .filter(load -> load.from <= time && time < load.to)
-                .mapToDouble(Load::rate)
+                .mapToDouble(figure)
                 .sum();
     }
 }

@@ -35,6 +35,18 @@ class MeasureTest {
     }
 
     @Test
+    void theHistoryThatACatchUpReadIncludesEverySampleThatOverlapsIt() {
+        HistoryReads reads = new HistoryReads();
+        reads.add(0, 1, 100, 5_000);
+        reads.add(9, 11, 130, 6_000);
+        reads.add(19, 21, 170, 7_000);
+        reads.add(30, 31, 180, 8_000);
+
+        assertThat(reads.around(10, 20)).contains(new HistoryReads.Span(80, 5_000));
+        assertThat(reads.around(10, 40)).isEmpty();
+    }
+
+    @Test
     void aTeamHasCaughtUpWhenItsLastStreamHasAndALaterFaultDoesNotCount() {
         CatchUps team = new CatchUps(0);
         team.begin(60_000_000);
