@@ -4,6 +4,8 @@ import java.util.Arrays;
 
 /** A growing array. Fixed-width numbers are big-endian; varints hold seven bits a byte, lowest first. */
 public final class ByteWriter {
+    private static final int KEPT_BYTES = 4 << 20;
+
     private byte[] array;
     private int size;
 
@@ -19,8 +21,11 @@ public final class ByteWriter {
         return size;
     }
 
-    /** Forgets the content, which spoils every earlier {@link #view()}. */
+    /** Forgets the content, which spoils every earlier {@link #view()}. A very large array is let go. */
     public void clear() {
+        if (array.length > KEPT_BYTES) {
+            array = new byte[KEPT_BYTES / 4];
+        }
         size = 0;
     }
 

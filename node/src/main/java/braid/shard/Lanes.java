@@ -5,12 +5,11 @@ import braid.model.ErrorCode;
 import braid.model.Stamps;
 import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
+import java.util.PriorityQueue;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,59 +27,129 @@ final class Lanes {
     /** Keeps a checkpoint small: beyond this many numbers in all receipts, the least recently used lanes lose theirs. */
     private static final long MAX_NUMBERS = 1 << 20;
 
+    /** The state in a checkpoint, with the least recently used lane first. */
     record Saved(long forgottenThrough, List<SavedLane> lanes) {}
 
     record SavedLane(long id, List<Receipt> receipts) {}
 
-    record Receipt(long number, long stamp, int checksum, long[] sequences) {
-        int numbers() {
-            return 4 + sequences.length;
+    record Receipt(long number, long stamp, int checksum, long[] sequences) {}
+
+    private static final class Lane {
+        final long id;
+        final Receipts receipts = new Receipts();
+        long lastUse;
+        long useWhenQueued;
+
+        Lane(long id) {
+            this.id = id;
         }
     }
 
-    /** For each lane, least recently used first, the receipts that its writer may lack, and always the last. */
-    private final LinkedHashMap<Long, ArrayDeque<Receipt>> lanes = new LinkedHashMap<>(16, 0.75f, true);
+    private final Long2ObjectHashMap<Lane> byId = new Long2ObjectHashMap<>();
+
+    /** The lanes that may be forgotten. A use does not move one; that is made up for when it comes to the front. */
+    private final PriorityQueue<Lane> leastUsed =
+            new PriorityQueue<>(Comparator.comparingLong(lane -> lane.useWhenQueued));
+
+    private long uses;
+
     /** No forgotten lane had a batch saved above this stamp. */
     private long forgottenThrough;
 
     Lanes(Saved saved) {
         forgottenThrough = saved.forgottenThrough;
-        saved.lanes.forEach(lane -> lanes.put(lane.id, new ArrayDeque<>(lane.receipts)));
+        for (SavedLane lane : saved.lanes) {
+            Receipts receipts = open(lane.id).receipts;
+            for (Receipt receipt : lane.receipts) {
+                receipts.add(receipt.number, receipt.stamp, receipt.checksum, receipt.sequences.length);
+                receipts.fill(receipt.number, receipt.sequences, 0);
+            }
+        }
     }
 
     /** Returns the state for a checkpoint. Called at the same entries on every replica, as it may drop receipts. */
     Saved save() {
-        long numbers = lanes.values().stream()
-                .flatMap(ArrayDeque::stream)
-                .mapToLong(Receipt::numbers)
-                .sum();
-        for (Iterator<ArrayDeque<Receipt>> oldestFirst = lanes.values().iterator();
-                numbers > MAX_NUMBERS && oldestFirst.hasNext(); ) {
-            ArrayDeque<Receipt> receipts = oldestFirst.next();
-            Receipt last = receipts.getLast();
-            numbers -= receipts.stream().mapToLong(Receipt::numbers).sum();
-            receipts.clear();
-            receipts.add(new Receipt(last.number, last.stamp, last.checksum, new long[0]));
+        List<Lane> lanes = new ArrayList<>(byId.values());
+        lanes.sort(Comparator.comparingLong(lane -> lane.lastUse));
+        long numbers = lanes.stream().mapToLong(lane -> lane.receipts.numbers()).sum();
+        List<SavedLane> saved = new ArrayList<>(lanes.size());
+        for (Lane lane : lanes) {
+            if (numbers > MAX_NUMBERS) {
+                numbers -= lane.receipts.numbers();
+                lane.receipts.strip();
+            }
+            saved.add(new SavedLane(lane.id, lane.receipts.all()));
         }
-        List<SavedLane> saved = new ArrayList<>();
-        lanes.forEach((id, receipts) -> saved.add(new SavedLane(id, List.copyOf(receipts))));
         return new Saved(forgottenThrough, saved);
     }
 
     /** Returns the answer to a batch that must not be saved, being a repeat or out of turn; null if it is the next. */
     @Nullable
     Ack answerWithoutSaving(Batch batch) {
-        ArrayDeque<Receipt> receipts = lanes.get(batch.lane());
-        if (receipts == null && batch.since() < forgottenThrough) {
-            return refusal(
-                    batch,
-                    ErrorCode.WRITER_FORGOTTEN,
-                    "The shard has forgotten this writer, so it cannot tell whether the write was saved before.");
+        Lane lane = byId.get(batch.lane());
+        if (lane == null) {
+            return batch.since() < forgottenThrough
+                    ? refusal(
+                            batch,
+                            ErrorCode.WRITER_FORGOTTEN,
+                            "The shard has forgotten this writer, so it cannot tell whether the write was saved before.")
+                    : refusalUnlessNext(batch, 0);
         }
-        long last = receipts == null ? 0 : receipts.getLast().number;
-        if (receipts != null && batch.number() <= last) {
+        lane.lastUse = ++uses;
+        Receipts receipts = lane.receipts;
+        if (batch.number() <= receipts.lastNumber()) {
             return answerRepeat(batch, receipts);
         }
+        Ack refusal = refusalUnlessNext(batch, receipts.lastNumber());
+        if (refusal == null && receipts.size() >= MAX_UNACKNOWLEDGED && receipts.firstNumber() > batch.acknowledged()) {
+            return refusal(
+                    batch, ErrorCode.OVERLOADED, "A lane may have " + MAX_UNACKNOWLEDGED + " batches in flight.");
+        }
+        return refusal;
+    }
+
+    /** Records a batch as saved. The caller {@linkplain Receipts#fill fills in} its receipt before the entry is done. */
+    Receipts save(Batch batch, long stamp, int changes) {
+        Lane lane = byId.get(batch.lane());
+        if (lane == null) {
+            forgetIdle(stamp);
+            lane = open(batch.lane());
+        }
+        lane.receipts.dropThrough(batch.acknowledged());
+        lane.receipts.add(batch.number(), stamp, batch.changes().checksum(), changes);
+        return lane.receipts;
+    }
+
+    private Lane open(long id) {
+        Lane lane = new Lane(id);
+        lane.lastUse = ++uses;
+        byId.put(id, lane);
+        if (!Batch.isPermanent(id)) {
+            queue(lane);
+        }
+        return lane;
+    }
+
+    private void queue(Lane lane) {
+        lane.useWhenQueued = lane.lastUse;
+        leastUsed.add(lane);
+    }
+
+    private void forgetIdle(long now) {
+        while (byId.size() >= FEW_LANES && !leastUsed.isEmpty()) {
+            Lane lane = leastUsed.element();
+            if (lane.useWhenQueued < lane.lastUse) {
+                queue(leastUsed.remove());
+            } else if (byId.size() < MAX_LANES && now - lane.receipts.lastStamp() < IDLE_STAMPS) {
+                return;
+            } else {
+                forgottenThrough = Math.max(forgottenThrough, lane.receipts.lastStamp());
+                byId.remove(leastUsed.remove().id);
+            }
+        }
+    }
+
+    private static @Nullable Ack refusalUnlessNext(Batch batch, long last) {
         if (!batch.sparse() && batch.acknowledged() > last) {
             return refusal(
                     batch,
@@ -93,40 +162,17 @@ final class Lanes {
                     ErrorCode.OUT_OF_ORDER,
                     "Batch " + batch.number() + " came before batch " + (last + 1) + ".");
         }
-        if (receipts != null
-                && receipts.size() >= MAX_UNACKNOWLEDGED
-                && receipts.getFirst().number > batch.acknowledged()) {
-            return refusal(
-                    batch, ErrorCode.OVERLOADED, "A lane may have " + MAX_UNACKNOWLEDGED + " batches in flight.");
-        }
         return null;
     }
 
-    /** Records a batch as saved. The caller fills in {@code sequences} before the entry is done. */
-    Ack save(Batch batch, long stamp, long[] sequences) {
-        ArrayDeque<Receipt> receipts = lanes.get(batch.lane());
-        if (receipts == null) {
-            receipts = new ArrayDeque<>(4);
-            forgetIdle(stamp);
-            lanes.put(batch.lane(), receipts);
+    private static Ack answerRepeat(Batch batch, Receipts receipts) {
+        Receipt receipt = receipts.find(batch.number());
+        if (receipt != null && receipt.sequences.length > 0) {
+            return receipt.checksum == batch.changes().checksum()
+                    ? new Ack(batch.shard(), batch.lane(), receipt.number, receipt.stamp, receipt.sequences, null)
+                    : refusal(batch, ErrorCode.CONFLICT, "Number " + batch.number() + " was used for other changes.");
         }
-        while (!receipts.isEmpty() && receipts.getFirst().number <= batch.acknowledged()) {
-            receipts.removeFirst();
-        }
-        receipts.add(new Receipt(batch.number(), stamp, batch.changes().checksum(), sequences));
-        return new Ack(batch.shard(), batch.lane(), batch.number(), stamp, sequences, null);
-    }
-
-    private static Ack answerRepeat(Batch batch, ArrayDeque<Receipt> receipts) {
-        for (Receipt receipt : receipts) {
-            if (receipt.number == batch.number() && receipt.sequences.length > 0) {
-                return receipt.checksum == batch.changes().checksum()
-                        ? new Ack(batch.shard(), batch.lane(), receipt.number, receipt.stamp, receipt.sequences, null)
-                        : refusal(
-                                batch, ErrorCode.CONFLICT, "Number " + batch.number() + " was used for other changes.");
-            }
-        }
-        if (receipts.getFirst().sequences.length == 0 && batch.number() > batch.acknowledged()) {
+        if (receipts.isStripped() && batch.number() > batch.acknowledged()) {
             return refusal(
                     batch, ErrorCode.WRITER_FORGOTTEN, "The shard no longer has its answer to this writer's batch.");
         }
@@ -134,24 +180,7 @@ final class Lanes {
         return refusal(
                 batch,
                 batch.sparse() ? ErrorCode.CONFLICT : ErrorCode.OUT_OF_ORDER,
-                "Number " + batch.number() + " came after number " + receipts.getLast().number + ".");
-    }
-
-    private void forgetIdle(long now) {
-        Iterator<Map.Entry<Long, ArrayDeque<Receipt>>> oldestFirst =
-                lanes.entrySet().iterator();
-        while (lanes.size() >= FEW_LANES && oldestFirst.hasNext()) {
-            Map.Entry<Long, ArrayDeque<Receipt>> lane = oldestFirst.next();
-            if (Batch.isPermanent(lane.getKey())) {
-                continue;
-            }
-            long lastUsed = lane.getValue().getLast().stamp;
-            if (lanes.size() < MAX_LANES && now - lastUsed < IDLE_STAMPS) {
-                return;
-            }
-            forgottenThrough = Math.max(forgottenThrough, lastUsed);
-            oldestFirst.remove();
-        }
+                "Number " + batch.number() + " came after number " + receipts.lastNumber() + ".");
     }
 
     private static Ack refusal(Batch batch, ErrorCode code, String why) {

@@ -2,7 +2,6 @@ package braid.shard;
 
 import braid.link.Link;
 import braid.model.BraidException;
-import braid.model.ErrorCode;
 import braid.model.Stamps;
 import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;
@@ -16,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,9 +25,6 @@ import org.jspecify.annotations.Nullable;
 final class Proposer {
     private static final int ENTRY_BYTES = 1 << 20;
     private static final int BATCH_OVERHEAD_BYTES = 48;
-    /** Beyond this much that is not applied yet, writers are pushed back. */
-    private static final long BACKLOG_BYTES = 3 << 20;
-
     /** What waits for one entry: the senders of its batches, in order, and whoever wants its stamp. */
     private record Proposal(
             long index, long term, List<Link> senders, List<Batch> batches, CompletableFuture<Long> applied) {}
@@ -48,9 +45,6 @@ final class Proposer {
     }
 
     void add(Link sender, Batch batch) {
-        if (replica.unappliedBytes() > BACKLOG_BYTES) {
-            throw new BraidException(ErrorCode.OVERLOADED, "Shard " + replica.shard() + " is behind with its writes.");
-        }
         senders.add(sender);
         batches.add(batch);
         bytes += batch.changes().length() + BATCH_OVERHEAD_BYTES;
@@ -87,7 +81,7 @@ final class Proposer {
     }
 
     /** Answers those who wait for an entry, if this replica proposed it. */
-    void onApplied(Entry entry, Ack[] acks, @Nullable BraidException refusal) {
+    void onApplied(Entry entry, @Nullable IntFunction<Ack> acks, @Nullable BraidException refusal) {
         Proposal proposal = proposed.peek();
         if (proposal == null || proposal.index > entry.index()) {
             return;
@@ -97,8 +91,8 @@ final class Proposer {
             return;
         }
         proposed.remove();
-        for (int i = 0; i < acks.length; i++) {
-            leading.answer(proposal.senders.get(i), acks[i]);
+        for (int i = 0; acks != null && i < proposal.senders.size(); i++) {
+            leading.answer(proposal.senders.get(i), acks.apply(i));
         }
         if (refusal == null) {
             proposal.applied.complete(entry.stamp());

@@ -5,9 +5,10 @@ import braid.partition.PartitionLogs;
 import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;
 import braid.wire.ByteReader;
-import braid.wire.Bytes;
+import braid.wire.ByteWriter;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntFunction;
 
 /**
  * Turns the batches of one entry into runs: it drops repeats, groups the changes by partition, and learns their
@@ -17,71 +18,97 @@ final class Sequencer {
     private static final int INDEX_BITS = 22;
 
     private final ChangeFormat change = new ChangeFormat();
+    private final ByteWriter run = new ByteWriter();
+
     /** For each change, its partition and then its index, so that sorting keeps the order within a partition. */
     private long[] order = new long[256];
 
-    private int[] batchOf = new int[256];
     private int[] offsets = new int[256];
     private int[] lengths = new int[256];
+    private long[] sequences = new long[256];
     private int count;
 
-    /** Appends what is new among the batches, and returns an answer for each. */
-    Ack[] apply(long stamp, List<Batch> batches, Lanes lanes, PartitionLogs logs) {
-        Ack[] acks = new Ack[batches.size()];
-        int[] firstIndex = new int[batches.size()];
-        int bytes = 0;
+    /**
+     * Appends what is new among the batches, whose changes must lie in one array.
+     *
+     * @return the answer to a batch, by its place in the list; valid until the next call
+     */
+    IntFunction<Ack> apply(long stamp, List<Batch> batches, Lanes lanes, PartitionLogs logs) {
+        Ack[] unsaved = new Ack[batches.size()];
+        Receipts[] receipts = new Receipts[batches.size()];
+        int[] starts = new int[batches.size() + 1];
         count = 0;
-        for (int i = 0; i < acks.length; i++) {
+        for (int i = 0; i < batches.size(); i++) {
             Batch batch = batches.get(i);
-            Ack answer = lanes.answerWithoutSaving(batch);
-            if (answer == null) {
-                firstIndex[i] = count;
-                bytes += collect(i, batch.changes().reader());
-                answer = lanes.save(batch, stamp, new long[count - firstIndex[i]]);
+            unsaved[i] = lanes.answerWithoutSaving(batch);
+            if (unsaved[i] == null) {
+                collect(batch.changes().reader());
+                receipts[i] = lanes.save(batch, stamp, count - starts[i]);
             }
-            acks[i] = answer;
+            starts[i + 1] = count;
         }
+        if (count > 0) {
+            appendRuns(stamp, batches.get(0).changes().array(), logs);
+        }
+        for (int i = 0; i < batches.size(); i++) {
+            if (receipts[i] != null) {
+                receipts[i].fill(batches.get(i).number(), sequences, starts[i]);
+            }
+        }
+        return i -> {
+            Ack answer = unsaved[i];
+            if (answer != null && answer.stamp() != stamp) {
+                return answer;
+            }
+            Batch batch = batches.get(i);
+            int saved = answer == null ? i : firstCopy(batch, batches, unsaved);
+            long[] own = Arrays.copyOfRange(sequences, starts[saved], starts[saved + 1]);
+            return new Ack(batch.shard(), batch.lane(), batch.number(), stamp, own, null);
+        };
+    }
+
+    /** Finds where a batch was saved that is repeated within one entry. Its receipt was still blank at the repeat. */
+    private static int firstCopy(Batch repeat, List<Batch> batches, Ack[] unsaved) {
+        int at = 0;
+        while (unsaved[at] != null
+                || batches.get(at).lane() != repeat.lane()
+                || batches.get(at).number() != repeat.number()) {
+            at++;
+        }
+        return at;
+    }
+
+    private void collect(ByteReader in) {
+        for (; in.hasRemaining(); count++) {
+            if (count == order.length) {
+                order = Arrays.copyOf(order, 2 * count);
+                offsets = Arrays.copyOf(offsets, 2 * count);
+                lengths = Arrays.copyOf(lengths, 2 * count);
+                sequences = new long[2 * count];
+            }
+            order[count] = in.readVarint() << INDEX_BITS | count;
+            offsets[count] = in.position();
+            change.read(in);
+            lengths[count] = in.position() - offsets[count];
+        }
+    }
+
+    private void appendRuns(long stamp, byte[] entry, PartitionLogs logs) {
         Arrays.sort(order, 0, count);
-        byte[] grouped = new byte[bytes];
-        int end = 0;
         for (int first = 0, next = 0; first < count; first = next) {
             long partition = order[first] >>> INDEX_BITS;
-            int start = end;
+            run.clear();
             for (; next < count && order[next] >>> INDEX_BITS == partition; next++) {
-                int index = indexAt(next);
-                System.arraycopy(
-                        batches.get(batchOf[index]).changes().array(), offsets[index], grouped, end, lengths[index]);
-                end += lengths[index];
+                run.writeRaw(entry, offsets[indexAt(next)], lengths[indexAt(next)]);
             }
-            long sequence = logs.append(stamp, partition, next - first, new Bytes(grouped, start, end - start));
+            long sequence = logs.append(stamp, partition, next - first, run.view());
             for (int at = first; at < next; at++) {
-                int index = indexAt(at);
-                acks[batchOf[index]].sequences()[index - firstIndex[batchOf[index]]] = sequence++;
+                sequences[indexAt(at)] = sequence++;
             }
         }
-        return acks;
     }
 
     private int indexAt(int at) {
         return (int) (order[at] & ((1 << INDEX_BITS) - 1));
-    }
-
-    private int collect(int batch, ByteReader in) {
-        int bytes = 0;
-        for (; in.hasRemaining(); count++) {
-            if (count == order.length) {
-                order = Arrays.copyOf(order, 2 * count);
-                batchOf = Arrays.copyOf(batchOf, 2 * count);
-                offsets = Arrays.copyOf(offsets, 2 * count);
-                lengths = Arrays.copyOf(lengths, 2 * count);
-            }
-            order[count] = in.readVarint() << INDEX_BITS | count;
-            batchOf[count] = batch;
-            offsets[count] = in.position();
-            change.read(in);
-            lengths[count] = in.position() - offsets[count];
-            bytes += lengths[count];
-        }
-        return bytes;
     }
 }

@@ -24,13 +24,16 @@ import braid.wire.Bytes;
 import braid.wire.Records;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** This node's replica of one shard: the state that its log builds, and the way to add to that log. */
 public final class Shard implements StateMachine {
-    private static final Ack[] NO_ACKS = {};
     /** What an entry counts toward its window beyond its payload, so that empty ones do not pile up either. */
     private static final int ENTRY_OVERHEAD_BYTES = 128;
+
+    /** Beyond this much that is not applied yet, writers are pushed back. */
+    private static final long BACKLOG_BYTES = 3 << 20;
 
     /** The state in a checkpoint. */
     private record Saved(Bytes logs, Lanes.Saved lanes, List<Registers.Register> registers) {}
@@ -122,11 +125,18 @@ public final class Shard implements StateMachine {
         }
     }
 
-    void write(Link gateway, Batch batch) {
+    /** Throws {@code OVERLOADED} if the shard should take no more writes for now. */
+    void requireRoom() {
         if (logs.isBackedUp()) {
             throw new BraidException(
                     ErrorCode.OVERLOADED, "Node " + context.self() + " is behind with writing history.");
         }
+        if (replica.unappliedBytes() > BACKLOG_BYTES) {
+            throw new BraidException(ErrorCode.OVERLOADED, "Shard " + id() + " is behind with its writes.");
+        }
+    }
+
+    void write(Link gateway, Batch batch) {
         proposer.add(gateway, batch);
         shards.leading.flushAfterGateways(proposer, gateway);
     }
@@ -141,7 +151,7 @@ public final class Shard implements StateMachine {
         closedStamp = entry.stamp();
         windowBytes += entry.payload().length() + ENTRY_OVERHEAD_BYTES;
         Command command = entry.payload().length() == 0 ? null : Records.decode(Command.class, entry.payload());
-        Ack[] acks = NO_ACKS;
+        IntFunction<Ack> acks = null;
         BraidException refusal = null;
         if (command instanceof Append append) {
             acks = shards.sequencer.apply(entry.stamp(), append.batches(), lanes, logs);

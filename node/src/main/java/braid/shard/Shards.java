@@ -147,6 +147,7 @@ public final class Shards {
                     throw new BraidException(
                             ErrorCode.DISK_FULL, "The disk of node " + context.self() + " is full.", 500);
                 }
+                shard.requireRoom();
                 admission.admit(batch);
                 shard.write(gateway, batch);
             } catch (BraidException refusal) {

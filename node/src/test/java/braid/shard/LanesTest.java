@@ -8,7 +8,10 @@ import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;
 import braid.wire.Bytes;
 import braid.wire.Records;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class LanesTest {
@@ -46,6 +49,40 @@ class LanesTest {
     }
 
     @Test
+    void theLaneThatWasUsedLeastRecentlyIsForgottenFirst() {
+        for (int lane = 1; lane <= 256; lane++) {
+            offer(batch(lane, 0, 1), lane);
+        }
+        offer(batch(1, 0, 1), 300);
+        offer(batch(999, HOUR, 1), 2 * HOUR);
+        assertThat(offer(batch(1, 0, 1), 3 * HOUR).stamp()).isEqualTo(1);
+        assertThat(offer(batch(2, 0, 1), 3 * HOUR).failure().code()).isEqualTo(ErrorCode.WRITER_FORGOTTEN);
+        assertThat(offer(batch(3, 0, 1), 3 * HOUR).stamp()).isEqualTo(3);
+    }
+
+    @Test
+    void receiptsLastUntilTheWriterHasThemWhateverTheirSizes() {
+        Random random = new Random(1);
+        Map<Long, long[]> owed = new HashMap<>();
+        long acknowledged = 0;
+        for (long number = 1; number < 2000; number++) {
+            acknowledged = Math.min(number - 1, acknowledged + (random.nextInt(4) == 0 ? random.nextInt(9) : 0));
+            long[] sequences = random.longs(1 + random.nextInt(random.nextInt(20) == 0 ? 500 : 3))
+                    .toArray();
+            lanes.save(
+                            new Batch(0, 1, 0, number, acknowledged, Bytes.utf8("changes " + number)),
+                            number,
+                            sequences.length)
+                    .fill(number, sequences, 0);
+            owed.put(number, sequences);
+            for (long repeat = acknowledged + 1; repeat <= number; repeat++) {
+                assertThat(offer(batch(1, 0, repeat), 0).sequences()).isEqualTo(owed.get(repeat));
+            }
+        }
+        assertThat(offer(batch(1, 0, acknowledged), 0).failure().code()).isEqualTo(ErrorCode.OUT_OF_ORDER);
+    }
+
+    @Test
     void aSparseLaneMaySkipButNotGoBackOrReuseANumber() {
         assertThat(offer(new Batch(0, 1, 0, 5, 0, Bytes.utf8("a"), true), 10).failure())
                 .isNull();
@@ -62,7 +99,7 @@ class LanesTest {
     @Test
     void aCheckpointStaysSmallAndNothingIsSavedTwiceForIt() {
         for (int lane = 1; lane <= 100; lane++) {
-            lanes.save(batch(lane, 0, 1), lane, new long[100_000]);
+            lanes.save(batch(lane, 0, 1), lane, 100_000).fill(1, new long[100_000], 0);
         }
         assertThat(Records.encode(Lanes.Saved.class, lanes.save()).length()).isLessThan(2 << 20);
         assertThat(offer(batch(1, 0, 1), 200).failure().code()).isEqualTo(ErrorCode.WRITER_FORGOTTEN);
@@ -72,7 +109,10 @@ class LanesTest {
 
     private Ack offer(Batch batch, long stamp) {
         Ack answer = lanes.answerWithoutSaving(batch);
-        return answer != null ? answer : lanes.save(batch, stamp, new long[] {stamp});
+        if (answer == null) {
+            lanes.save(batch, stamp, 1).fill(batch.number(), new long[] {stamp}, 0);
+        }
+        return answer != null ? answer : lanes.answerWithoutSaving(batch);
     }
 
     private static Batch batch(long lane, long since, long number) {

@@ -12,10 +12,10 @@ class PermanentLanesTest {
     @Test
     void repeatOnAPermanentLaneIsKnownHoweverLongItIdledAmongOthers() {
         Lanes lanes = new Lanes(new Lanes.Saved(Stamps.NONE, List.of()));
-        lanes.save(batch(Batch.permanentLane(3)), 10, new long[] {1});
-        lanes.save(batch(0), 11, new long[] {2});
+        lanes.save(batch(Batch.permanentLane(3)), 10, 1);
+        lanes.save(batch(0), 11, 1);
         for (int lane = 1; lane < 300; lane++) {
-            lanes.save(batch(lane), Stamps.ofMillis(7_200_000), new long[] {2 + lane});
+            lanes.save(batch(lane), Stamps.ofMillis(7_200_000), 1);
         }
 
         assertThat(lanes.answerWithoutSaving(batch(0))).as("an ordinary lane").isNull();

@@ -25,15 +25,10 @@ final class Frames {
 
     /** Encodes frames in one reused array. */
     static final class Encoder {
-        private static final int KEPT_BYTES = 2 << 20;
-
-        private ByteWriter out = new ByteWriter();
+        private final ByteWriter out = new ByteWriter();
 
         /** Returns a frame that is valid until the next call, or throws if it is too long. */
         Bytes encode(Envelope envelope) {
-            if (out.size() > KEPT_BYTES) {
-                out = new ByteWriter();
-            }
             out.clear();
             out.writeFixed(0, LENGTH_BYTES);
             Vocabulary.write(out, envelope);
