@@ -66,7 +66,9 @@ public final class Journal {
     private @Nullable Commit saving;
     private boolean startScheduled;
     private boolean writeRefused;
-    private int lastCommitBytes;
+
+    /** The buffer of the last commit, for the one after next. */
+    private @Nullable ByteWriter spareBuffer;
 
     private Journal(Host host, int segmentBytes, SegmentHeader header, long length, long floor) {
         this.loop = host.loop();
@@ -193,7 +195,8 @@ public final class Journal {
 
     private void add(Frame frame) {
         if (next.writes.isEmpty() || length == 0) {
-            ByteWriter bytes = new ByteWriter(Math.max(lastCommitBytes, frame.size()) + 256);
+            ByteWriter bytes = spareBuffer != null ? spareBuffer : new ByteWriter();
+            spareBuffer = null;
             next.writes.add(new Write(live.lastEntry().getValue().file(), length, bytes));
         }
         Write write = next.writes.get(next.writes.size() - 1);
@@ -221,7 +224,6 @@ public final class Journal {
         if (commit.writes.isEmpty()) {
             finish(commit);
         } else {
-            lastCommitBytes = (int) Math.min(commit.bytes(), 256 << 10);
             save(commit);
         }
     }
@@ -234,6 +236,8 @@ public final class Journal {
     private void onWritten(Commit commit, boolean saved) {
         writeRefused = !saved;
         if (saved) {
+            spareBuffer = commit.writes.get(0).bytes;
+            spareBuffer.clear();
             finish(commit);
         } else {
             loop.schedule(FULL_RETRY_MICROS, () -> save(commit));

@@ -11,6 +11,9 @@ public interface Environment {
     /** Sends a parcel. If it is lost, the receiver must get {@link Raft#onMessagesLost} before any later one. */
     void send(int node, Parcel parcel);
 
+    /** Sends a parcel that may wait for the next one to that node, for as long as commits go on without it. */
+    void sendAtLeisure(int node, Parcel parcel);
+
     /** Returns whether that node and this one hear each other. */
     boolean isReachable(int node);
 

@@ -145,8 +145,9 @@ final class Leadership {
             stepMembers();
         }
         boolean inTouch = isInTouch();
+        Progress spare = spare();
         for (Progress follower : followers) {
-            follower.flush(inTouch);
+            follower.flush(inTouch, follower == spare);
         }
         if (handover != null) {
             handover.flush(wantedVoters);
@@ -172,6 +173,18 @@ final class Leadership {
                 : self.members().voters().stream()
                         .filter(voter -> !isUsable(voter) || (slow && counted(voter) <= self.commit()))
                         .toList();
+    }
+
+    /** Returns the last of three voters, if the other two make a majority that is in good health. */
+    private @Nullable Progress spare() {
+        boolean steady = followers.size() == 2 && self.members().voters().size() == 3 && handover == null;
+        return steady
+                        && isSettled()
+                        && self.members().isVoter(self.node)
+                        && followers.get(0).isCaughtUp()
+                        && followers.get(1).isUnhurried()
+                ? followers.get(1)
+                : null;
     }
 
     private void advanceCommit() {

@@ -147,7 +147,13 @@ final class Progress {
         sentLately = false;
     }
 
-    void flush(boolean inTouch) {
+    /** Returns whether entries flow to it as they come, and nothing there waits for them. */
+    boolean isUnhurried() {
+        return isCaughtUp() && !wantsCommits && !probeDue;
+    }
+
+    /** Sends what is due. Entries for a {@code spare} follower, which commits do not need, may wait for company. */
+    void flush(boolean inTouch, boolean spare) {
         if (!self.reaches(node)) {
             return;
         }
@@ -155,10 +161,10 @@ final class Progress {
             probeAt(self.log.baseIndex());
         }
         while (mayStream()) {
-            send(self.log.after(sent, self.budgets.appendBytes()), inTouch);
+            send(self.log.after(sent, self.budgets.appendBytes()), inTouch, spare && inTouch == sentInTouch);
         }
         if (probeDue || inTouch != sentInTouch || (isOwedCommit() && (wantsCommits || noticeDue))) {
-            send(List.of(), inTouch);
+            send(List.of(), inTouch, false);
         }
     }
 
@@ -169,9 +175,13 @@ final class Progress {
                 && self.environment.isWritable(node);
     }
 
-    private void send(List<Entry> entries, boolean inTouch) {
+    private void send(List<Entry> entries, boolean inTouch, boolean atLeisure) {
         Append append = new Append(self.log.position(sent), entries, self.commit(), trustIndex, inTouch, probeDue);
-        self.send(node, incarnation, append);
+        if (atLeisure) {
+            self.sendAtLeisure(node, incarnation, append);
+        } else {
+            self.send(node, incarnation, append);
+        }
         sent += entries.size();
         sentCommit = self.commit();
         sentInTouch = inTouch;

@@ -166,6 +166,11 @@ public final class Raft {
         self.onSynced();
     }
 
+    /** Returns whether this replica leads, and has entries that are not committed. */
+    public boolean awaitsCommit() {
+        return leadership != null && self.commit() < log.lastIndex();
+    }
+
     /** Returns whether some follower has yet to hear of a commit, so that {@link #onNoticeTimer} should be called. */
     public boolean owesCommitNotice() {
         if (leadership != null) {

@@ -135,6 +135,14 @@ final class Self {
         }
     }
 
+    void sendAtLeisure(int to, long toIncarnation, Body body) {
+        if (isStateSaved()) {
+            environment.sendAtLeisure(to, new Parcel(shard, term(), incarnation, toIncarnation, body));
+        } else {
+            send(to, toIncarnation, body);
+        }
+    }
+
     boolean isStateSaved() {
         return stateWritesSaved == stateWrites;
     }

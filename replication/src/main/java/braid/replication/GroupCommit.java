@@ -26,6 +26,7 @@ final class GroupCommit {
     private final Loop loop;
     private final Journal journal;
     private final Listener listener;
+    private final ByteWriter scratch = new ByteWriter();
     private final Linger linger = new Linger();
     private List<Runnable> waiters = new ArrayList<>();
     private Loop.@Nullable Timer lingering;
@@ -42,9 +43,9 @@ final class GroupCommit {
     }
 
     void write(Stored record, Footprint footprint) {
-        ByteWriter out = new ByteWriter(sizeHint(record));
-        Records.write(out, Stored.class, record);
-        footprint.add(record, journal.append(out.view()));
+        scratch.clear();
+        Records.write(scratch, Stored.class, record);
+        footprint.add(record, journal.append(scratch.view()));
         written = true;
     }
 
@@ -107,16 +108,5 @@ final class GroupCommit {
         ticksSyncing = 0;
         listener.onSynced();
         served.forEach(Runnable::run);
-    }
-
-    /** Spares the common record, a tick's entries, from being copied as its buffer grows. */
-    private static int sizeHint(Stored record) {
-        int bytes = 128;
-        if (record instanceof Stored.Entries more) {
-            for (var entry : more.entries()) {
-                bytes += 48 + entry.payload().length();
-            }
-        }
-        return bytes;
     }
 }

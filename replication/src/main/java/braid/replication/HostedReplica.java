@@ -27,7 +27,17 @@ final class HostedReplica implements Replica {
 
     /** What the state machine was last told. */
     private record Standing(
-            long term, int leader, boolean isLeader, boolean trusted, boolean inTouch, Members members) {}
+            long term, int leader, boolean isLeader, boolean trusted, boolean inTouch, Members members) {
+        /** Asked in every turn, and much cheaper than making another and comparing the two. */
+        boolean holdsFor(Replica replica) {
+            return term == replica.term()
+                    && leader == replica.leader()
+                    && isLeader == replica.isLeader()
+                    && trusted == replica.isTrusted()
+                    && inTouch == replica.isInTouch()
+                    && (members == replica.members() || members.equals(replica.members()));
+        }
+    }
 
     private record Fetch(Checkpoint checkpoint, int fromNode) {}
 
@@ -39,6 +49,8 @@ final class HostedReplica implements Replica {
     private Standing standing;
     private long termLed;
     private long applied;
+    private final Laziness laziness;
+    private boolean awaited;
     private @Nullable Fetch fetchDue;
     /** From the start of a fetch until the state machine has the checkpoint. */
     private boolean installing;
@@ -57,6 +69,7 @@ final class HostedReplica implements Replica {
         }
         raft = new Raft(shard, node.self(), state, stored.checkpoint(), stored.entries(), io);
         applied = raft.commitIndex();
+        laziness = new Laziness(node.budgets());
         standing = standing();
         machine = factory.create(this, stored.checkpoint());
     }
@@ -104,11 +117,11 @@ final class HostedReplica implements Replica {
         flushed = false;
         if (fetchDue != null && !installing) {
             startFetch(fetchDue);
-        } else if (!installing && applied < raft.commitIndex()) {
+        } else if (!installing && applied < raft.commitIndex() && !mayApplyLater()) {
             apply();
         }
-        Standing now = standing();
-        if (!now.equals(standing) && !removed) {
+        if (!standing.holdsFor(this) && !removed) {
+            Standing now = standing();
             if (now.isLeader && now.term != termLed) {
                 termLed = now.term;
                 node.onElected().run();
@@ -143,7 +156,7 @@ final class HostedReplica implements Replica {
     Tombstone remove() {
         removed = true;
         node.loop().execute(() -> {
-            if (!standing.equals(standing())) {
+            if (!standing.holdsFor(this)) {
                 machine.onStatusChanged();
             }
         });
@@ -247,7 +260,18 @@ final class HostedReplica implements Replica {
 
     @Override
     public void wantPromptCommits(boolean wanted) {
+        awaited = wanted;
         touch().wantPromptCommits(wanted);
+    }
+
+    private boolean mayApplyLater() {
+        return !awaited
+                && shard >= 0
+                && raft.role() == Role.FOLLOWER
+                && laziness.mayWait(
+                        raft.commitIndex(), unappliedBytes(), node.loop().nowMicros())
+                && standing.inTouch
+                && standing.holdsFor(this);
     }
 
     private void apply() {

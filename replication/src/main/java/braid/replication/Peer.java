@@ -17,6 +17,11 @@ final class Peer {
     private static final int SILENT_TICKS = 14;
     private static final long MESSAGE_BYTES = 2 << 20;
 
+    /** How long, and up to what size, parcels that are sent at leisure may wait for each other. */
+    private static final long LEISURE_MICROS = 90_000;
+
+    private static final long LEISURE_BYTES = 256 << 10;
+
     /** Hears what becomes of a peer. */
     interface Listener {
         void onRestarted(int node);
@@ -38,7 +43,9 @@ final class Peer {
     private long sent;
     private long token;
     private boolean wanted;
-    private boolean heartbeatDue;
+    private boolean messageDue;
+    private long ledAt = Long.MIN_VALUE / 2;
+    private long leisureBegan = Long.MIN_VALUE / 2;
     private long greetingsLeft;
     private int ticksSinceSent = HEARTBEAT_TICKS;
 
@@ -64,13 +71,13 @@ final class Peer {
     /** Says whether a replica here needs to know if this node is reachable. */
     void want(boolean isWanted) {
         wanted = isWanted;
-        heartbeatDue |= (wanted || wantsUs) && ticksSinceSent >= HEARTBEAT_TICKS;
+        messageDue |= (wanted || wantsUs) && ticksSinceSent >= HEARTBEAT_TICKS;
     }
 
     void tick() {
         ticksSinceSent = Math.min(ticksSinceSent + 1, HEARTBEAT_TICKS);
         // The answer to a greeting may have gone out before the connection back was up.
-        heartbeatDue |= echo != 0 && !reachable && greetingsLeft-- > 0;
+        messageDue |= echo != 0 && !reachable && greetingsLeft-- > 0;
         if (echo != 0 && ++ticksSinceHeard >= SILENT_TICKS) {
             lose();
         }
@@ -96,7 +103,7 @@ final class Peer {
         boolean gap = restarted || message.sequence() != received + 1 || message.token() != echo;
         boolean wasReachable = reachable;
         if (message.token() != echo) {
-            heartbeatDue = true;
+            messageDue = true;
             greetingsLeft = HEARTBEAT_TICKS;
         }
         incarnation = message.incarnation();
@@ -120,23 +127,52 @@ final class Peer {
     }
 
     void send(Parcel parcel) {
+        add(parcel);
+        messageDue = true;
+    }
+
+    /** Notes that the node is a busy leader itself. It syncs and answers in every tick, so waiting would save nothing. */
+    void onEntries(long now) {
+        ledAt = now;
+    }
+
+    /** Sends a parcel at once after a quiet spell, and otherwise with later ones: one message and one sync for all. */
+    void sendAtLeisure(Parcel parcel, long now) {
+        add(parcel);
+        if (now - leisureBegan >= LEISURE_MICROS || now - ledAt < LEISURE_MICROS || outboxBytes >= LEISURE_BYTES) {
+            leisureBegan = now;
+            messageDue = true;
+        }
+    }
+
+    /** Returns whether parcels are waiting for later ones. */
+    boolean isHolding() {
+        return !outbox.isEmpty();
+    }
+
+    void hurry() {
+        messageDue |= isHolding();
+    }
+
+    void flush() {
+        if (messageDue) {
+            PeerMessage message = new PeerMessage(ownIncarnation, ++sent, token, echo, wanted, outbox);
+            outbox = new ArrayList<>();
+            outboxBytes = 0;
+            messageDue = false;
+            ticksSinceSent = 0;
+            transport.send(node, message);
+        }
+    }
+
+    private void add(Parcel parcel) {
         long bytes = bytesOf(parcel);
         if (outboxBytes + bytes > MESSAGE_BYTES) {
+            hurry();
             flush();
         }
         outbox.add(parcel);
         outboxBytes += bytes;
-    }
-
-    void flush() {
-        if (heartbeatDue || !outbox.isEmpty()) {
-            PeerMessage message = new PeerMessage(ownIncarnation, ++sent, token, echo, wanted, outbox);
-            outbox = new ArrayList<>();
-            outboxBytes = 0;
-            heartbeatDue = false;
-            ticksSinceSent = 0;
-            transport.send(node, message);
-        }
     }
 
     private static long bytesOf(Parcel parcel) {

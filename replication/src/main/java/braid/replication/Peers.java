@@ -63,6 +63,19 @@ final class Peers {
         all.forEach(Peer::tick);
     }
 
+    boolean isHolding() {
+        for (Peer peer : all) {
+            if (peer.isHolding()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    void hurry() {
+        all.forEach(Peer::hurry);
+    }
+
     void flush() {
         all.forEach(Peer::flush);
     }

@@ -48,6 +48,6 @@ public interface Replica {
     /** Saves the state as it was after an applied entry, so that the log up to there can go. Completes when durable. */
     CompletableFuture<Void> checkpoint(long index, Bytes state);
 
-    /** Says whether readers wait here, so that the leader should report each commit at once, not with its next entry. */
+    /** Says whether readers wait here, so that each commit should be reported and applied at once, not in bulk. */
     void wantPromptCommits(boolean wanted);
 }

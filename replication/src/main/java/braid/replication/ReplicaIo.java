@@ -56,6 +56,11 @@ final class ReplicaIo implements Environment {
     }
 
     @Override
+    public void sendAtLeisure(int to, Parcel parcel) {
+        node.peers().get(to).sendAtLeisure(parcel, node.loop().nowMicros());
+    }
+
+    @Override
     public boolean isReachable(int other) {
         return node.peers().isReachable(other);
     }

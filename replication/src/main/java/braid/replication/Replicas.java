@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,6 +35,9 @@ public final class Replicas {
     private static final Logger LOG = LoggerFactory.getLogger(Replicas.class);
     /** A commit notice that no append has carried goes alone after two of these at most. */
     private static final long NOTICE_MICROS = 25_000;
+
+    /** A commit that takes longer than this gets the help of the spare followers. */
+    private static final long HEDGE_MICROS = 4_000;
 
     private static final int MIN_SEGMENT_BYTES = 16 << 10;
 
@@ -50,6 +54,7 @@ public final class Replicas {
     private long electionsWon;
     private boolean flushDue;
     private boolean noticeTimerSet;
+    private Loop.@Nullable Timer hedge;
 
     private Replicas(
             Loop loop, int self, Transport transport, StateMachine.Factory factory, Journal journal, Budgets budgets) {
@@ -245,10 +250,32 @@ public final class Replicas {
         peers.flush();
         commits.flush();
         all.forEach(HostedReplica::flushMachine);
-        if (!noticeTimerSet && all.stream().anyMatch(replica -> replica.raft().owesCommitNotice())) {
+        if (!noticeTimerSet && any(Raft::owesCommitNotice)) {
             noticeTimerSet = true;
             loop.schedule(NOTICE_MICROS, this::onNoticeTimer);
         }
+        boolean hedged = peers.isHolding() && any(Raft::awaitsCommit);
+        if (hedged && hedge == null) {
+            hedge = loop.schedule(HEDGE_MICROS, this::onSlowCommit);
+        } else if (!hedged && hedge != null) {
+            hedge.cancel();
+            hedge = null;
+        }
+    }
+
+    private boolean any(Predicate<Raft> test) {
+        for (HostedReplica replica : all) {
+            if (test.test(replica.raft())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void onSlowCommit() {
+        hedge = null;
+        peers.hurry();
+        wake();
     }
 
     private void onNoticeTimer() {
@@ -286,6 +313,7 @@ public final class Replicas {
                 if (parcel.body() instanceof Parcel.Append append
                         && !append.entries().isEmpty()) {
                     commits.onEntriesFrom(node);
+                    peers.get(node).onEntries(loop.nowMicros());
                 }
                 replica.touch().receive(node, parcel);
             }

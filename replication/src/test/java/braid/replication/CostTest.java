@@ -48,6 +48,34 @@ class CostTest {
     }
 
     @Test
+    void aBusyLeadersSpareFollowerSyncsTenTicksAtOnceAndMissesNothing() {
+        Cluster cluster = withShards(1);
+        long prompt = cluster.host(B).disk().syncs();
+        long spare = cluster.host(C).disk().syncs();
+        for (int tick = 0; tick < 200; tick++) {
+            cluster.ledger(A).propose(Bytes.utf8("order " + tick));
+            cluster.run(10);
+        }
+
+        assertThat(cluster.host(B).disk().syncs() - prompt).isBetween(200L, 210L);
+        assertThat(cluster.host(C).disk().syncs() - spare).isBetween(20L, 30L);
+        assertThat(cluster.millisUntil(() -> cluster.ledger(C).applied == cluster.ledger(A).applied))
+                .isLessThan(300);
+    }
+
+    @Test
+    void aCommitWaitsOnlyBrieflyForASlowFollowerBeforeTheSpareHelps() {
+        Cluster cluster = withShards(1);
+        cluster.host(B).disk().setSyncTime(Duration.ofMillis(300));
+        for (int tick = 0; tick < 50; tick++) {
+            long before = cluster.ledger(A).applied;
+            cluster.ledger(A).propose(Bytes.utf8("order " + tick));
+            cluster.run(10);
+            assertThat(cluster.ledger(A).applied).isEqualTo(before + 1);
+        }
+    }
+
+    @Test
     void aLoneWriteIsSyncedAtOnce() {
         Cluster cluster = withShards(6);
         cluster.host(A).disk().setSyncTime(Duration.ofNanos(100_000));

@@ -54,5 +54,6 @@ class ExpiryTest extends Story {
         Write doomed = save(key);
         pass(10);
         await(() -> !readToEnd(reader()).changes.contains(doomed));
+        pass(1); // That was one replica. Until another hears of the trim, it rightly still serves the change.
     }
 }
