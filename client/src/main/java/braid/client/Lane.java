@@ -4,7 +4,6 @@ import braid.host.Loop;
 import braid.link.Futures;
 import braid.link.Link;
 import braid.model.BraidException;
-import braid.model.Limits;
 import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;
 import braid.protocol.WriteProtocol.LaneOpened;
@@ -23,10 +22,6 @@ import org.jspecify.annotations.Nullable;
  * fault causes one resend, however many batches it caught.
  */
 final class Lane {
-    /** The shard keeps the outcome of every batch in flight. With the window full, batches grow instead. */
-    private static final int WINDOW_BATCHES = 16;
-
-    private static final int WINDOW_BYTES = 4 << 20;
     private static final long STALL_MICROS = 800_000;
     private static final int MAX_STALL_DOUBLINGS = 2;
     private static final int QUICK_MOVES = 8;
@@ -38,6 +33,7 @@ final class Lane {
         final Batch batch;
         final List<PendingWrite> writes;
         boolean sent;
+        long sentAt;
 
         @Nullable
         Ack answer;
@@ -47,19 +43,30 @@ final class Lane {
             this.writes = writes;
         }
 
+        void send(Link through, BiConsumer<Link, Batch> out, long now) {
+            sent = true;
+            sentAt = now;
+            out.accept(through, batch);
+        }
+
         boolean isSaved() {
             return answer != null && answer.failure() == null;
         }
     }
 
     final Route route;
+
+    /** Whether {@link Lanes} has it among those with work. */
+    boolean listed;
+
     private final int shard;
     private final Loop loop;
     private final Outcomes outcomes;
     private final Runnable wantsToSend;
     private final ArrayDeque<PendingWrite> waiting = new ArrayDeque<>();
     private final ArrayDeque<InFlight> inFlight = new ArrayDeque<>();
-    private int bytesInFlight;
+    private final Window window = new Window();
+    private long bytesWaiting;
     private @Nullable LaneOpened opened;
     private long id;
     private long lastNumber;
@@ -67,6 +74,7 @@ final class Lane {
     private @Nullable Link link;
 
     private long attempt;
+    private boolean windowWasFull;
     private boolean opening;
     private boolean paused;
     private long savedAt;
@@ -85,6 +93,7 @@ final class Lane {
 
     void add(PendingWrite write) {
         if (isIdle()) {
+            route.tryReturn();
             route.avoidLostNode();
             waitingSince = loop.nowMicros();
             if (waitingSince - savedAt > IDLE_MICROS) {
@@ -92,6 +101,7 @@ final class Lane {
             }
         }
         waiting.add(write);
+        bytesWaiting += write.batchBytes();
     }
 
     boolean isIdle() {
@@ -112,15 +122,21 @@ final class Lane {
         if (!through.isWritable()) {
             return;
         }
-        while (!waiting.isEmpty() && inFlight.size() < WINDOW_BATCHES && bytesInFlight < WINDOW_BYTES) {
-            inFlight.add(nextBatch(opened.since()));
-        }
+        long now = loop.nowMicros();
+        int bytes = 0;
         for (InFlight each : inFlight) {
-            if (!each.sent) {
-                each.sent = true;
-                out.accept(through, each.batch);
+            if (!each.sent && window.hasRoom(bytes)) {
+                each.send(through, out, now);
             }
+            bytes += each.batch.changes().length();
         }
+        while (window.hasRoom(bytes) && isBatchDue(now)) {
+            InFlight next = nextBatch(opened.since());
+            inFlight.add(next);
+            next.send(through, out, now);
+            bytes += next.batch.changes().length();
+        }
+        windowWasFull = !window.hasRoom(bytes);
     }
 
     void onAck(Link from, Ack ack) {
@@ -139,11 +155,11 @@ final class Lane {
                 return;
             }
             InFlight saved = inFlight.remove();
-            bytesInFlight -= saved.batch.changes().length();
             onProgress();
+            window.onSaved(saved.batch.changes().length(), savedAt - saved.sentAt, windowWasFull);
             outcomes.save(saved.writes, answer);
         }
-        if (!waiting.isEmpty()) {
+        if (!waiting.isEmpty() || (!inFlight.isEmpty() && !inFlight.getLast().sent)) {
             wantsToSend.run();
         }
     }
@@ -192,6 +208,7 @@ final class Lane {
     void fail(BraidException why) {
         List<PendingWrite> unsent = List.copyOf(waiting);
         waiting.clear();
+        bytesWaiting = 0;
         abandon(why);
         outcomes.fail(unsent, why);
     }
@@ -221,10 +238,19 @@ final class Lane {
                 });
     }
 
+    private boolean isBatchDue(long now) {
+        return !waiting.isEmpty()
+                && Window.takesBatch(inFlight.size())
+                && (inFlight.isEmpty()
+                        || bytesWaiting >= window.batchBytes()
+                        || Window.isSmallBatchDue(
+                                inFlight.size(), now - inFlight.getFirst().sentAt, now - inFlight.getLast().sentAt));
+    }
+
     private InFlight nextBatch(long since) {
         List<PendingWrite> writes = new ArrayList<>();
         int size = 0;
-        while (!waiting.isEmpty() && (size == 0 || size + waiting.peek().batchBytes() <= Limits.BATCH_BYTES)) {
+        while (!waiting.isEmpty() && (size == 0 || size + waiting.peek().batchBytes() <= window.batchBytes())) {
             size += waiting.peek().batchBytes();
             writes.add(waiting.remove());
         }
@@ -232,7 +258,7 @@ final class Lane {
         for (PendingWrite write : writes) {
             write.moveInto(changes);
         }
-        bytesInFlight += changes.size();
+        bytesWaiting -= size;
         long acknowledged = lastNumber - inFlight.size();
         return new InFlight(new Batch(shard, id, since, ++lastNumber, acknowledged, changes.view()), writes);
     }
@@ -268,7 +294,6 @@ final class Lane {
     private void abandon(BraidException why) {
         List<InFlight> abandoned = List.copyOf(inFlight);
         inFlight.clear();
-        bytesInFlight = 0;
         opened = null;
         startOver(0);
         BraidException doubt = new BraidException(
@@ -287,6 +312,7 @@ final class Lane {
         link = null;
         opening = false;
         paused = true;
+        window.onSetback();
         for (InFlight each : inFlight) {
             if (!each.isSaved()) {
                 each.sent = false;

@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A writer's lanes, whose batches travel together: one message to each gateway a tick. Owned by the loop. */
@@ -30,6 +31,10 @@ final class Lanes {
     private final TreeMap<Integer, List<String>> gatewaysFromShard = new TreeMap<>();
     private final List<@Nullable Lane> byShard = new ArrayList<>();
     private final List<Lane> all = new ArrayList<>();
+
+    /** Every lane that is not idle, and those that have become so since the last tick. */
+    private final List<Lane> busy = new ArrayList<>();
+
     private boolean watching;
     private int dice;
 
@@ -74,15 +79,19 @@ final class Lanes {
             byShard.set(write.shard, lane);
             all.add(lane);
         }
+        if (!lane.listed) {
+            lane.listed = true;
+            busy.add(lane);
+        }
         lane.add(write);
     }
 
     void send() {
         Map<Link, List<Batch>> byGateway = new LinkedHashMap<>();
-        for (Lane lane : all) {
-            lane.send((link, batch) ->
-                    byGateway.computeIfAbsent(link, unused -> new ArrayList<>()).add(batch));
-        }
+        BiConsumer<Link, Batch> out = (link, batch) ->
+                byGateway.computeIfAbsent(link, unused -> new ArrayList<>()).add(batch);
+        forgetIdle();
+        busy.forEach(lane -> lane.send(out));
         byGateway.forEach(Lanes::send);
         keepWatching();
     }
@@ -123,7 +132,7 @@ final class Lanes {
     }
 
     private void keepWatching() {
-        if (!watching && !all.stream().allMatch(Lane::isIdle)) {
+        if (!watching && !busy.isEmpty()) {
             watching = true;
             nodes.loop.schedule(WATCH_MICROS, this::watch);
         }
@@ -131,11 +140,17 @@ final class Lanes {
 
     private void watch() {
         watching = false;
-        for (Lane lane : all) {
+        forgetIdle();
+        for (Lane lane : busy) {
             lane.watch();
             lane.returnToPreferredGateway();
         }
         keepWatching();
+    }
+
+    private void forgetIdle() {
+        busy.forEach(lane -> lane.listed = !lane.isIdle());
+        busy.removeIf(lane -> !lane.listed);
     }
 
     private List<String> gatewaysOf(int shard) {

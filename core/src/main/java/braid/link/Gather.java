@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a batch goes, further down the line than a {@link Pacer}: once every source that was active in the last
- * tick has been heard, or after a short wait for those that have not. With no other source active it goes at once.
+ * two ticks has been heard, or after a short wait for those that have not. With no other source active it goes at once.
  */
 public final class Gather {
     private final Loop loop;
@@ -18,12 +18,16 @@ public final class Gather {
     private final Map<Object, Source> active = new HashMap<>();
     private Loop.@Nullable Timer linger;
     private long batch = 1;
-    private int heard;
+    private boolean begun;
+    private int missing;
     private boolean flushing;
 
     private static final class Source {
         long heardAt;
         long batch;
+
+        /** Heard for two batches running. One that was heard once may have sent a lone change. */
+        boolean regular;
     }
 
     /** Makes a gather that waits at most a tick divided by {@code lingerDivisor}. */
@@ -37,17 +41,23 @@ public final class Gather {
     /** Says that a source has added to the batch. */
     public void heard(Object from) {
         long now = loop.nowMicros();
-        if (heard == 0) {
+        if (!begun) {
+            begun = true;
             long quietSince = now - tickMicros.getAsLong() * 3 / 2;
             active.values().removeIf(source -> source.heardAt < quietSince);
+            missing = 0;
+            for (Source source : active.values()) {
+                missing += source.regular ? 1 : 0;
+            }
         }
         Source source = active.computeIfAbsent(from, key -> new Source());
         source.heardAt = now;
         if (source.batch != batch) {
+            missing -= source.regular ? 1 : 0;
+            source.regular = source.batch != 0;
             source.batch = batch;
-            heard++;
         }
-        if (heard == active.size()) {
+        if (missing == 0) {
             flushSoon();
         } else if (linger == null) {
             linger = loop.schedule(tickMicros.getAsLong() / lingerDivisor, this::flushSoon);
@@ -73,7 +83,7 @@ public final class Gather {
             linger = null;
         }
         flushing = false;
-        heard = 0;
+        begun = false;
         batch++;
         flush.run();
     }
