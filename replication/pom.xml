@@ -11,6 +11,10 @@
 
     <dependencies>
         <dependency>
+            <groupId>org.agrona</groupId>
+            <artifactId>agrona</artifactId>
+        </dependency>
+        <dependency>
             <groupId>braid</groupId>
             <artifactId>braid-core</artifactId>
             <version>${project.version}</version>

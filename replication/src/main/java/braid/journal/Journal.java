@@ -28,9 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class Journal {
     public static final int SEGMENT_BYTES = 4 << 20;
 
-    /** Segments that a release leaves before the open one, so that most records are obsolete by the time they go. */
-    private static final int KEPT_SEGMENTS = 2;
-
+    private static final int FEWEST_KEPT_SEGMENTS = 2;
     private static final int SEGMENTS_BETWEEN_RELEASES = 3;
     private static final long FULL_RETRY_MICROS = 100_000;
 
@@ -59,6 +57,7 @@ public final class Journal {
     private SegmentHeader header;
     private long length;
     private long floor;
+    private int keptSegments = FEWEST_KEPT_SEGMENTS;
     private long releaseWanted;
     private long segmentWhenAsked;
     private long segmentToAskAt;
@@ -79,7 +78,7 @@ public final class Journal {
         this.length = length;
         this.floor = floor;
         this.releaseWanted = floor;
-        this.segmentToAskAt = floor + KEPT_SEGMENTS + SEGMENTS_BETWEEN_RELEASES;
+        this.segmentToAskAt = floor + keptSegments + SEGMENTS_BETWEEN_RELEASES;
     }
 
     public static Journal open(Host host, ObjLongConsumer<Bytes> replay) throws IOException {
@@ -137,6 +136,11 @@ public final class Journal {
         return durable;
     }
 
+    /** Says within how many bytes of later records most are obsolete. A release leaves that much, so few are copied. */
+    public void expectObsoleteWithin(long bytes) {
+        keptSegments = (int) Math.max(FEWEST_KEPT_SEGMENTS, bytes / segmentBytes);
+    }
+
     /** Returns the number below which the journal would like its segments released. It never falls. */
     public long releaseWanted() {
         return releaseWanted;
@@ -188,7 +192,7 @@ public final class Journal {
         }
         boolean due = file == null ? spares.isFull() : header.number() >= segmentToAskAt || spares.isFull();
         if (due && releaseWanted == floor) {
-            releaseWanted = spares.isFull() ? header.number() : Math.max(floor, header.number() - KEPT_SEGMENTS);
+            releaseWanted = spares.isFull() ? header.number() : Math.max(floor, header.number() - keptSegments);
             segmentWhenAsked = header.number();
         }
     }

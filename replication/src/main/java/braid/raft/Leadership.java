@@ -147,7 +147,7 @@ final class Leadership {
         boolean inTouch = isInTouch();
         Progress spare = spare();
         for (Progress follower : followers) {
-            follower.flush(inTouch, follower == spare);
+            follower.flush(inTouch, follower.equals(spare));
         }
         if (handover != null) {
             handover.flush(wantedVoters);

@@ -59,6 +59,10 @@ final class GroupCommit {
         waiters.add(action);
     }
 
+    void expectObsoleteWithin(long bytes) {
+        journal.expectObsoleteWithin(bytes);
+    }
+
     boolean isFull() {
         return journal.isFull();
     }

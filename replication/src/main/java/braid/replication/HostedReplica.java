@@ -14,6 +14,7 @@ import braid.raft.Role;
 import braid.raft.Tombstone;
 import braid.wire.Bytes;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,7 +36,7 @@ final class HostedReplica implements Replica {
                     && isLeader == replica.isLeader()
                     && trusted == replica.isTrusted()
                     && inTouch == replica.isInTouch()
-                    && (members == replica.members() || members.equals(replica.members()));
+                    && Objects.equals(members, replica.members());
         }
     }
 

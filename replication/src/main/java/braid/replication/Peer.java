@@ -34,7 +34,8 @@ final class Peer {
         void onParcel(int node, Parcel parcel);
     }
 
-    private final int node;
+    final int node;
+
     private final long ownIncarnation;
     private final Transport transport;
     private final Listener listener;

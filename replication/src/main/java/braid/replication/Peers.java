@@ -2,9 +2,8 @@ package braid.replication;
 
 import braid.raft.Parcel;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.IntHashSet;
 
 /** The nodes that this one has had to do with. One that no shard needs any more costs no message. */
 final class Peers {
@@ -12,7 +11,8 @@ final class Peers {
     private final long incarnation;
     private final Transport transport;
     private final Peer.Listener listener;
-    private final Map<Integer, Peer> byNode = new TreeMap<>();
+    private final Int2ObjectHashMap<Peer> byNode = new Int2ObjectHashMap<>();
+    private final IntHashSet needed = new IntHashSet();
     /** A copy to go through, since a peer's news may bring up another peer. */
     private List<Peer> all = List.of();
 
@@ -53,10 +53,18 @@ final class Peers {
         }
     }
 
-    /** Exchanges heartbeats with these nodes, and with any that want them. */
-    void watch(Set<Integer> nodes) {
-        nodes.stream().filter(node -> node != self).forEach(this::get);
-        byNode.forEach((node, peer) -> peer.want(nodes.contains(node)));
+    /** Names a node for the next {@link #watchNeeded}. */
+    void need(int node) {
+        if (node != self) {
+            needed.add(node);
+        }
+    }
+
+    /** Exchanges heartbeats with the nodes named since the last call, and with any that want them. */
+    void watchNeeded() {
+        needed.forEachInt(this::get);
+        all.forEach(peer -> peer.want(needed.contains(peer.node)));
+        needed.clear();
     }
 
     void tick() {

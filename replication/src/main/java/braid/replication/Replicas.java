@@ -18,7 +18,6 @@ import braid.wire.Records;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -39,6 +38,7 @@ public final class Replicas {
     /** A commit that takes longer than this gets the help of the spare followers. */
     private static final long HEDGE_MICROS = 4_000;
 
+    private static final int MOST_BUSY_SHARDS = 32;
     private static final int MIN_SEGMENT_BYTES = 16 << 10;
 
     private final Loop loop;
@@ -218,6 +218,10 @@ public final class Replicas {
     private void start(int shard, HardState state, Replay stored) {
         byShard.put(shard, new HostedReplica(shard, surroundings, state, stored, factory));
         all = List.copyOf(byShard.values());
+        // Busy shards take turns in the journal, so each reaches its next checkpoint after about one of every other's.
+        long round = (long) Math.min(all.size(), MOST_BUSY_SHARDS)
+                * surroundings.budgets().appendBytes();
+        commits.expectObsoleteWithin(round * 3 / 2);
         watchContacts();
         wake();
     }
@@ -231,9 +235,8 @@ public final class Replicas {
     }
 
     private void watchContacts() {
-        Set<Integer> contacts = new TreeSet<>();
-        all.forEach(replica -> replica.raft().forEachContact(contacts::add));
-        peers.watch(contacts);
+        all.forEach(replica -> replica.raft().forEachContact(peers::need));
+        peers.watchNeeded();
     }
 
     private void wake() {
