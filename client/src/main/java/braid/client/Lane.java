@@ -104,6 +104,22 @@ final class Lane {
         bytesWaiting += write.batchBytes();
     }
 
+    /** Opens the lane before it is needed, if it is not open or soon will not be. A failure costs only that head start. */
+    void openAhead(long nextChanceMicros) {
+        if (isIdle() && (opened == null || loop.nowMicros() - savedAt + nextChanceMicros > IDLE_MICROS)) {
+            long before = id;
+            Futures.whenDone(
+                    loop,
+                    route.link().call(new OpenLane(shard)),
+                    answer -> {
+                        if (isIdle() && id == before) {
+                            onOpened(answer);
+                        }
+                    },
+                    refusal -> {});
+        }
+    }
+
     boolean isIdle() {
         return waiting.isEmpty() && inFlight.isEmpty();
     }
@@ -222,10 +238,7 @@ final class Lane {
                 answer -> {
                     if (asked == attempt) {
                         opening = false;
-                        opened = answer;
-                        id = loop.random().nextLong();
-                        lastNumber = 0;
-                        onProgress();
+                        onOpened(answer);
                         wantsToSend.run();
                     }
                 },
@@ -236,6 +249,13 @@ final class Lane {
                         fail(refusal);
                     }
                 });
+    }
+
+    private void onOpened(LaneOpened answer) {
+        opened = answer;
+        id = loop.random().nextLong();
+        lastNumber = 0;
+        onProgress();
     }
 
     private boolean isBatchDue(long now) {

@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 /** A writer's lanes, whose batches travel together: one message to each gateway a tick. Owned by the loop. */
 final class Lanes {
     private static final long WATCH_MICROS = 100_000;
+    private static final long OPEN_AHEAD_EVERY_MICROS = 150_000_000;
+    private static final int MOST_OPENED_AHEAD = 128;
     private static final int MESSAGE_BYTES = Limits.FRAME_BYTES / 4;
 
     private final Nodes nodes;
@@ -36,6 +38,8 @@ final class Lanes {
     private final List<Lane> busy = new ArrayList<>();
 
     private boolean watching;
+    private boolean closed;
+    private long openAheadAt = Long.MIN_VALUE;
     private int dice;
 
     Lanes(Nodes nodes, Outcomes outcomes, Pacer pacer) {
@@ -71,19 +75,28 @@ final class Lanes {
     }
 
     void add(PendingWrite write) {
-        Lane lane = find(write.shard);
-        if (lane == null) {
-            Route route = Route.preferring(nodes, gatewaysOf(write.shard));
-            lane = new Lane(write.shard, nodes.loop, route, outcomes, pacer::request);
-            byShard.addAll(Collections.nCopies(Math.max(0, write.shard + 1 - byShard.size()), null));
-            byShard.set(write.shard, lane);
-            all.add(lane);
-        }
+        Lane lane = laneTo(write.shard);
         if (!lane.listed) {
             lane.listed = true;
             busy.add(lane);
         }
         lane.add(write);
+    }
+
+    /**
+     * Opens a lane to each shard, a little later, and again now and then. A writer with few writes would otherwise
+     * spend a round trip on nearly every one. One that ends after its first write never gets this far.
+     */
+    void openAhead(int shards) {
+        long now = nodes.loop.nowMicros();
+        if (now >= openAheadAt && shards <= MOST_OPENED_AHEAD) {
+            openAheadAt = now + OPEN_AHEAD_EVERY_MICROS;
+            nodes.loop.schedule(WATCH_MICROS, () -> {
+                for (int shard = 0; shard < shards && !closed; shard++) {
+                    laneTo(shard).openAhead(OPEN_AHEAD_EVERY_MICROS);
+                }
+            });
+        }
     }
 
     void send() {
@@ -96,7 +109,8 @@ final class Lanes {
         keepWatching();
     }
 
-    void fail(BraidException why) {
+    void close(BraidException why) {
+        closed = true;
         all.forEach(lane -> lane.fail(why));
     }
 
@@ -151,6 +165,17 @@ final class Lanes {
     private void forgetIdle() {
         busy.forEach(lane -> lane.listed = !lane.isIdle());
         busy.removeIf(lane -> !lane.listed);
+    }
+
+    private Lane laneTo(int shard) {
+        Lane lane = find(shard);
+        if (lane == null) {
+            lane = new Lane(shard, nodes.loop, Route.preferring(nodes, gatewaysOf(shard)), outcomes, pacer::request);
+            byShard.addAll(Collections.nCopies(Math.max(0, shard + 1 - byShard.size()), null));
+            byShard.set(shard, lane);
+            all.add(lane);
+        }
+        return lane;
     }
 
     private List<String> gatewaysOf(int shard) {

@@ -42,6 +42,7 @@ public final class Writer {
     private final Pacer pacer;
     private final Lanes lanes;
     private final Map<String, List<PendingWrite>> awaitingTable = new LinkedHashMap<>();
+    private int shards;
     private long routesDue = Long.MAX_VALUE;
 
     Writer(LoopGate gate, Nodes nodes, long bufferBytes, boolean waitsWhenFull) {
@@ -103,13 +104,16 @@ public final class Writer {
         unsent.forEach(outcomes::expect);
         awaitingTable.values().forEach(unsent::addAll);
         awaitingTable.clear();
-        lanes.fail(reason);
+        lanes.close(reason);
         outcomes.fail(unsent, reason);
     }
 
     private void onTick() {
         boolean busy = WriteBuffer.isBusy(takeNewWrites());
         lanes.send();
+        if (shards > 0) {
+            lanes.openAhead(shards);
+        }
         if (busy) {
             pacer.request();
         }
@@ -156,6 +160,7 @@ public final class Writer {
                 nodes.call(new Describe(name)).thenCombine(fetchRoutes(), (found, routed) -> tableOf(found.feed())),
                 table -> {
                     tables.put(name, table);
+                    shards = table.shards();
                     takeBacklog(name).forEach(this::route);
                     pacer.request();
                 },
