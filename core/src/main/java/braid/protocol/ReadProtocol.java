@@ -92,6 +92,11 @@ public final class ReadProtocol implements Vocabulary.Protocol {
                                 in.readSigned()));
             }
         };
+
+        @Override
+        public int sharedBytes() {
+            return page.weight();
+        }
     }
 
     @Tag(38)

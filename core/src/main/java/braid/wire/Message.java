@@ -1,4 +1,12 @@
 package braid.wire;
 
 /** A record with a {@link Tag} that can be sent on a connection. It is not changed once sent. */
-public interface Message {}
+public interface Message {
+    /**
+     * Returns about how large the message is, if the same bytes go to many; otherwise 0. Such a message is not copied
+     * until its connection writes, so that one warm buffer serves all of them in turn.
+     */
+    default int sharedBytes() {
+        return 0;
+    }
+}

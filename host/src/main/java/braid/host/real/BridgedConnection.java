@@ -2,14 +2,16 @@ package braid.host.real;
 
 import braid.host.Connection;
 import braid.wire.Envelope;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A connection as its owner's loop sees it, while a {@link SocketThread} has the socket. */
 final class BridgedConnection implements Connection {
-    /** Messages on their way to the socket thread, beyond which senders should wait. */
-    private static final int IN_TRANSIT = 48;
+    /** What a message counts as on its way to the socket thread, unless it says that it is larger. */
+    private static final int MESSAGE_BYTES = 16 << 10;
 
     /** Bytes read that the owner has not come to, beyond which the other side is held back. */
     private static final int READ_AHEAD_BYTES = 512 << 10;
@@ -19,6 +21,8 @@ final class BridgedConnection implements Connection {
 
     // Written by the owner.
     private @Nullable Listener listener;
+    private List<Envelope> outbox = new ArrayList<>();
+    private long outboxHandOver = -1;
     private long posted;
     private boolean awaitingRoom;
     private volatile long consumed;
@@ -41,17 +45,19 @@ final class BridgedConnection implements Connection {
 
     @Override
     public void send(Envelope envelope) {
-        long number = ++posted;
-        thread.there.post(() -> {
-            socket.send(envelope);
-            socketWritable = socket.isWritable();
-            sent = number;
-        });
+        if (outboxHandOver != thread.there.handOvers()) {
+            outboxHandOver = thread.there.handOvers();
+            List<Envelope> envelopes = new ArrayList<>();
+            outbox = envelopes;
+            thread.there.post(() -> pass(envelopes));
+        }
+        outbox.add(envelope);
+        posted += weightOf(envelope);
     }
 
     @Override
     public boolean isWritable() {
-        if (!awaitingRoom && posted - sent >= IN_TRANSIT) {
+        if (!awaitingRoom && posted - sent >= NettyConnection.HIGH_WATER_BYTES) {
             awaitingRoom = true;
             thread.there.post(() -> tell(owner -> {
                 awaitingRoom = false;
@@ -69,7 +75,22 @@ final class BridgedConnection implements Connection {
     @Override
     public void close() {
         listener = null;
+        outboxHandOver = -1;
         thread.there.post(socket::close);
+    }
+
+    private void pass(List<Envelope> envelopes) {
+        long bytes = sent;
+        for (Envelope envelope : envelopes) {
+            socket.send(envelope);
+            bytes += weightOf(envelope);
+        }
+        socketWritable = socket.isWritable();
+        sent = bytes;
+    }
+
+    private static int weightOf(Envelope envelope) {
+        return Math.max(MESSAGE_BYTES, envelope.message().sharedBytes());
     }
 
     private void tell(Consumer<Listener> event) {

@@ -48,10 +48,12 @@ final class NettyConnection implements Connection {
     private final Frames.Decoder decoder = new Frames.Decoder();
     private final Consumer<NettyConnection> flushLater;
     private final Deque<ByteBuf> chunks = new ArrayDeque<>();
+    private final Deque<Envelope> uncopied = new ArrayDeque<>();
     private @Nullable SocketChannel channel;
     private @Nullable Listener listener;
     private State state = State.OPEN;
     private long backlogBytes;
+    private int uncopiedBytes;
     private long bytesRead;
     private boolean blocked;
     private boolean deaf;
@@ -63,6 +65,7 @@ final class NettyConnection implements Connection {
         this.encoder = encoder;
         this.flushLater = flushLater;
         queue(Frames.PREAMBLE);
+        requestFlush();
     }
 
     void setListener(Listener heard) {
@@ -94,12 +97,14 @@ final class NettyConnection implements Connection {
             abort("the other side has left " + (MAX_BACKLOG_BYTES >> 20) + " MiB unread");
             return;
         }
-        try {
-            queue(encoder.encode(envelope));
-        } catch (MalformedException tooLong) {
-            LOG.error("Cannot send {}: {}", envelope.message().getClass().getSimpleName(), tooLong.getMessage());
-            abort(String.valueOf(tooLong.getMessage()));
+        int shared = envelope.message().sharedBytes();
+        uncopied.add(envelope);
+        uncopiedBytes += shared;
+        if (shared == 0) {
+            copyMessages();
         }
+        blocked |= backlogBytes + uncopiedBytes > HIGH_WATER_BYTES;
+        requestFlush();
     }
 
     @Override
@@ -115,6 +120,7 @@ final class NettyConnection implements Connection {
     @Override
     public void close() {
         listener = null;
+        copyMessages();
         if (state == State.OPEN) {
             state = State.CLOSING;
             loop.schedule(LINGER_MICROS, () -> abort("closed by this side"));
@@ -135,6 +141,7 @@ final class NettyConnection implements Connection {
 
     void flush() {
         flushWanted = false;
+        copyMessages();
         SocketChannel socket = channel;
         // While the socket is full, frames stay here, so that many small ones do not each hold a chunk.
         if (socket == null || !socket.isActive() || writesOpen > 0) {
@@ -170,6 +177,7 @@ final class NettyConnection implements Connection {
         state = State.CLOSED;
         chunks.forEach(ByteBuf::release);
         chunks.clear();
+        uncopied.clear();
         if (channel != null) {
             channel.close();
         }
@@ -188,16 +196,26 @@ final class NettyConnection implements Connection {
         abort(message.replaceFirst("^\\w+\\(\\.\\.\\) failed[^:]*: ", "").replaceFirst(": \\S*/\\S+$", ""));
     }
 
+    private void copyMessages() {
+        for (Envelope next = uncopied.poll(); next != null; next = uncopied.poll()) {
+            uncopiedBytes -= next.message().sharedBytes();
+            try {
+                queue(encoder.encode(next));
+            } catch (MalformedException tooLong) {
+                LOG.error("Cannot send {}: {}", next.message().getClass().getSimpleName(), tooLong.getMessage());
+                abort(String.valueOf(tooLong.getMessage()));
+            }
+        }
+    }
+
     private void queue(Bytes frame) {
         ByteBuf last = chunks.peekLast();
         if (last == null || last.writableBytes() < frame.length()) {
-            last = PooledByteBufAllocator.DEFAULT.directBuffer(Math.max(CHUNK_BYTES, frame.length()));
+            last = PooledByteBufAllocator.DEFAULT.directBuffer(Math.max(CHUNK_BYTES, frame.length() + uncopiedBytes));
             chunks.add(last);
         }
         last.writeBytes(frame.array(), frame.offset(), frame.length());
         backlogBytes += frame.length();
-        blocked |= backlogBytes > HIGH_WATER_BYTES;
-        requestFlush();
     }
 
     private void requestFlush() {
@@ -212,7 +230,7 @@ final class NettyConnection implements Connection {
         if (--writesOpen == 0 && !chunks.isEmpty()) {
             requestFlush();
         }
-        if (blocked && backlogBytes <= LOW_WATER_BYTES) {
+        if (blocked && backlogBytes + uncopiedBytes <= LOW_WATER_BYTES) {
             blocked = false;
             tellLater(Listener::onWritable);
         }

@@ -23,6 +23,7 @@ final class SocketThread {
         private final NettyLoop from;
         private final NettyLoop to;
         private List<Runnable> tasks = new ArrayList<>();
+        private long handOvers;
 
         private Mailbox(NettyLoop from, NettyLoop to) {
             this.from = from;
@@ -36,10 +37,16 @@ final class SocketThread {
             tasks.add(task);
         }
 
+        /** Returns a number that changes when the tasks posted so far are no longer this side's to touch. */
+        long handOvers() {
+            return handOvers;
+        }
+
         void handOver() {
             List<Runnable> batch = tasks;
             if (!batch.isEmpty()) {
                 tasks = new ArrayList<>();
+                handOvers++;
                 to.execute(() -> batch.forEach(to::run));
             }
         }
