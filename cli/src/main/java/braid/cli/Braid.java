@@ -31,9 +31,15 @@ import picocli.CommandLine.UnmatchedArgumentException;
             "  braid table create orders --partitions 1000",
             "  braid put orders order-17 placed",
             "  braid tail orders --from earliest --until-now"
-        },
-        subcommands = {
-            // One command a line, in the order of the help.
+        })
+public final class Braid {
+    static final int FAILED = 1;
+    static final int MISUSED = 2;
+
+    private static final int HELP_COLUMNS = 100;
+
+    /** In the order of the help. */
+    private static final List<Class<?>> COMMANDS = List.of(
             ClusterCommand.class,
             NodeCommand.class,
             TableCommand.class,
@@ -48,13 +54,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             BenchCommand.class,
             DemoCommand.class,
             CompletionCommand.class,
-            SimulateCommand.class,
-        })
-public final class Braid {
-    static final int FAILED = 1;
-    static final int MISUSED = 2;
-
-    private static final int HELP_COLUMNS = 100;
+            SimulateCommand.class);
 
     final Terminal terminal;
 
@@ -105,15 +105,16 @@ public final class Braid {
 
     /** Runs one command line, and returns its exit code. */
     public static int run(Terminal terminal, String... arguments) {
-        int exitCode = commandLine(terminal).execute(arguments);
+        int exitCode = commandLine(terminal, arguments).execute(arguments);
         terminal.out().flush();
         return exitCode;
     }
 
-    static CommandLine commandLine(Terminal terminal) {
+    static CommandLine commandLine(Terminal terminal, String... arguments) {
         Braid braid = new Braid(terminal);
-        CommandLine line = new CommandLine(braid)
-                .setExpandAtFiles(false) // A key or a value may start with @.
+        CommandLine line = new CommandLine(braid);
+        commandsFor(arguments).forEach(line::addSubcommand);
+        line.setExpandAtFiles(false) // A key or a value may start with @.
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setUsageHelpWidth(HELP_COLUMNS)
                 .setUsageHelpLongOptionsMaxWidth(28)
@@ -123,6 +124,17 @@ public final class Braid {
                 .setExecutionExceptionHandler((failure, command, parsed) -> braid.onFailure(failure));
         styleHelp(line);
         return line;
+    }
+
+    /** Reading every command's options would take a quarter of a short run, so only the one that is named is read. */
+    private static List<Class<?>> commandsFor(String[] arguments) {
+        String first = arguments.length == 0 ? "" : arguments[0];
+        for (Class<?> command : COMMANDS) {
+            if (command.getAnnotation(Command.class).name().equals(first)) {
+                return List.of(command);
+            }
+        }
+        return COMMANDS;
     }
 
     /** Gives all help one shape, in which a command's footer is its examples. */

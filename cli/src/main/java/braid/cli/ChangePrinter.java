@@ -6,6 +6,7 @@ import braid.json.ChangeWriter;
 import braid.json.StreamFinder;
 import braid.model.Cursor;
 import braid.model.Header;
+import braid.wire.ByteWriter;
 import braid.wire.Bytes;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -21,6 +22,7 @@ final class ChangePrinter {
     private final boolean json;
     private final StreamFinder streams;
     private final ChangeWriter writer;
+    private final ByteWriter lines = new ByteWriter();
     private long left;
 
     ChangePrinter(PrintStream out, boolean json, StreamFinder streams, long limit) throws IOException {
@@ -35,18 +37,19 @@ final class ChangePrinter {
     Cursor print(Batch batch) throws IOException {
         streams.onBatch(batch);
         Scan change = batch.scan();
-        StringBuilder lines = new StringBuilder();
+        lines.clear();
         for (; left > 0 && change.next(); left--) {
             if (json) {
                 writer.write(
                         change, streams.streamOf(batch, change), change.cursor().toString());
                 writer.generator().writeRaw('\n');
             } else {
-                appendLine(lines, change);
+                appendLine(change);
             }
         }
         writer.generator().flush();
-        out.print(lines);
+        Bytes text = lines.view();
+        out.write(text.array(), text.offset(), text.length());
         return isFull() ? change.cursor() : batch.cursor();
     }
 
@@ -59,28 +62,50 @@ final class ChangePrinter {
         return out.checkError();
     }
 
-    private void appendLine(StringBuilder line, Scan change) {
+    private void appendLine(Scan change) {
         Bytes value = change.bytes().value();
-        line.append(ChangeWriter.time(change.stamp())).append("  ");
-        line.append(change.table().name()).append(value == null ? "  delete  " : "  put  ");
-        line.append(shown(change.bytes().key()));
+        append(writer.timeOf(change.stamp()).getValue() + "  " + change.table().name());
+        append(value == null ? "  delete  " : "  put  ");
+        show(change.bytes().key());
         if (value != null) {
-            line.append("  ").append(shown(value));
+            append("  ");
+            show(value);
         }
         for (Header header : change.bytes().headers()) {
-            line.append("  [" + shown(Bytes.utf8(header.name())) + "=" + shown(header.value()) + "]");
+            append("  [");
+            show(Bytes.utf8(header.name()));
+            append("=");
+            show(header.value());
+            append("]");
         }
-        line.append('\n');
+        lines.writeByte('\n');
     }
 
-    private String shown(Bytes bytes) {
-        if (!writer.isText(bytes)) {
-            return "base64:" + Base64.getEncoder().encodeToString(bytes.copy());
+    private void show(Bytes bytes) {
+        if (isPrintableAscii(bytes)) {
+            lines.writeRaw(bytes);
+        } else if (writer.isText(bytes)) {
+            append(CONTROL.matcher(bytes.text()).replaceAll(control -> switch (control.group()) {
+                case "\n" -> "\\\\n";
+                case "\t" -> "\\\\t";
+                default -> "\\\\u%04x".formatted((int) control.group().charAt(0));
+            }));
+        } else {
+            append("base64:" + Base64.getEncoder().encodeToString(bytes.copy()));
         }
-        return CONTROL.matcher(bytes.text()).replaceAll(control -> switch (control.group()) {
-            case "\n" -> "\\\\n";
-            case "\t" -> "\\\\t";
-            default -> "\\\\u%04x".formatted((int) control.group().charAt(0));
-        });
+    }
+
+    private void append(String text) {
+        lines.writeRaw(Bytes.utf8(text));
+    }
+
+    private static boolean isPrintableAscii(Bytes bytes) {
+        byte[] array = bytes.array();
+        for (int i = bytes.offset(), end = i + bytes.length(); i < end; i++) {
+            if (array[i] < ' ' || array[i] > '~') {
+                return false;
+            }
+        }
+        return true;
     }
 }

@@ -10,7 +10,7 @@ import picocli.CommandLine.Command;
 final class CompletionCommand extends BraidCommand {
     @Override
     public Integer call() {
-        terminal().out().print(AutoComplete.bash(spec.root().name(), spec.root().commandLine()));
+        terminal().out().print(AutoComplete.bash(spec.root().name(), Braid.commandLine(terminal())));
         return 0;
     }
 }

@@ -3,6 +3,7 @@ package braid.cli;
 import braid.client.BraidClient;
 import braid.json.FindingView;
 import braid.local.LocalCluster;
+import braid.model.Words;
 import braid.protocol.MonitorProtocol.Diagnose;
 import braid.protocol.MonitorProtocol.Diagnosis;
 import braid.protocol.MonitorProtocol.Finding;

@@ -6,6 +6,7 @@ import braid.client.Admin;
 import braid.client.BraidClient;
 import braid.json.FeedView;
 import braid.model.Feed;
+import braid.model.Words;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

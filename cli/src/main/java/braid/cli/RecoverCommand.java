@@ -2,6 +2,7 @@ package braid.cli;
 
 import braid.client.BraidClient;
 import braid.model.Stamps;
+import braid.model.Words;
 import braid.protocol.AdminProtocol.Recovered;
 import braid.protocol.AdminProtocol.Stalled;
 import braid.server.Values;
@@ -47,7 +48,7 @@ final class RecoverCommand extends ClientCommand {
                 .formatted(Words.ranges(recovered.missing()), force ? "is" : "would be"));
         if (!recovered.streams().isEmpty()) {
             text.append("Readers of these streams get CURSOR_UNSAFE if they have read past that time: ")
-                    .append(Words.streams(recovered.streams()))
+                    .append(StatusCommand.streams(recovered.streams()))
                     .append('\n');
         }
         if (!force) {

@@ -3,6 +3,7 @@ package braid.cli;
 import braid.client.Admin;
 import braid.client.BraidClient;
 import braid.json.ReshapedView;
+import braid.model.Words;
 import braid.protocol.AdminProtocol.Reshaped;
 import braid.protocol.AdminProtocol.Shape;
 import braid.protocol.AdminProtocol.Span;

@@ -3,6 +3,7 @@ package braid.cli;
 import braid.client.BraidClient;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.model.Words;
 import braid.protocol.AdminProtocol.ClusterStatus;
 import braid.protocol.AdminProtocol.NodeStatus;
 import braid.protocol.AdminProtocol.ShardStatus;

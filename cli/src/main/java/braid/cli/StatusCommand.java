@@ -1,11 +1,15 @@
 package braid.cli;
 
+import static java.util.stream.Collectors.joining;
+
 import braid.client.BraidClient;
 import braid.json.StatusView;
 import braid.local.LocalCluster;
+import braid.model.Words;
 import braid.protocol.AdminProtocol.ClusterStatus;
 import braid.protocol.AdminProtocol.NodeStatus;
 import braid.protocol.AdminProtocol.ShardStatus;
+import braid.protocol.AdminProtocol.Stalled;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -74,11 +78,16 @@ final class StatusCommand extends ClientCommand {
         status.problems().forEach(problem -> text.append(problem).append('\n'));
         for (ShardStatus shard : status.shards()) {
             if (!shard.stalls().isEmpty()) {
-                text.append(
-                        "Shard %d stalls these streams: %s\n".formatted(shard.shard(), Words.streams(shard.stalls())));
+                text.append("Shard %d stalls these streams: %s\n".formatted(shard.shard(), streams(shard.stalls())));
             }
         }
         return text.toString();
+    }
+
+    static String streams(List<Stalled> streams) {
+        return streams.stream()
+                .map(feed -> feed.feed() + " " + Words.ranges(feed.streams()))
+                .collect(joining("; "));
     }
 
     private static List<?> row(NodeStatus node) {

@@ -3,6 +3,7 @@ package braid.cli;
 import braid.client.BraidClient;
 import braid.json.TableView;
 import braid.model.Feed;
+import braid.model.Words;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

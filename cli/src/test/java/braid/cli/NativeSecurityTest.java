@@ -32,6 +32,8 @@ import braid.link.LinkProtocol;
 import braid.link.LinkProtocol.Hello;
 import braid.link.Links;
 import braid.link.Request;
+import braid.local.ClusterPlan;
+import braid.local.LocalCluster;
 import braid.model.BraidException;
 import braid.model.Feed;
 import braid.model.Position;
@@ -40,10 +42,15 @@ import braid.model.Right.Level;
 import braid.model.View;
 import braid.protocol.GroupProtocol.GroupList;
 import braid.protocol.GroupProtocol.GroupSummary;
+import braid.protocol.GroupProtocol.KafkaGroup;
+import braid.protocol.GroupProtocol.KafkaOffset;
+import braid.protocol.GroupProtocol.StreamStatus;
+import braid.protocol.GroupProtocol.WriteKafkaGroup;
 import braid.protocol.ReadProtocol.Deliver;
 import braid.protocol.ReadProtocol.Ended;
 import braid.protocol.ReadProtocol.Subscribe;
 import braid.protocol.SecurityProtocol.WhoAmI;
+import braid.wire.Bytes;
 import braid.wire.Message;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -191,6 +198,58 @@ final class NativeSecurityTest extends SecuredFixture {
                 .extracting(GroupSummary::name)
                 .containsExactly("index");
         cluster.admin.groups().drop("index").join();
+    }
+
+    @Test
+    void aGroupShowsNoLagOfAFeedThatTheTokenCannotRead() {
+        BraidClient team = cluster.connect(cluster.token(Level.READ, "orders"));
+        List<KafkaOffset> offsets = Stream.of("orders", "wages")
+                .map(name -> new KafkaOffset(
+                        name, 0, 0, "", cluster.admin.describe(name).join().identity()))
+                .toList();
+        team.call(new WriteKafkaGroup("mixed", new KafkaGroup(0, List.of(), offsets, Bytes.EMPTY)))
+                .join();
+
+        assertThat(cluster.admin.groups().show("mixed").join().streams())
+                .extracting(StreamStatus::feed)
+                .contains("wages");
+        assertThat(team.groups().show("mixed").join().streams())
+                .extracting(StreamStatus::feed)
+                .containsOnly("orders");
+        team.groups().drop("mixed").join();
+    }
+
+    @Test
+    void aNodeWithoutSecuritySaysWhyItCannotJoin(@TempDir Path folder) throws IOException, InterruptedException {
+        try (LocalCluster other = LocalCluster.up(folder, ClusterPlan.of(1))) {
+            other.kill(0);
+            other.wipeDisk(0);
+            Path config = folder.resolve("node0/braid.conf");
+            Files.writeString(
+                    config,
+                    "id = 3\ndata = data\nlisten = %s\ncluster.founders = %s\n"
+                            .formatted(other.address(0), cluster.nodes.servers()));
+            other.start(0);
+            while (!Files.readString(other.log(0)).contains("needs TLS")) {
+                Thread.sleep(100);
+            }
+            assertThat(Files.readString(other.log(0))).contains("WARN", "refuses this node", "'security'");
+        }
+    }
+
+    @Test
+    void aClientAtADoorsPortIsToldTheRightOne() {
+        for (String door : List.of(cluster.nodes.httpAddress(0), cluster.nodes.kafkaAddress(0))) {
+            try (BraidClient lost = BraidClient.builder()
+                    .servers(door)
+                    .credentials(cluster.nodes.credentials())
+                    .build()) {
+                assertRefused(
+                        INVALID_ARGUMENT,
+                        cluster.nodes.address(0),
+                        () -> lost.describe("orders").join());
+            }
+        }
     }
 
     @Test

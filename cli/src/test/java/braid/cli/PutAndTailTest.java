@@ -190,6 +190,9 @@ final class PutAndTailTest {
         shell.run("tail", "missing").failedWith(NOT_FOUND, "'missing'");
         shell.run("tail", table, "--stream", 999).failedWith(NOT_FOUND, "stream 999");
         shell.run("tail", table, "--partition", 100).failedWith(NOT_FOUND, "0 to 99");
+        shell.run("tail", table, "--from", "yesterday").failedWith(INVALID_ARGUMENT, "'yesterday'", "15m");
+        new Shell(cluster.httpAddress(0)).run("tail", table).failedWith(INVALID_ARGUMENT, cluster.address(0));
+        new Shell(cluster.kafkaAddress(0)).run("tail", table).failedWith(INVALID_ARGUMENT, cluster.address(0));
         shell.run("tail", table, "--from", flipped).failedWith(CURSOR_DAMAGED, "checksum");
         shell.run("tail", table, "--from", cursor.substring(1)).failedWith(CURSOR_DAMAGED);
         shell.run("tail", table + "other", "--from", cursor).failedWith(CURSOR_FOREIGN);

@@ -21,6 +21,9 @@ public record Cursor(long feedIdentity, int stream, Position position, int recov
     private static final String BASE64 = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_";
     private static final String SORTED = "-0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ_abcdefghijklmnopqrstuvwxyz";
 
+    private static final byte[] TO_SORTED = translation(BASE64, SORTED);
+    private static final byte[] TO_BASE64 = translation(SORTED, BASE64);
+
     public byte[] toBytes() {
         ByteWriter out = new ByteWriter(BYTES);
         out.writeByte(VERSION);
@@ -60,12 +63,12 @@ public record Cursor(long feedIdentity, int stream, Position position, int recov
         if (text.length() != BYTES / 3 * 4) {
             throw damaged("it has " + text.length() + " characters instead of " + BYTES / 3 * 4);
         }
-        return fromBytes(Base64.getUrlDecoder().decode(translate(text, SORTED, BASE64)));
+        return fromBytes(Base64.getUrlDecoder().decode(translate(text, TO_BASE64)));
     }
 
     @Override
     public String toString() {
-        return translate(Base64.getUrlEncoder().encodeToString(toBytes()), BASE64, SORTED);
+        return translate(Base64.getUrlEncoder().encodeToString(toBytes()), TO_SORTED);
     }
 
     /** Orders cursors of one stream. */
@@ -74,14 +77,22 @@ public record Cursor(long feedIdentity, int stream, Position position, int recov
         return position.compareTo(other.position);
     }
 
-    private static String translate(String text, String from, String to) {
+    private static byte[] translation(String from, String to) {
+        byte[] table = new byte[128];
+        for (int i = 0; i < from.length(); i++) {
+            table[from.charAt(i)] = (byte) to.charAt(i);
+        }
+        return table;
+    }
+
+    private static String translate(String text, byte[] table) {
         char[] result = new char[text.length()];
         for (int i = 0; i < result.length; i++) {
-            int digit = from.indexOf(text.charAt(i));
-            if (digit < 0) {
+            char digit = text.charAt(i);
+            if (digit >= table.length || table[digit] == 0) {
                 throw damaged("character " + (i + 1) + " cannot be part of one");
             }
-            result[i] = to.charAt(digit);
+            result[i] = (char) table[digit];
         }
         return new String(result);
     }

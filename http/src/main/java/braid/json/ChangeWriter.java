@@ -127,7 +127,8 @@ public final class ChangeWriter {
         }
     }
 
-    private SerializableString timeOf(long stamp) {
+    /** Does the same as {@link #time}, once for a run of changes in one millisecond. */
+    public SerializableString timeOf(long stamp) {
         if (Stamps.toMillis(stamp) != millis) {
             millis = Stamps.toMillis(stamp);
             time = new SerializedString(time(stamp));

@@ -32,6 +32,10 @@ public final class Starts {
         } else if (text.matches("\\d{1,4}[-/.:]\\d.{0,38}")) {
             return Optional.of(Start.at(time(text)));
         }
+        if (text.matches("(?!B)[\\p{L}\\d :-]{0,24}")) { // Every cursor starts with B.
+            throw new BraidException(
+                    ErrorCode.INVALID_ARGUMENT, "'" + text + "' is not a start. Give " + CHOICES + ".");
+        }
         return Optional.empty();
     }
 

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 public interface Access extends Dispatcher.Guard {
     /** Starts to guard a node, which without {@code security} asks for no token. */
     static Access start(NodeContext context, @Nullable Security security) {
-        Access access = security == null ? new OpenGuard() : TokenGuard.start(context, security);
+        Access access =
+                security == null ? new OpenGuard(new Rights(context.catalog())) : TokenGuard.start(context, security);
         context.dispatcher().guard(access);
         return access;
     }

@@ -2,18 +2,22 @@ package braid.access;
 
 import braid.link.Link;
 import braid.link.LinkProtocol;
-import braid.link.LinkProtocol.ReadBeat;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.protocol.SecurityProtocol;
-import braid.protocol.WriteProtocol.Written;
 import braid.wire.Message;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
-/** Guards a node without security: a client may send all of {@code braid.protocol}, and nothing that nodes exchange. */
+/** Guards a node without security: a client has every right, but may send nothing that only nodes exchange. */
 final class OpenGuard implements Access {
+    private final Rights rights;
+
+    OpenGuard(Rights rights) {
+        this.rights = rights;
+    }
+
     @Override
     public void deliver(Link link, Message message, Consumer<Message> handler) {
         admit(link, message);
@@ -27,13 +31,11 @@ final class OpenGuard implements Access {
         return handler.apply(request);
     }
 
-    private static void admit(Link link, Message message) {
-        if (link.node() != LinkProtocol.CLIENT || message instanceof ReadBeat) {
+    private void admit(Link link, Message message) {
+        if (link.node() != LinkProtocol.CLIENT) {
             return;
         }
-        if (message.getClass().getPackage() != Written.class.getPackage() || message instanceof Written) {
-            throw Rights.onlyForNodes(message);
-        }
+        rights.requireListed(message.getClass());
         if (message.getClass().getDeclaringClass() == SecurityProtocol.class) {
             throw new BraidException(
                     ErrorCode.CONFLICT,

@@ -1,5 +1,7 @@
 package braid.access;
 
+import static java.util.Objects.requireNonNull;
+
 import braid.catalog.Catalog;
 import braid.link.LinkProtocol.ReadBeat;
 import braid.model.BraidException;
@@ -25,7 +27,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.ToIntFunction;
 
-/** The right that each of a client's messages needs. One that is not listed here is refused, whatever the token. */
+/** The right that each of a client's messages needs. One that is not listed here is refused by every node. */
 final class Rights {
     private final Catalog catalog;
     private final Map<Class<?>, BiFunction<Token, Message, CompletableFuture<Void>>> rules = new HashMap<>();
@@ -77,21 +79,19 @@ final class Rights {
 
     /** Completes, at once unless a feed is new to this node, if the token may send the message. */
     CompletableFuture<Void> check(Token token, Message message) {
-        var rule = rules.get(message.getClass());
         try {
-            if (rule == null) {
-                throw onlyForNodes(message);
-            }
-            return rule.apply(token, message);
+            requireListed(message.getClass());
+            return requireNonNull(rules.get(message.getClass())).apply(token, message);
         } catch (BraidException refusal) {
             return CompletableFuture.failedFuture(refusal);
         }
     }
 
-    static BraidException onlyForNodes(Message message) {
-        return new BraidException(
-                ErrorCode.FORBIDDEN,
-                "Only a node may send " + message.getClass().getSimpleName() + ".");
+    /** Throws unless a client with enough rights may send messages of this type. */
+    void requireListed(Class<?> type) {
+        if (!rules.containsKey(type)) {
+            throw new BraidException(ErrorCode.FORBIDDEN, "Only a node may send " + type.getSimpleName() + ".");
+        }
     }
 
     static BraidException forbidden(Token token, Level level, String name) {

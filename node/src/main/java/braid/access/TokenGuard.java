@@ -16,6 +16,7 @@ import braid.peer.NodeContext;
 import braid.protocol.AdminProtocol.Feeds;
 import braid.protocol.GroupProtocol.DropGroup;
 import braid.protocol.GroupProtocol.GroupList;
+import braid.protocol.GroupProtocol.GroupStatus;
 import braid.protocol.GroupProtocol.SeekGroup;
 import braid.protocol.GroupProtocol.ShowGroup;
 import braid.protocol.GroupProtocol.ToGroup;
@@ -149,6 +150,14 @@ final class TokenGuard implements Access {
             return new GroupList(all.groups().stream()
                     .filter(group -> group.owner().equals(token.owner()))
                     .toList());
+        }
+        // Whoever writes a Kafka group's record can name any feed in it.
+        if (reply instanceof GroupStatus status && !token.mayEverywhere(Level.SEE)) {
+            return new GroupStatus(
+                    status.group(),
+                    status.streams().stream()
+                            .filter(stream -> token.may(Level.READ, stream.feed()))
+                            .toList());
         }
         return reply;
     }

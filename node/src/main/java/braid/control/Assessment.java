@@ -10,6 +10,7 @@ import braid.catalog.Schema.Holding;
 import braid.catalog.Schema.Member;
 import braid.config.NodeConfig;
 import braid.model.Feed;
+import braid.model.Words;
 import braid.protocol.AdminProtocol.ClusterStatus;
 import braid.protocol.AdminProtocol.NodeStatus;
 import braid.protocol.AdminProtocol.ShardStatus;
@@ -28,7 +29,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Compares what the nodes report with what the catalog wants, and says what differs. */
 final class Assessment {
-    private static final int NAMED_SHARDS = 8;
 
     private final CatalogCopy catalog;
     private final Census census;
@@ -207,12 +207,7 @@ final class Assessment {
     }
 
     private static String name(List<Integer> shards) {
-        String named = shards.stream()
-                .limit(NAMED_SHARDS)
-                .map(shard -> shard == Catalog.SHARD ? "catalog" : shard.toString())
-                .collect(joining(", "));
-        return (shards.size() == 1 ? "Shard " : "Shards ")
-                + named
-                + (shards.size() > NAMED_SHARDS ? " and " + (shards.size() - NAMED_SHARDS) + " more" : "");
+        String named = Words.shards(shards);
+        return Character.toUpperCase(named.charAt(0)) + named.substring(1);
     }
 }

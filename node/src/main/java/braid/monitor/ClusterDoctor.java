@@ -8,6 +8,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
 import braid.catalog.Catalog;
+import braid.model.Words;
 import braid.monitor.ProbeProtocol.Seen;
 import braid.protocol.AdminProtocol.ClusterStatus;
 import braid.protocol.AdminProtocol.NodeStatus;
@@ -75,7 +76,7 @@ final class ClusterDoctor {
                                     node.address(),
                                     node.lost()
                                             ? "It has stayed down, so its replicas are rebuilt wherever there is room."
-                                            : "Each of its " + Phrases.count(node.replicas(), "shard")
+                                            : "Each of its " + Words.count(node.replicas(), "shard")
                                                     + " is short of a copy."),
                     node.lost()
                             ? "Start it, or retire it with 'braid node remove " + node.id() + "'."
@@ -111,7 +112,7 @@ final class ClusterDoctor {
                     WARNING,
                     Ailment.HISTORY_DAMAGED,
                     subject,
-                    "Its history of " + Phrases.shards(seen.damagedShards()) + " has failed a checksum.",
+                    "Its history of " + Words.shards(seen.damagedShards()) + " has failed a checksum.",
                     "It is repaired from another replica that is up. If it recurs, replace the disk.");
         }
     }
@@ -185,7 +186,7 @@ final class ClusterDoctor {
     }
 
     private static String nameOf(List<ShardStatus> shards) {
-        return Phrases.shards(shards.stream().map(ShardStatus::shard).toList());
+        return Words.shards(shards.stream().map(ShardStatus::shard).toList());
     }
 
     private void add(Severity severity, Ailment ailment, String subject, String cause, String remedy) {

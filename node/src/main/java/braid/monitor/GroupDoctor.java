@@ -7,6 +7,7 @@ import static braid.protocol.MonitorProtocol.Severity.NOTE;
 import static braid.protocol.MonitorProtocol.Severity.WARNING;
 
 import braid.model.Stamps;
+import braid.model.Words;
 import braid.monitor.Progress.Stream;
 import braid.protocol.GroupProtocol.Wait;
 import braid.protocol.MonitorProtocol.Ailment;
@@ -123,7 +124,7 @@ final class GroupDoctor {
         return "On %s it is %s and %s behind, with %s."
                 .formatted(
                         nameOf(streams),
-                        Phrases.count(changes, "change"),
+                        Words.count(changes, "change"),
                         time(millis),
                         workers.isEmpty() ? "no worker" : named("worker", workers));
     }

@@ -2,10 +2,8 @@ package braid.monitor;
 
 import static java.util.stream.Collectors.joining;
 
-import braid.catalog.Catalog;
 import java.util.Collection;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 
 /** Parts of the sentences that an operator reads. */
@@ -24,19 +22,6 @@ final class Phrases {
                 .collect(joining(", "));
         long count = which.stream().distinct().count();
         return noun + (count == 1 ? " " : "s ") + some + (count > NAMED ? " and " + (count - NAMED) + " more" : "");
-    }
-
-    static String shards(Collection<Integer> shards) {
-        List<Integer> numbered =
-                shards.stream().filter(shard -> shard != Catalog.SHARD).toList();
-        if (numbered.isEmpty()) {
-            return "the catalog";
-        }
-        return (numbered.size() < shards.size() ? "the catalog and " : "") + named("shard", numbered);
-    }
-
-    static String count(long count, String noun) {
-        return String.format(Locale.ROOT, "%,d %s%s", count, noun, count == 1 ? "" : "s");
     }
 
     static String time(long millis) {

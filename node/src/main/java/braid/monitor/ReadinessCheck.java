@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import braid.catalog.CatalogCopy;
 import braid.catalog.Schema.Holding;
 import braid.link.Futures;
+import braid.model.Words;
 import braid.peer.NodeContext;
 import braid.protocol.MonitorProtocol.Readiness;
 import braid.replication.Replica;
@@ -55,7 +56,7 @@ final class ReadinessCheck {
         return Futures.all(checks).thenApply(done -> {
             List<String> reasons = new ArrayList<>();
             shardsByTrouble.remove("");
-            shardsByTrouble.forEach((trouble, which) -> reasons.add(trouble + Phrases.shards(which) + "."));
+            shardsByTrouble.forEach((trouble, which) -> reasons.add(trouble + Words.shards(which) + "."));
             if (shards.replicas().isDiskFull()) {
                 reasons.add("The disk is full.");
             }

@@ -9,6 +9,7 @@ import braid.link.Futures;
 import braid.link.Link;
 import braid.link.Links;
 import braid.link.Request;
+import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.wire.Message;
 import java.util.ArrayList;
@@ -18,9 +19,13 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Links to other nodes, made when first needed and closed when long unused. */
 public final class Peers {
+    private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
+    private static final long WARNINGS_APART_MICROS = 60_000_000;
     private static final long REDIAL_MICROS = 100_000;
     private static final long UNUSED_MICROS = 20_000_000;
 
@@ -36,6 +41,7 @@ public final class Peers {
         Link link;
 
         boolean failed;
+        long warnAt = Long.MIN_VALUE;
         long redialAt = Long.MIN_VALUE;
         long usedAt;
     }
@@ -121,9 +127,18 @@ public final class Peers {
                 peer.link = null;
                 peer.failed = true;
                 peer.redialAt = loop.nowMicros() + REDIAL_MICROS;
+                warnIfRefused(peer, address, reason);
                 lostListeners.forEach(listener -> listener.accept(node));
             }
         });
+    }
+
+    /** Trying again does not mend a wrong setting, cluster or version, so the operator must hear of it. */
+    private void warnIfRefused(Peer peer, @Nullable String address, BraidException reason) {
+        if (!reason.isRetryable() && reason.code() != ErrorCode.CLOSED && loop.nowMicros() >= peer.warnAt) {
+            peer.warnAt = loop.nowMicros() + WARNINGS_APART_MICROS;
+            LOG.warn("{} refuses this node: {}", address, reason.getMessage());
+        }
     }
 
     private void closeUnused() {

@@ -4,10 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import braid.client.GroupWorker;
+import braid.host.Disk;
+import braid.model.Limits;
 import braid.protocol.AdminProtocol.Shape;
 import braid.protocol.MonitorProtocol.Ailment;
 import braid.protocol.MonitorProtocol.Finding;
 import braid.protocol.MonitorProtocol.Severity;
+import braid.testing.SimDisk;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -54,7 +58,7 @@ final class DoctorTest {
         assertThat(findings)
                 .extracting(Finding::ailment, Finding::subject)
                 .containsExactly(
-                        tuple(Ailment.NO_MAJORITY, "shards 6, 7, 8, 9, 10, 11"),
+                        tuple(Ailment.NO_MAJORITY, "shards 6-11"),
                         tuple(Ailment.NODE_DOWN, "node 3"),
                         tuple(Ailment.NODE_DOWN, "node 4"),
                         tuple(Ailment.LAG_UNKNOWN, "group search"));
@@ -75,7 +79,7 @@ final class DoctorTest {
         ward.runFor(5);
 
         Finding finding = ward.findings().get(0);
-        assertThat(finding.subject()).startsWith("the catalog and shards 0, 1");
+        assertThat(finding.subject()).isEqualTo("the catalog and shards 0-11");
         assertThat(finding.remedy()).contains("Start nodes 0, 1");
     }
 
@@ -139,6 +143,55 @@ final class DoctorTest {
 
         ward.runFor(150);
         assertThat(ward.only(Ailment.GROUP_EXPIRED).remedy()).contains("braid group seek search --to earliest");
+    }
+
+    @Test
+    void aClusterThatLacksANodeSaysSo() {
+        Ward ward = Ward.unformed(4);
+        Finding finding = ward.findings().get(0);
+        assertThat(finding.ailment()).isEqualTo(Ailment.NOT_FORMED);
+        assertThat(finding.cause()).contains("4");
+
+        ward.start(3);
+        ward.runFor(10);
+        assertThat(ward.findings()).isEmpty();
+    }
+
+    @Test
+    void aReplicaThatIsCutOffFromItsLeadersIsANote() {
+        Ward ward = new Ward(3);
+        ward.world.network().cut("db1", "db2");
+        ward.runFor(5);
+
+        assertThat(ward.findingsThrough(0)).isNotEmpty().allSatisfy(finding -> {
+            assertThat(finding.ailment()).isEqualTo(Ailment.SHORT_OF_A_COPY);
+            assertThat(finding.severity()).isEqualTo(Severity.NOTE);
+            assertThat(finding.cause()).containsPattern("copy on node [12] ");
+        });
+
+        ward.world.network().heal();
+        ward.runFor(5);
+        assertThat(ward.findings()).isEmpty();
+    }
+
+    @Test
+    void damageThatNoReplicaCanRepairIsNamed() throws IOException {
+        Ward ward = new Ward(3);
+        ward.world.await(ward.client.writer().put("orders", "key", "x".repeat(Limits.VALUE_BYTES)));
+        ward.runFor(5);
+        for (int node = 0; node < 3; node++) {
+            SimDisk disk = ward.host(node).disk();
+            String name = disk.list("history.").get(0);
+            try (Disk.File file = disk.open(name)) {
+                disk.flipBit(name, file.size() / 2);
+            }
+        }
+        ward.runFor(60);
+
+        assertThat(ward.findings()).hasSize(3).allSatisfy(finding -> {
+            assertThat(finding.ailment()).isEqualTo(Ailment.HISTORY_DAMAGED);
+            assertThat(finding.cause()).containsPattern("history of shard \\d+ has failed");
+        });
     }
 
     @Test

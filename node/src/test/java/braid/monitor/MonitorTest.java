@@ -30,13 +30,13 @@ final class MonitorTest {
 
     @Test
     void exactlyThePartitionsThatChangedLightUpAndThenGoDark() {
-        Table orders = ward.feed.tables().get(0);
+        Table orders = ward.feed().tables().get(0);
         long[] byPartition = new long[Ward.PARTITIONS];
         long[] byStream = new long[4];
         for (int key = 0; key < 300; key++) {
             int partition = orders.partitionOf(Bytes.utf8("key" + key));
             byPartition[partition] += 2;
-            byStream[ward.feed.layout().streamOf(orders.slotOf(partition))] += 2;
+            byStream[ward.feed().layout().streamOf(orders.slotOf(partition))] += 2;
         }
         int[] busy = IntStream.range(0, Ward.PARTITIONS)
                 .filter(partition -> byPartition[partition] > 0)

@@ -31,16 +31,30 @@ final class Ward {
 
     final World world = new World(1);
     final BraidClient client;
-    final Feed feed;
     private final List<String> addresses;
 
     Ward(int nodes) {
-        addresses = IntStream.range(0, nodes).mapToObj(n -> "db" + n + ":1").toList();
-        IntStream.range(0, nodes).forEach(this::start);
-        client = connect("operator", addresses);
+        this(nodes, nodes);
         world.await(client.admin().awaitReady());
         world.await(client.admin().createTable("orders", PARTITIONS));
-        feed = world.await(client.admin().createFeed("changes", List.of("orders"), 4));
+        world.await(client.admin().createFeed("changes", List.of("orders"), 4));
+    }
+
+    private Ward(int nodes, int started) {
+        addresses = IntStream.range(0, nodes).mapToObj(n -> "db" + n + ":1").toList();
+        IntStream.range(0, started).forEach(this::start);
+        client = connect("operator", addresses);
+    }
+
+    /** Returns a new cluster whose last node has not started. */
+    static Ward unformed(int nodes) {
+        Ward ward = new Ward(nodes, nodes - 1);
+        ward.runFor(5);
+        return ward;
+    }
+
+    Feed feed() {
+        return world.await(client.describe("changes"));
     }
 
     SimHost host(int node) {
@@ -94,7 +108,7 @@ final class Ward {
 
     /** Adds a worker that takes some streams, and processes nothing until it is {@link #work}ed. */
     GroupWorker hire(String group, String name, int... streams) {
-        GroupOptions options = GroupOptions.of(group, feed.name())
+        GroupOptions options = GroupOptions.of(group, "changes")
                 .startingAt(Start.earliest())
                 .workerName(name)
                 .streams(streams);
@@ -114,6 +128,10 @@ final class Ward {
 
     List<Finding> findings() {
         return ask(new Diagnose()).findings();
+    }
+
+    List<Finding> findingsThrough(int node) {
+        return world.await(through(node).call(new Diagnose())).findings();
     }
 
     /** Returns the one finding that there must be. */

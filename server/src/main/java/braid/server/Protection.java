@@ -2,10 +2,14 @@ package braid.server;
 
 import braid.access.Security;
 import braid.host.real.Address;
+import braid.host.real.Doorstep;
 import braid.host.real.NetworkOptions;
+import braid.host.real.Usher;
 import braid.host.tls.NodeFolder;
 import braid.host.tls.NodeTls;
 import braid.host.tls.Secrets;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
 import braid.model.Token;
 import braid.wire.Bytes;
 import io.netty.channel.Channel;
@@ -24,8 +28,13 @@ public final class Protection {
     private final @Nullable NodeTls tls;
     private final @Nullable Security security;
     private final String doorsToken;
+    private final Bytes wrongPort;
 
-    private Protection(@Nullable NodeTls tls, @Nullable Security security, String doorsToken) {
+    private Protection(Configuration file, @Nullable NodeTls tls, @Nullable Security security, String doorsToken) {
+        this.wrongPort = Doorstep.refusal(new BraidException(
+                ErrorCode.INVALID_ARGUMENT,
+                "That port is for HTTP or Kafka clients. The command and the Java client use "
+                        + Settings.advertisedIn(file) + "."));
         this.tls = tls;
         this.security = security;
         this.doorsToken = doorsToken;
@@ -40,7 +49,7 @@ public final class Protection {
         } else if (file.get(Settings.FAULT_SWITCH).orElse(false)) {
             requireLoopback(file, "with a fault switch, which needs no token. Remove " + Settings.FAULT_SWITCH.name());
         }
-        return folder.map(files -> secured(file, files)).orElseGet(() -> new Protection(null, null, ""));
+        return folder.map(files -> secured(file, files)).orElseGet(() -> new Protection(file, null, null, ""));
     }
 
     public boolean isOn() {
@@ -62,6 +71,7 @@ public final class Protection {
         if (tls != null) {
             tls.acceptAtDoor(channel, Bytes.utf8(needsTls));
         }
+        channel.pipeline().addLast(new Usher(Doorstep::isNative, wrongPort));
     }
 
     @Nullable
@@ -76,7 +86,7 @@ public final class Protection {
                 .toList();
         String doorsToken = Secrets.newToken();
         Security security = Security.of(Secrets.read(folder.firstTokenHash()), Token.hashOf(doorsToken));
-        return new Protection(new NodeTls(folder, advertised), security, doorsToken);
+        return new Protection(file, new NodeTls(folder, advertised), security, doorsToken);
     }
 
     private static void requireLoopback(Configuration file, String lackAndRemedy) {

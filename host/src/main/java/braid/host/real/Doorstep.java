@@ -8,6 +8,8 @@ import braid.model.ErrorCode;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
 import braid.wire.Envelope;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -25,6 +27,13 @@ public final class Doorstep {
         out.writeRaw(Frames.PREAMBLE);
         out.writeRaw(new Frames.Encoder().encode(new Envelope(0, Failure.of(why))));
         return out.view();
+    }
+
+    /** Returns whether a caller's first bytes are those of Braid's own protocol. */
+    public static boolean isNative(ByteBuf first) {
+        int length = Frames.PREAMBLE.length();
+        return first.readableBytes() >= length
+                && first.slice(first.readerIndex(), length).equals(Unpooled.wrappedBuffer(Frames.PREAMBLE.copy()));
     }
 
     static boolean hasTls(Channel channel) {

@@ -3,6 +3,7 @@ package braid.host.tls;
 import braid.host.real.Address;
 import braid.host.real.Doorstep;
 import braid.host.real.NetworkOptions;
+import braid.host.real.Usher;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.wire.Bytes;
@@ -25,6 +26,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class NodeTls {
     private static final Logger LOG = LoggerFactory.getLogger(NodeTls.class);
+    private static final byte HANDSHAKE_RECORD = 22;
     private static final long WARNINGS_APART_NANOS = TimeUnit.MINUTES.toNanos(1);
 
     private final SslContext accepting;
@@ -51,7 +53,7 @@ public final class NodeTls {
         Bytes refusal = Doorstep.refusal(new BraidException(
                 ErrorCode.UNAUTHENTICATED,
                 "This cluster needs TLS and a token. Name its ca.pem with --ca or BRAID_CA, and a token's file with"
-                        + " --token-file or BRAID_TOKEN_FILE."));
+                        + " --token-file or BRAID_TOKEN_FILE. A node needs the setting 'security'."));
         return options.withHandlers(
                 channel -> accept(channel, accepting, refusal),
                 (channel, address) ->
@@ -64,7 +66,8 @@ public final class NodeTls {
     }
 
     private static void accept(Channel channel, SslContext context, Bytes refusal) {
-        channel.pipeline().addLast(new PlainRefusal(refusal), context.newHandler(channel.alloc()));
+        Usher onlyTls = new Usher(first -> first.getByte(first.readerIndex()) != HANDSHAKE_RECORD, refusal);
+        channel.pipeline().addLast(onlyTls, context.newHandler(channel.alloc()));
     }
 
     private static SslContextBuilder serving(NodeFolder folder) {

@@ -1,4 +1,4 @@
-package braid.host.tls;
+package braid.host.real;
 
 import braid.wire.Bytes;
 import io.netty.buffer.ByteBuf;
@@ -6,23 +6,27 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.DuplexChannel;
+import java.util.function.Predicate;
 
-/** Sits below TLS, and tells a caller who does not speak it so in its own protocol. TLS's timeout then closes. */
+/**
+ * Looks at a caller's first bytes, and tells one who has come with the wrong protocol so in that protocol. The port's
+ * own timeout then closes.
+ */
 @SuppressWarnings("FutureReturnValueIgnored") // The caller is refused, whether or not it hears why.
-final class PlainRefusal extends ChannelInboundHandlerAdapter {
-    private static final byte HANDSHAKE_RECORD = 22;
-
+public final class Usher extends ChannelInboundHandlerAdapter {
+    private final Predicate<ByteBuf> isMistaken;
     private final Bytes refusal;
     private boolean refused;
 
-    PlainRefusal(Bytes refusal) {
+    public Usher(Predicate<ByteBuf> isMistaken, Bytes refusal) {
+        this.isMistaken = isMistaken;
         this.refusal = refusal;
     }
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object input) {
         ByteBuf in = (ByteBuf) input;
-        if (!refused && in.getByte(in.readerIndex()) == HANDSHAKE_RECORD) {
+        if (!refused && !isMistaken.test(in)) {
             context.fireChannelRead(in);
             context.pipeline().remove(this);
             return;
