@@ -35,6 +35,7 @@ final class Nodes {
         long usedAt;
         long shunnedUntil = Long.MIN_VALUE;
         boolean slowToGreet;
+        boolean lost;
 
         boolean hasGreeted() {
             return link != null && link.remote() != null;
@@ -96,6 +97,12 @@ final class Nodes {
     boolean isShunned(String address) {
         Contact contact = contact(address);
         return !contact.hasGreeted() && loop.nowMicros() < contact.shunnedUntil;
+    }
+
+    /** Returns whether a node was lost, however long ago, and has not been heard since. */
+    boolean isLost(String address) {
+        Contact contact = contact(address);
+        return contact.lost && !contact.hasGreeted();
     }
 
     /** Asks any node, and after a passing failure others, until the client's timeout. */
@@ -200,7 +207,8 @@ final class Nodes {
     private void onClosed(Contact contact, Link link, BraidException reason) {
         noteCluster(link);
         contact.link = null;
-        if (!isUnused(contact)) {
+        contact.lost = !isUnused(contact) || link.remote() == null;
+        if (contact.lost) {
             contact.shunnedUntil = loop.nowMicros() + SHUNNED_MICROS;
         }
         if (closed == null) {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /** Which node a lane, a subscription or a call goes through: the first choice while it works, and else the next. */
 final class Route {
@@ -47,10 +48,16 @@ final class Route {
         return preferred.get(0);
     }
 
-    /** Moves on if others have found the node gone. */
+    /** Moves on if others have found the node gone, however long ago: finding that out again takes a second. */
     void avoidLostNode() {
-        if (nodes.isShunned(address)) {
+        if (nodes.isLost(address)) {
             moveOn();
+            if (nodes.isLost(address)) {
+                address = preferred.stream()
+                        .filter(other -> !nodes.isLost(other))
+                        .findFirst()
+                        .orElse(address);
+            }
         }
     }
 
@@ -80,13 +87,11 @@ final class Route {
         List<String> ring = new ArrayList<>(all);
         int at = ring.indexOf(address);
         movedAt = nodes.loop.nowMicros();
-        for (int step = 1; step < ring.size(); step++) {
-            address = ring.get((at + step) % ring.size());
-            if (!nodes.isShunned(address)) {
-                return;
-            }
-        }
-        address = ring.get((at + 1) % ring.size());
+        address = IntStream.range(1, ring.size())
+                .mapToObj(step -> ring.get((at + step) % ring.size()))
+                .filter(next -> !nodes.isShunned(next))
+                .findFirst()
+                .orElse(ring.get((at + 1) % ring.size()));
     }
 
     /** Goes back to the first choice if the detour has lasted a while and that node answers; returns whether it did. */

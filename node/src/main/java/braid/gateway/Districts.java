@@ -27,6 +27,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
@@ -50,10 +51,16 @@ public final class Districts {
     private static final int GATEWAYS = 3;
 
     private static final int ENTRANCES = 3;
+    private static final int HEADS = 3;
     private static final int BEAT_FAN_OUT = 4;
 
     /** The nodes that serve a district; {@code isOwn} if this node is one of its gateways. */
-    private record Roles(List<Integer> gateways, List<Integer> entrances, List<Integer> relays, boolean isOwn) {}
+    private record Roles(
+            List<Integer> heads,
+            List<Integer> gateways,
+            List<Integer> entrances,
+            List<Integer> relays,
+            boolean isOwn) {}
 
     private final NodeContext context;
     private final Catalog catalog;
@@ -87,9 +94,9 @@ public final class Districts {
         }
     }
 
-    /** Returns the node that decides for a district: its first gateway that can be reached, or else this node. */
+    /** Returns the node that decides for a district: the first of its heads that can be reached, or else this node. */
     int headOf(int district) {
-        return rolesOf(district).gateways.stream()
+        return rolesOf(district).heads.stream()
                 .filter(context.peers()::isReachable)
                 .findFirst()
                 .orElse(context.self());
@@ -164,7 +171,11 @@ public final class Districts {
         List<Integer> free = all.stream()
                 .filter(node -> !leaders.contains(node) && !gateways.contains(node) && !entrances.contains(node))
                 .toList();
+        // The whole district has links to its head, so that is not one of the nodes that have many anyway.
+        List<Integer> heads =
+                Stream.concat(free.stream(), gateways.stream()).limit(HEADS).toList();
         return new Roles(
+                heads,
                 gateways,
                 entrances,
                 free.size() < leaders.size() ? List.copyOf(all) : free,

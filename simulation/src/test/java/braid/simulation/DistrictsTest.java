@@ -71,6 +71,19 @@ class DistrictsTest extends Story {
     }
 
     @Test
+    void aLaneThatWasIdleThroughTheLossOfItsEntranceDoesNotWaitForIt() {
+        start(36, SHARDS, 5_000, 12);
+        Map<String, Set<String>> writes = watch(WriteProtocol.Write.class);
+        save(keyIn(0));
+        network.isolate(only(writes, writer.host.name()));
+        save(keyIn(1));
+        pass(8);
+
+        writer.write(orders, keyIn(0), "value");
+        assertThat(await(writer::isDone)).isLessThan(Duration.ofMillis(200));
+    }
+
+    @Test
     void aDistrictTakesWritesWithAllItsGatewaysDead() {
         start(36, SHARDS, 5_000, 12);
         Map<String, Set<String>> passes = watch(WriteProtocol.Pass.class);
