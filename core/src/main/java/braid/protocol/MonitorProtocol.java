@@ -10,19 +10,10 @@ import braid.wire.Vocabulary;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Watching a cluster: readiness, metrics, the page and the doctor. Tags 255 to 263. */
+/** Watching a cluster: readiness, metrics, the page and the doctor. Tags 259 to 263; 255 to 258 are retired. */
 public final class MonitorProtocol implements Vocabulary.Protocol {
-    /** Asks whether a node has caught up. Any other node passes the question on. */
-    @Tag(255)
-    public record GetReadiness(int node) implements Request<Readiness> {}
-
     /** A sentence for each reason why the node is not ready; none if it is. */
-    @Tag(256)
-    public record Readiness(List<String> reasons) implements Message {}
-
-    /** Asks for a node's metrics. Any other node passes the question on. */
-    @Tag(257)
-    public record GetMetrics(int node) implements Request<Metrics> {}
+    public record Readiness(List<String> reasons) {}
 
     /**
      * A node's metrics.
@@ -31,14 +22,12 @@ public final class MonitorProtocol implements Vocabulary.Protocol {
      * @param catchUp the wait of the others
      * @param cluster null on a node without a replica of the catalog, or if it could not be gathered in time
      */
-    @Tag(258)
     public record Metrics(
             List<Counter> counters,
             Histogram live,
             Histogram catchUp,
             List<ReplicaMetrics> replicas,
-            @Nullable Summary cluster)
-            implements Message {}
+            @Nullable Summary cluster) {}
 
     /** Counts of times up to each bound and above the one before. The last count has no bound. */
     public record Histogram(long[] boundsMillis, long[] counts, long sumMillis) {}

@@ -63,7 +63,14 @@ final class Bearers {
         if (isAnonymous(request)) {
             return new Visit<>(CompletableFuture.failedFuture(noToken()), () -> {});
         }
-        return callers.admit(header(request).substring(SCHEME.length()).strip(), onRevoked);
+        return callers.admit(secretOf(request), onRevoked);
+    }
+
+    String secretOf(HttpRequest request) {
+        if (isAnonymous(request)) {
+            throw noToken();
+        }
+        return context.protection().isOn() ? header(request).substring(SCHEME.length()).strip() : "";
     }
 
     private Bearer open(String token) {

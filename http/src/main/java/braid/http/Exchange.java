@@ -91,6 +91,11 @@ final class Exchange {
         return bearer;
     }
 
+    /** Returns the secret of the request's token, unchecked. */
+    String secret() {
+        return site.bearers.secretOf(request);
+    }
+
     HttpMethod method() {
         return request.method();
     }
@@ -231,7 +236,7 @@ final class Exchange {
             } catch (IllegalArgumentException e) {
                 throw invalid("The address has a % that two hexadecimal digits do not follow.");
             }
-            if (site.bearers.isAnonymous(request)) {
+            if (site.bearers.isAnonymous(request) || path.equals(MonitorRoutes.METRICS)) {
                 site.routes.dispatch(this);
             } else {
                 dispatchAsBearer();

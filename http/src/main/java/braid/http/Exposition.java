@@ -1,5 +1,7 @@
 package braid.http;
 
+import org.jspecify.annotations.Nullable;
+import java.util.ResourceBundle;
 import braid.protocol.MonitorProtocol.GroupLag;
 import braid.protocol.MonitorProtocol.Histogram;
 import braid.protocol.MonitorProtocol.Metrics;
@@ -32,15 +34,11 @@ final class Exposition {
     static final String TYPE = PrometheusTextFormatWriter.CONTENT_TYPE;
 
     private static final String PREFIX = "braid_";
+    private static final ResourceBundle HELP = ResourceBundle.getBundle("braid.http.metrics");
 
-    private final Properties help = new Properties();
     private final MetricSnapshots.Builder all = MetricSnapshots.builder();
 
-    private Exposition() throws IOException {
-        try (InputStream in = Objects.requireNonNull(Exposition.class.getResourceAsStream("metrics.properties"))) {
-            help.load(in);
-        }
-    }
+    private Exposition() {}
 
     static byte[] of(Metrics metrics) throws IOException {
         Exposition exposition = new Exposition();
@@ -68,7 +66,7 @@ final class Exposition {
         if (name.endsWith("_total")) {
             all.metricSnapshot(CounterSnapshot.builder()
                     .name(PREFIX + name.replaceFirst("_total$", ""))
-                    .help(help.getProperty(name))
+                    .help(helpFor(name))
                     .dataPoint(CounterDataPointSnapshot.builder().value(value).build())
                     .build());
         } else {
@@ -79,7 +77,7 @@ final class Exposition {
     private void addWaits(Metrics metrics) {
         all.metricSnapshot(HistogramSnapshot.builder()
                 .name(PREFIX + "wait_seconds")
-                .help(help.getProperty("wait_seconds"))
+                .help(helpFor("wait_seconds"))
                 .dataPoint(pointOf(metrics.live(), "live"))
                 .dataPoint(pointOf(metrics.catchUp(), "catch_up"))
                 .build());
@@ -131,13 +129,17 @@ final class Exposition {
         gauges("group_workers", found, name, lag -> lag.group().workers().size());
     }
 
+    private static @Nullable String helpFor(String name) {
+        return HELP.containsKey(name) ? HELP.getString(name) : null;
+    }
+
     private void gauge(String name, double value) {
         gauges(name, List.of(value), one -> Labels.EMPTY, Double::doubleValue);
     }
 
     private <T> void gauges(String name, List<T> things, Function<T, Labels> labels, ToDoubleFunction<T> value) {
         GaugeSnapshot.Builder gauge =
-                GaugeSnapshot.builder().name(PREFIX + name).help(help.getProperty(name));
+                GaugeSnapshot.builder().name(PREFIX + name).help(helpFor(name));
         for (T thing : things) {
             gauge.dataPoint(GaugeDataPointSnapshot.builder()
                     .labels(labels.apply(thing))

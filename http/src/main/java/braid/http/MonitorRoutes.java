@@ -7,7 +7,6 @@ import braid.json.OverviewView;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
-import braid.protocol.MonitorProtocol.GetMetrics;
 import braid.protocol.MonitorProtocol.GetOverview;
 import braid.protocol.MonitorProtocol.Readiness;
 import java.util.Map;
@@ -18,14 +17,15 @@ import java.util.concurrent.TimeoutException;
 
 /** The page, the metrics, and the two probes of a load balancer or a supervisor. */
 final class MonitorRoutes {
+    /** The node checks this path's token itself, so that a scrape leaves no client and no link behind. */
+    static final String METRICS = "/metrics";
+
     private static final int RETRY_MILLIS = 1000;
 
     private final Site site;
-    private final int node;
 
     private MonitorRoutes(Site site) {
         this.site = site;
-        this.node = site.context.nodeId();
     }
 
     static void addTo(Routes routes, Site site) {
@@ -35,7 +35,7 @@ final class MonitorRoutes {
         routes.addResource("/page.js", "page.js", "text/javascript; charset=utf-8");
         routes.addResource("/map.js", "map.js", "text/javascript; charset=utf-8");
         routes.add(GET, "/v1/overview", MonitorRoutes::overview);
-        routes.add(GET, "/metrics", monitor::metrics);
+        routes.add(GET, METRICS, monitor::metrics);
         routes.add(GET, "/health", monitor::health);
         routes.add(GET, "/ready", monitor::ready);
     }
@@ -45,8 +45,7 @@ final class MonitorRoutes {
     }
 
     private void metrics(Exchange exchange) {
-        var unused = exchange.client()
-                .call(new GetMetrics(node))
+        var unused = inTime(site.context.metrics().apply(exchange.secret()))
                 .whenComplete((metrics, failure) -> site.loop.execute(() -> {
                     if (failure == null) {
                         exchange.attempt(() -> exchange.reply(OK, Exposition.TYPE, Exposition.of(metrics)));
@@ -71,9 +70,11 @@ final class MonitorRoutes {
     }
 
     private CompletableFuture<Readiness> readiness() {
-        return site.context
-                .readiness()
-                .get()
+        return inTime(site.context.readiness().get());
+    }
+
+    private static <T> CompletableFuture<T> inTime(CompletableFuture<T> answer) {
+        return answer
                 .orTimeout(Site.PATIENCE.toSeconds(), TimeUnit.SECONDS)
                 .exceptionally(failure -> {
                     throw Futures.cause(failure) instanceof TimeoutException

@@ -1,5 +1,6 @@
 package braid.access;
 
+import java.util.concurrent.CompletableFuture;
 import braid.control.Editor;
 import braid.link.Dispatcher;
 import braid.link.Link;
@@ -19,6 +20,11 @@ public interface Access extends Dispatcher.Guard {
 
     /** Starts to answer the requests that manage tokens. */
     default void manageWith(Editor editor) {}
+
+    /** Completes if a token's secret may see everything. It needs no link, which would cost more than a scrape. */
+    default CompletableFuture<Void> admitWatcher(String secret) {
+        return CompletableFuture.completedFuture(null);
+    }
 
     /** Returns the owner on whose behalf a link asks, or the empty string if the group may be anyone's. */
     default String ownerFor(Link link, ToGroup request) {

@@ -67,10 +67,9 @@ final class Rights {
             asked.tables().forEach(table -> require(token, Level.READ, table));
         });
 
-        forAnyToken(MonitorProtocol.GetReadiness.class);
         // These name every table, feed and group.
         forWatchers(
-                MonitorProtocol.GetMetrics.class, MonitorProtocol.GetOverview.class, MonitorProtocol.Diagnose.class);
+                MonitorProtocol.GetOverview.class, MonitorProtocol.Diagnose.class);
 
         forClusterAdmins(AdminProtocol.DrainNode.class, AdminProtocol.RemoveNode.class);
         forClusterAdmins(AdminProtocol.RecoverShard.class, SecurityProtocol.CreateToken.class);
@@ -102,7 +101,7 @@ final class Rights {
                         .formatted(token.name(), right, name));
     }
 
-    private static void require(Token token, Level level, String name) {
+    static void require(Token token, Level level, String name) {
         if (!token.may(level, name)) {
             throw forbidden(token, level, name);
         }

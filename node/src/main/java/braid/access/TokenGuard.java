@@ -1,5 +1,6 @@
 package braid.access;
 
+import braid.model.Right;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.control.Editor;
@@ -122,6 +123,20 @@ final class TokenGuard implements Access {
     }
 
     @Override
+    public CompletableFuture<Void> admitWatcher(String secret) {
+        String hash = Token.hashOf(secret);
+        CompletableFuture<Void> known =
+                tokens.find(hash) != null ? completedFuture(null) : context.catalog().refresh();
+        return known.thenRun(() -> {
+            Token token = tokens.find(hash);
+            if (token == null || token.revoked()) {
+                throw token == null ? unknown() : revoked(token);
+            }
+            Rights.require(token, Level.SEE, Right.EVERY_NAME);
+        });
+    }
+
+    @Override
     public String ownerFor(Link link, ToGroup request) {
         if (link.node() != LinkProtocol.CLIENT) {
             return "";
@@ -188,7 +203,11 @@ final class TokenGuard implements Access {
     private BraidException afterRefresh(String hash) {
         return tokens.find(hash) != null
                 ? justLearnt("token")
-                : refusal("The token is not one of this cluster's. Check that it is whole, and for this cluster.");
+                : unknown();
+    }
+
+    private BraidException unknown() {
+        return refusal("The token is not one of this cluster's. Check that it is whole, and for this cluster.");
     }
 
     private static BraidException justLearnt(String what) {

@@ -11,9 +11,7 @@ import braid.model.ErrorCode;
 import braid.monitor.ProbeProtocol.GetSummary;
 import braid.peer.NodeContext;
 import braid.protocol.MonitorProtocol.Diagnose;
-import braid.protocol.MonitorProtocol.GetMetrics;
 import braid.protocol.MonitorProtocol.GetOverview;
-import braid.protocol.MonitorProtocol.GetReadiness;
 import braid.protocol.MonitorProtocol.Metrics;
 import braid.protocol.MonitorProtocol.Overview;
 import braid.protocol.MonitorProtocol.Readiness;
@@ -57,23 +55,21 @@ public final class Monitor {
         return readiness.within(REUSE_MICROS);
     }
 
-    private void listen(Dispatcher dispatcher) {
-        probe.start();
-        dispatcher.serve(GetReadiness.class, (link, get) -> on(get.node(), get, this::readiness));
-        dispatcher.serve(GetMetrics.class, (link, get) -> on(get.node(), get, this::metrics));
-        dispatcher.serve(GetSummary.class, (link, get) -> reporter.summary());
-        dispatcher.serve(
-                GetOverview.class, (link, get) -> isNode(link) ? reporter.overview() : overview.within(REUSE_MICROS));
-        dispatcher.serve(Diagnose.class, (link, diagnose) -> reporter.diagnose());
-    }
-
     /** Only the catalog's three nodes repeat the cluster's figures. On all, they would be most of a scrape's cost. */
-    private CompletableFuture<Metrics> metrics() {
+    public CompletableFuture<Metrics> metrics() {
         if (!context.catalog().replicasOf(Catalog.SHARD).contains(context.self())) {
             return probe.metrics(null);
         }
         return summary.withinOrLast(REUSE_MICROS, SUMMARY_PATIENCE_MICROS)
                 .thenCompose(cluster -> probe.metrics(cluster.orElse(null)));
+    }
+
+    private void listen(Dispatcher dispatcher) {
+        probe.start();
+        dispatcher.serve(GetSummary.class, (link, get) -> reporter.summary());
+        dispatcher.serve(
+                GetOverview.class, (link, get) -> isNode(link) ? reporter.overview() : overview.within(REUSE_MICROS));
+        dispatcher.serve(Diagnose.class, (link, diagnose) -> reporter.diagnose());
     }
 
     /** The reporter may have died since it was chosen. Then this node stands in, for this once. */
@@ -83,17 +79,6 @@ public final class Monitor {
         return node == context.self()
                 ? here.get()
                 : context.peers().call(node, request).exceptionallyCompose(gone -> here.get());
-    }
-
-    /** A door's client may have moved to another node than the door's own. */
-    private <R extends Message> CompletableFuture<R> on(
-            int node, Request<R> request, Supplier<CompletableFuture<R>> here) {
-        if (node == context.self()) {
-            return here.get();
-        }
-        return context.catalog().addressOf(node) == null
-                ? Futures.refused(ErrorCode.NOT_FOUND, "There is no node " + node + ".")
-                : context.peers().call(node, request);
     }
 
     private static boolean isNode(Link link) {

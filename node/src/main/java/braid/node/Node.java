@@ -43,6 +43,7 @@ public final class Node {
     private final NodeContext context;
     private final Districts districts;
     private final Shards shards;
+    private final Access access;
     private final Control control;
     private final Monitor monitor;
 
@@ -69,7 +70,7 @@ public final class Node {
         new Subscriptions(context, outlets, inlets, new Mergers(context, inlets)).start();
         Usher.start(context, districts);
         upkeep.start(shards);
-        Access access = Access.start(context, security);
+        access = Access.start(context, security);
         Groups.start(context, shards, access::ownerFor);
         control = Control.start(context, shards, catalog);
         access.manageWith(control.editor());
@@ -100,6 +101,10 @@ public final class Node {
 
     public NodeContext context() {
         return context;
+    }
+
+    public Access access() {
+        return access;
     }
 
     public Control control() {

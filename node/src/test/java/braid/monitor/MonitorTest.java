@@ -7,9 +7,7 @@ import braid.client.GroupWorker;
 import braid.model.Table;
 import braid.monitor.ProbeProtocol.Look;
 import braid.protocol.GroupProtocol.GroupStatus;
-import braid.protocol.MonitorProtocol.GetMetrics;
 import braid.protocol.MonitorProtocol.GetOverview;
-import braid.protocol.MonitorProtocol.GetReadiness;
 import braid.protocol.MonitorProtocol.GroupLag;
 import braid.protocol.MonitorProtocol.Histogram;
 import braid.protocol.MonitorProtocol.Metrics;
@@ -89,7 +87,7 @@ final class MonitorTest {
             viewers.forEach(viewer -> ward.world.await(viewer.call(new GetOverview())));
             ward.runFor(1);
         }
-        ward.ask(new GetMetrics(0));
+        ward.askMonitor(0, Monitor::metrics);
         ward.runFor(60);
 
         assertThat(looks).hasSize(10 * 2); // The reporter's own look crosses no network.
@@ -159,12 +157,12 @@ final class MonitorTest {
     }
 
     private List<String> reasonsOf(int node) {
-        return ward.ask(new GetReadiness(node)).reasons();
+        return ward.askMonitor(node, Monitor::readiness).reasons();
     }
 
     private List<Metrics> metrics() {
         return IntStream.range(0, 3)
-                .mapToObj(node -> ward.ask(new GetMetrics(node)))
+                .mapToObj(node -> ward.askMonitor(node, Monitor::metrics))
                 .toList();
     }
 

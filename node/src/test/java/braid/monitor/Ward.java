@@ -1,5 +1,9 @@
 package braid.monitor;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.HashMap;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.Batch;
@@ -32,6 +36,7 @@ final class Ward {
     final World world = new World(1);
     final BraidClient client;
     private final List<String> addresses;
+    private final Map<Integer, Monitor> monitors = new HashMap<>();
 
     Ward(int nodes) {
         this(nodes, nodes);
@@ -68,7 +73,7 @@ final class Ward {
         String address = addresses.get(node);
         NodeConfig.Policy policy = new NodeConfig.Policy(RETENTION, 0, Duration.ofMinutes(5));
         try {
-            Node.start(
+            Node started = Node.start(
                     host(node),
                     new NodeConfig(
                             node,
@@ -82,6 +87,7 @@ final class Ward {
                             "",
                             policy,
                             NodeConfig.Tuning.DEFAULT));
+            monitors.put(node, started.monitor());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -93,6 +99,10 @@ final class Ward {
 
     <R extends Message> R ask(Request<R> request) {
         return world.await(client.call(request));
+    }
+
+    <T> T askMonitor(int node, Function<Monitor, CompletableFuture<T>> question) {
+        return world.await(CompletableFuture.completedFuture(monitors.get(node)).thenComposeAsync(question, host(node).loop()));
     }
 
     void runFor(int seconds) {

@@ -1,5 +1,7 @@
 package braid.server;
 
+import braid.protocol.MonitorProtocol.Metrics;
+import java.util.function.Function;
 import braid.host.real.Address;
 import braid.protocol.MonitorProtocol.Readiness;
 import java.io.Closeable;
@@ -24,6 +26,7 @@ public interface Door {
      * @param advertised the address that clients are told for this door
      * @param nodeAddress where the client library finds this node
      * @param readiness asks this node, from any thread and with no token, whether it has caught up
+     * @param metrics asks this node for its metrics, from any thread, with the secret of the asker's token
      * @param onFailure stops the process
      */
     record Context(
@@ -34,6 +37,7 @@ public interface Door {
             Configuration configuration,
             Protection protection,
             Supplier<CompletableFuture<Readiness>> readiness,
+            Function<String, CompletableFuture<Metrics>> metrics,
             Consumer<Throwable> onFailure) {
         /** Reports a bug. */
         public void fail(Throwable cause) {

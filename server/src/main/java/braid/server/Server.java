@@ -1,5 +1,6 @@
 package braid.server;
 
+import java.util.function.Supplier;
 import braid.config.NodeConfig;
 import braid.host.faults.FaultSwitch;
 import braid.host.real.Address;
@@ -130,14 +131,15 @@ public final class Server implements AutoCloseable {
                         own,
                         file,
                         protection,
-                        () -> readinessOf(node),
+                        () -> onLoop(node.monitor()::readiness),
+                        secret -> onLoop(() -> node.access().admitWatcher(secret).thenCompose(admitted -> node.monitor().metrics())),
                         failure::completeExceptionally)));
             }
         }
     }
 
-    private CompletableFuture<Readiness> readinessOf(Node node) {
-        return CompletableFuture.completedFuture(node.monitor()).thenComposeAsync(Monitor::readiness, host.loop());
+    private <T> CompletableFuture<T> onLoop(Supplier<CompletableFuture<T>> question) {
+        return CompletableFuture.completedFuture(question).thenComposeAsync(Supplier::get, host.loop());
     }
 
     private static void haltAtEndOfInput() {
