@@ -30,13 +30,12 @@ final class HttpSecurityTest extends SecuredFixture {
     @Test
     void aMissingOrWrongTokenIsRefused() throws Exception {
         for (String token : new String[] {"", "nonsense", Secrets.read(foreign.firstToken())}) {
-            for (HttpResponse<String> answer :
-                    List.of(get("/v1/tables", token), post("/v1/tables/orders/changes", token))) {
+            for (HttpResponse<String> answer : List.of(
+                    get("/v1/tables", token), get("/metrics", token), post("/v1/tables/orders/changes", token))) {
                 assertThat(answer.statusCode()).as(answer.body()).isEqualTo(401);
                 assertThat(answer.headers().firstValue("WWW-Authenticate")).hasValue("Bearer");
             }
         }
-        assertThat(get("/metrics", "").statusCode()).isEqualTo(401);
     }
 
     @Test
@@ -60,8 +59,18 @@ final class HttpSecurityTest extends SecuredFixture {
         assertThat(post("/v1/tables/orders/changes", reader).statusCode()).isEqualTo(403);
         assertThat(post("/v1/tables/wages/changes", writer).statusCode()).isEqualTo(403);
         assertThat(get("/metrics", reader).statusCode()).isEqualTo(403);
-        assertThat(get("/metrics", cluster.token(Level.SEE, "*").secret()).statusCode())
-                .isEqualTo(200);
+    }
+
+    @Test
+    void metricsAreServedUntilTheTokenIsRevoked() throws Exception {
+        SecuredCluster.Issued watcher = cluster.token(Level.SEE, "*");
+        assertThat(get("/metrics", watcher.secret()).body()).contains("braid_tokens_refused_total");
+
+        cluster.revoke(watcher);
+        while (get("/metrics", watcher.secret()).statusCode() == 200) {
+            Thread.sleep(10);
+        }
+        assertThat(get("/metrics", watcher.secret()).body()).contains("UNAUTHENTICATED", "was revoked");
     }
 
     @Test

@@ -70,7 +70,9 @@ final class Bearers {
         if (isAnonymous(request)) {
             throw noToken();
         }
-        return context.protection().isOn() ? header(request).substring(SCHEME.length()).strip() : "";
+        return context.protection().isOn()
+                ? header(request).substring(SCHEME.length()).strip()
+                : "";
     }
 
     private Bearer open(String token) {

@@ -74,12 +74,10 @@ final class MonitorRoutes {
     }
 
     private static <T> CompletableFuture<T> inTime(CompletableFuture<T> answer) {
-        return answer
-                .orTimeout(Site.PATIENCE.toSeconds(), TimeUnit.SECONDS)
-                .exceptionally(failure -> {
-                    throw Futures.cause(failure) instanceof TimeoutException
-                            ? new BraidException(ErrorCode.UNAVAILABLE, "The node does not answer.", RETRY_MILLIS)
-                            : new CompletionException(failure);
-                });
+        return answer.orTimeout(Site.PATIENCE.toSeconds(), TimeUnit.SECONDS).exceptionally(failure -> {
+            throw Futures.cause(failure) instanceof TimeoutException
+                    ? new BraidException(ErrorCode.UNAVAILABLE, "The node does not answer.", RETRY_MILLIS)
+                    : new CompletionException(failure);
+        });
     }
 }

@@ -1,11 +1,11 @@
 package braid.access;
 
-import java.util.concurrent.CompletableFuture;
 import braid.control.Editor;
 import braid.link.Dispatcher;
 import braid.link.Link;
 import braid.peer.NodeContext;
 import braid.protocol.GroupProtocol.ToGroup;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** A node's guard, as the rest of the node sees it. */

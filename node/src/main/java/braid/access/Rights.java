@@ -68,8 +68,7 @@ final class Rights {
         });
 
         // These name every table, feed and group.
-        forWatchers(
-                MonitorProtocol.GetOverview.class, MonitorProtocol.Diagnose.class);
+        forWatchers(MonitorProtocol.GetOverview.class, MonitorProtocol.Diagnose.class);
 
         forClusterAdmins(AdminProtocol.DrainNode.class, AdminProtocol.RemoveNode.class);
         forClusterAdmins(AdminProtocol.RecoverShard.class, SecurityProtocol.CreateToken.class);

@@ -1,6 +1,5 @@
 package braid.access;
 
-import braid.model.Right;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.control.Editor;
@@ -11,6 +10,7 @@ import braid.link.LinkProtocol.Failure;
 import braid.link.LinkProtocol.Hello;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.model.Right;
 import braid.model.Right.Level;
 import braid.model.Token;
 import braid.peer.NodeContext;
@@ -125,8 +125,9 @@ final class TokenGuard implements Access {
     @Override
     public CompletableFuture<Void> admitWatcher(String secret) {
         String hash = Token.hashOf(secret);
-        CompletableFuture<Void> known =
-                tokens.find(hash) != null ? completedFuture(null) : context.catalog().refresh();
+        CompletableFuture<Void> known = tokens.find(hash) != null
+                ? completedFuture(null)
+                : context.catalog().refresh();
         return known.thenRun(() -> {
             Token token = tokens.find(hash);
             if (token == null || token.revoked()) {
@@ -201,9 +202,7 @@ final class TokenGuard implements Access {
 
     /** Nothing is kept for a stranger, so the holder of a token that was only new here must send it all again. */
     private BraidException afterRefresh(String hash) {
-        return tokens.find(hash) != null
-                ? justLearnt("token")
-                : unknown();
+        return tokens.find(hash) != null ? justLearnt("token") : unknown();
     }
 
     private BraidException unknown() {

@@ -57,7 +57,12 @@ final class Probe {
     }
 
     void start() {
-        context.dispatcher().serve(Look.class, (link, look) -> freeBytes().thenApply(free -> look(look, free)));
+        context.dispatcher()
+                .serve(
+                        Look.class,
+                        (link, look) -> look.cellPartitions() > 0
+                                ? CompletableFuture.completedFuture(traffic(look.cellPartitions()))
+                                : freeBytes().thenApply(this::health));
         context.dispatcher()
                 .serve(
                         CountAll.class,
@@ -111,11 +116,24 @@ final class Probe {
                 lacking);
     }
 
-    private Seen look(Look look, long free) {
-        Tallies tallies = new Tallies(catalog.feeds(), look.cellPartitions());
-        if (look.cellPartitions() > 0) {
-            led().forEach(shard -> tally(shard, tallies));
-        }
+    private Seen traffic(int cellPartitions) {
+        List<Shard> led = led();
+        Tallies tallies = new Tallies(catalog.feeds(), cellPartitions);
+        led.forEach(shard -> tally(shard, tallies));
+        return new Seen(
+                context.self(),
+                wallMillis(),
+                UNKNOWN,
+                0,
+                isCalm(),
+                describe(led),
+                List.of(),
+                List.of(),
+                tallies.tables(),
+                tallies.feeds());
+    }
+
+    private Seen health(long free) {
         List<Shard> all = shards.all();
         return new Seen(
                 context.self(),
@@ -124,10 +142,8 @@ final class Probe {
                 all.stream()
                         .mapToLong(shard -> shard.logs().history().bytesStored())
                         .sum(),
-                !shards.replicas().isDiskFull() && replicas().allMatch(Probe::isCalm),
-                led().stream()
-                        .map(shard -> new Led(shard.id(), keptMillis(shard)))
-                        .toList(),
+                isCalm(),
+                describe(led()),
                 all.stream()
                         .filter(shard -> !shard.logs().history().damage().isEmpty())
                         .map(Shard::id)
@@ -136,8 +152,16 @@ final class Probe {
                         .filter(shard -> shard.id() != Catalog.SHARD)
                         .flatMap(shard -> GroupProbe.namesIn(shard).stream())
                         .toList(),
-                tallies.tables(),
-                tallies.feeds());
+                List.of(),
+                List.of());
+    }
+
+    private boolean isCalm() {
+        return !shards.replicas().isDiskFull() && replicas().allMatch(Probe::isCalm);
+    }
+
+    private List<Led> describe(List<Shard> led) {
+        return led.stream().map(shard -> new Led(shard.id(), keptMillis(shard))).toList();
     }
 
     /** Under heavy load memory holds less than the whole second, and the rate is that of the part that it holds. */

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What the reporter and the other nodes ask of each other. Tags 264 to 269. */
 public final class ProbeProtocol implements Vocabulary.Protocol {
-    /** Asks a node what it sees; with {@code cellPartitions} above 0, also which partitions are busy. */
+    /** Asks a node about its disk and groups, or with {@code cellPartitions} above 0, which partitions are busy. */
     @Tag(264)
     record Look(int cellPartitions) implements Request<Seen> {}
 

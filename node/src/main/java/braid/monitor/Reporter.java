@@ -26,6 +26,9 @@ final class Reporter {
     /** Just under the page's period, so that each of its requests gets a new picture. */
     private static final long MAP_AGE_MICROS = 900_000;
 
+    /** While all is calm, the page asks only the leaders each second, and every node this rarely. */
+    private static final long CALM_AGE_MICROS = 10_000_000;
+
     private static final long PAGE_AGE_MICROS = 1_900_000;
     private static final long PAGE_PATIENCE_MICROS = 400_000;
     private static final long METRICS_AGE_MICROS = 10_000_000;
@@ -33,11 +36,11 @@ final class Reporter {
     private static final long DOCTOR_PATIENCE_MICROS = 10_000_000;
 
     /** Measuring costs about the same for each stream of each group, so the more there are, the rarer it gets. */
-    private static final long LAG_AGE_MICROS_A_STREAM = 5_000;
+    private static final long LAG_AGE_MICROS_A_STREAM = 7_500;
 
     private final NodeContext context;
+    private final CatalogCopy catalog;
     private final Recent<ClusterStatus> status;
-    private final Recent<Sighting> map;
     private final Recent<Sighting> sighting;
     private final Recent<List<Progress>> groups;
     private final Recent<Overview> overview;
@@ -50,10 +53,10 @@ final class Reporter {
     Reporter(NodeContext context, CatalogCopy catalog, Control control) {
         Loop loop = context.loop();
         this.context = context;
+        this.catalog = catalog;
         this.status = new Recent<>(loop, () -> control.status().thenApply(fresh -> lastStatus = fresh));
         catalog.onChange(() -> lastStatus = null);
-        this.map = new Recent<>(loop, () -> Sighting.take(context, catalog, true));
-        this.sighting = new Recent<>(loop, () -> Sighting.take(context, catalog, false));
+        this.sighting = new Recent<>(loop, () -> Sighting.take(context, catalog));
         this.groups = new Recent<>(loop, this::measureGroups);
         this.overview = new Recent<>(loop, this::gatherOverview);
     }
@@ -98,18 +101,26 @@ final class Reporter {
     private CompletableFuture<Overview> gatherOverview() {
         CompletableFuture<Optional<List<Progress>>> measuring =
                 groups.withinOrLast(lagAge(PAGE_AGE_MICROS), PAGE_PATIENCE_MICROS);
-        return map.within(0)
-                .thenCompose(seen -> statusGiven(seen, PAGE_AGE_MICROS)
-                        .thenCombine(
-                                measuring,
-                                (cluster, measured) -> new Overview(
-                                        cluster,
-                                        seen.loads(),
-                                        seen.cellPartitions,
-                                        seen.tables(),
-                                        seen.feeds(),
-                                        lagsOf(measured),
-                                        examine(cluster, seen, measured.orElse(List.of())))));
+        return sighting.within(CALM_AGE_MICROS)
+                .thenCompose(earlier -> Traffic.take(context, catalog, earlier)
+                        .thenCompose(
+                                traffic -> sighting.within(traffic.confirms(earlier) ? CALM_AGE_MICROS : MAP_AGE_MICROS)
+                                        .thenCompose(seen -> overviewOf(traffic, seen, measuring))));
+    }
+
+    private CompletableFuture<Overview> overviewOf(
+            Traffic traffic, Sighting seen, CompletableFuture<Optional<List<Progress>>> measuring) {
+        return statusGiven(seen, PAGE_AGE_MICROS)
+                .thenCombine(
+                        measuring,
+                        (cluster, measured) -> new Overview(
+                                cluster,
+                                traffic.loads(seen),
+                                traffic.cellPartitions,
+                                traffic.tables(),
+                                traffic.feeds(),
+                                lagsOf(measured),
+                                examine(cluster, seen, measured.orElse(List.of()))));
     }
 
     /** A survey of all replicas costs more than all the rest, so a healthy one stands for as long as sightings agree. */

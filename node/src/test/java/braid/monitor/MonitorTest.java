@@ -7,6 +7,7 @@ import braid.client.GroupWorker;
 import braid.model.Table;
 import braid.monitor.ProbeProtocol.Look;
 import braid.protocol.GroupProtocol.GroupStatus;
+import braid.protocol.MonitorProtocol.Finding;
 import braid.protocol.MonitorProtocol.GetOverview;
 import braid.protocol.MonitorProtocol.GroupLag;
 import braid.protocol.MonitorProtocol.Histogram;
@@ -117,6 +118,22 @@ final class MonitorTest {
         ward.runFor(5);
 
         assertThat(ward.ask(new GetOverview()).findings()).isNotEmpty();
+    }
+
+    @Test
+    void thePageShowsADeadNodeAndItsSuccessorsTrafficAtOnce() {
+        assertThat(ward.ask(new GetOverview()).findings()).isEmpty();
+        ward.host(2).kill();
+        ward.runFor(2);
+        assertThat(ward.ask(new GetOverview()).findings())
+                .extracting(Finding::subject)
+                .containsExactly("node 2");
+
+        ward.runFor(1);
+        ward.write(300);
+        assertThat(Arrays.stream(ward.ask(new GetOverview()).tables().get(0).rates())
+                        .sum())
+                .isEqualTo(300);
     }
 
     @Test

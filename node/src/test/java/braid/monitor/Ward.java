@@ -1,9 +1,5 @@
 package braid.monitor;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
-import java.util.HashMap;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.Batch;
@@ -25,7 +21,11 @@ import braid.wire.Message;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** A simulated cluster under observation, with a table {@code orders} and its feed {@code changes} of four streams. */
@@ -102,7 +102,8 @@ final class Ward {
     }
 
     <T> T askMonitor(int node, Function<Monitor, CompletableFuture<T>> question) {
-        return world.await(CompletableFuture.completedFuture(monitors.get(node)).thenComposeAsync(question, host(node).loop()));
+        return world.await(CompletableFuture.completedFuture(monitors.get(node))
+                .thenComposeAsync(question, host(node).loop()));
     }
 
     void runFor(int seconds) {

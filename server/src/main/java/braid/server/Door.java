@@ -1,12 +1,12 @@
 package braid.server;
 
-import braid.protocol.MonitorProtocol.Metrics;
-import java.util.function.Function;
 import braid.host.real.Address;
+import braid.protocol.MonitorProtocol.Metrics;
 import braid.protocol.MonitorProtocol.Readiness;
 import java.io.Closeable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**

@@ -1,6 +1,5 @@
 package braid.server;
 
-import java.util.function.Supplier;
 import braid.config.NodeConfig;
 import braid.host.faults.FaultSwitch;
 import braid.host.real.Address;
@@ -8,9 +7,7 @@ import braid.host.real.NetworkOptions;
 import braid.host.real.RealHost;
 import braid.link.Futures;
 import braid.model.BraidException;
-import braid.monitor.Monitor;
 import braid.node.Node;
-import braid.protocol.MonitorProtocol.Readiness;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -22,6 +19,7 @@ import java.util.Optional;
 import java.util.ServiceLoader;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -132,7 +130,9 @@ public final class Server implements AutoCloseable {
                         file,
                         protection,
                         () -> onLoop(node.monitor()::readiness),
-                        secret -> onLoop(() -> node.access().admitWatcher(secret).thenCompose(admitted -> node.monitor().metrics())),
+                        secret -> onLoop(() -> node.access()
+                                .admitWatcher(secret)
+                                .thenCompose(admitted -> node.monitor().metrics())),
                         failure::completeExceptionally)));
             }
         }
