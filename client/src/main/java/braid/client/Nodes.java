@@ -24,6 +24,9 @@ final class Nodes {
     /** An open link costs pings, so one that nobody has asked for in this long is closed. */
     private static final long UNUSED_MICROS = 12_000_000;
 
+    /** The one that was used last is kept longer, so that an occasional write need not wait for a connection. */
+    private static final long LAST_UNUSED_MICROS = 60_000_000;
+
     private static final long SHUNNED_MICROS = 5_000_000;
     /** A paused node accepts connections. Whoever is fleeing one fault should not sit out a second silence. */
     private static final long GREETING_MICROS = 300_000;
@@ -225,6 +228,7 @@ final class Nodes {
     }
 
     private boolean isUnused(Contact contact) {
-        return loop.nowMicros() - contact.usedAt > UNUSED_MICROS;
+        boolean isLast = lastUsed != null && contacts.get(lastUsed) == contact;
+        return loop.nowMicros() - contact.usedAt > (isLast ? LAST_UNUSED_MICROS : UNUSED_MICROS);
     }
 }

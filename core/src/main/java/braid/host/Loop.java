@@ -26,7 +26,8 @@ public interface Loop extends Executor {
 
     /**
      * Runs a task again and again, about this far apart. Waking costs an idle process more than what it then does, so
-     * periods of 50 ms or more end on a common grid, where all that is due shares one wake-up.
+     * periods of 50 ms or more end on a common grid, where all that is due, and what other nodes send, shares one
+     * wake-up. A step of the clock moves one run by 25 ms at most.
      */
     default Timer every(long periodMicros, Runnable task) {
         class Repeating implements Timer, Runnable {
@@ -35,7 +36,7 @@ public interface Loop extends Executor {
             private Timer next = schedule(pause(), this);
 
             private long pause() {
-                long offGrid = Math.floorMod(nowMicros() + periodMicros + GRID_MICROS / 2, GRID_MICROS);
+                long offGrid = Math.floorMod(wallMicros() + periodMicros + GRID_MICROS / 2, GRID_MICROS);
                 return periodMicros < GRID_MICROS ? periodMicros : periodMicros + GRID_MICROS / 2 - offGrid;
             }
 

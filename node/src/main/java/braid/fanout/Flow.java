@@ -11,22 +11,22 @@ import java.util.Set;
 import java.util.function.Function;
 
 /**
- * One source of pages, its ring, and the subscribers within that ring. It moves at the pace of the fastest. Live and
- * historical reading differ only in where their flow is.
+ * One source of pages, its ring, and the subscribers within that ring. Live and historical reading differ only in where
+ * their flow is.
+ *
+ * <p>The foremost flow of a topic moves at the pace of its fastest subscriber. One that trails also waits for its slower
+ * ones, and for a flow that is closing in, as long as it still gives more than each would get by reading alone.
  */
 final class Flow implements PageSource.Sink {
     /** Pages that everyone has had are kept this long, for those who reconnect. */
     private static final long KEEP_PAGES_MICROS = 250_000;
 
-    private static final long RECENT_MICROS = 500_000;
-    private static final long MAX_YIELD_MICROS = 5_000_000;
+    private static final long MAX_PATIENCE_MICROS = 5_000_000;
 
     final Topic topic;
-    /** All flows of the topic, this one included. */
-    final List<Flow> siblings;
+    final Convoy convoy;
 
     final Ring ring;
-    final long openedAt;
     private final Flows flows;
     private final PageSource source;
     private final Set<Subscriber> subscribers = new LinkedHashSet<>();
@@ -34,21 +34,20 @@ final class Flow implements PageSource.Sink {
     private Position taken;
 
     private long takenAt;
-    private boolean answered;
+    private long answeredAt = Long.MAX_VALUE;
     private boolean advanced;
     /** The weight of taken pages for which the source has not been released. */
     private int withheld;
 
-    private long yieldingSince = Long.MAX_VALUE;
+    private long patientUntil = Long.MIN_VALUE;
 
-    Flow(Flows flows, Topic topic, List<Flow> siblings, Position start, Function<PageSource.Sink, PageSource> sources) {
+    Flow(Flows flows, Topic topic, Convoy convoy, Position start, Function<PageSource.Sink, PageSource> sources) {
         this.flows = flows;
         this.topic = topic;
-        this.siblings = siblings;
+        this.convoy = convoy;
         this.ring = new Ring(start);
         this.taken = start;
-        this.openedAt = flows.now();
-        this.takenAt = openedAt;
+        this.takenAt = flows.now();
         this.source = sources.apply(this);
     }
 
@@ -58,12 +57,25 @@ final class Flow implements PageSource.Sink {
 
     /** Returns whether the source has accepted the start, so that an empty page would be a true answer. */
     boolean hasAnswered() {
-        return answered;
+        return answeredAt != Long.MAX_VALUE;
     }
 
     /** Returns whether the stream has really come past a position, as it has not for a start in the future. */
-    boolean hasLeftBehind(Position position) {
-        return advanced && position.isBefore(ring.start());
+    boolean hasPassed(Position position) {
+        return advanced && position.isBefore(ring.head());
+    }
+
+    boolean isTrailing() {
+        return convoy.flows.size() > 1 && convoy.isPast(ring.head());
+    }
+
+    /** A turn begins with the first page, or flows that all wait for theirs would only replace each other. */
+    boolean hasServedSince(long moment) {
+        return answeredAt < moment;
+    }
+
+    boolean isOpen() {
+        return !subscribers.isEmpty();
     }
 
     List<Subscriber> subscribers() {
@@ -95,30 +107,31 @@ final class Flow implements PageSource.Sink {
             taken = page.to();
             takenAt = flows.now();
             withheld += page.weight();
+            long earned = Math.max(patientUntil, takenAt) + flows.microsAlone(page.weight());
+            patientUntil = Math.min(earned, takenAt + MAX_PATIENCE_MICROS);
         }
         goOn();
     }
 
-    /** Releases the source, unless it is better to wait a little for a flow that is catching up with this one. */
+    /** Releases the source, unless it is better to wait for others. */
     void goOn() {
         if (withheld == 0) {
             return;
         }
-        if (flows.isBeingCaughtUp(this)) {
-            yieldingSince = Math.min(yieldingSince, flows.now());
-            if (flows.now() - yieldingSince < MAX_YIELD_MICROS) {
+        if (isTrailing()) {
+            ring.dropThrough(slowest(), flows.ringBytes(true), Long.MIN_VALUE);
+            if (ring.bytes() > flows.ringBytes(true) || (isPatient() && convoy.isComingTo(ring.start()))) {
                 return;
             }
-        } else {
-            yieldingSince = Long.MAX_VALUE;
         }
         source.release(withheld);
         withheld = 0;
     }
 
-    /** Returns whether it is moving, and as fast as its source allows. */
+    /** Returns whether it is moving, and not held up by its fastest subscriber. */
     boolean isRacing() {
-        return flows.now() - takenAt < RECENT_MICROS && subscribers.stream().anyMatch(Subscriber::canSend);
+        return flows.now() - takenAt < MAX_PATIENCE_MICROS
+                && subscribers.stream().anyMatch(Subscriber::canSend);
     }
 
     /** Returns whether pages have been waiting since a moment, with no subscriber able to take them. */
@@ -131,12 +144,10 @@ final class Flow implements PageSource.Sink {
     /** Drops old pages. Those who still needed them fall off, and find another flow when they can take more. */
     void trim() {
         Position start = ring.start();
-        Position slowest = taken;
-        for (Subscriber subscriber : subscribers) {
-            slowest = subscriber.position().isBefore(slowest) ? subscriber.position() : slowest;
-        }
+        boolean trailing = isTrailing();
+        Position slowest = slowest();
         ring.dropThrough(slowest, Long.MAX_VALUE, flows.now() - KEEP_PAGES_MICROS);
-        ring.dropThrough(taken, flows.ringBytes(), Long.MIN_VALUE);
+        ring.dropThrough(trailing && isPatient() ? slowest : taken, flows.ringBytes(trailing), Long.MIN_VALUE);
         if (start.isBefore(ring.start())) {
             for (Subscriber subscriber : subscribers()) {
                 if (subscriber.position().isBefore(ring.start())) {
@@ -148,14 +159,15 @@ final class Flow implements PageSource.Sink {
 
     void pump() {
         subscribers().forEach(Subscriber::pump);
-        if (ring.bytes() > flows.ringBytes()) {
+        if (ring.bytes() > flows.ringBytes(isTrailing())) {
             trim();
+            goOn();
         }
     }
 
     @Override
     public void onPage(Page page) {
-        answered = true;
+        answeredAt = Math.min(answeredAt, flows.now());
         if (ring.head().isBefore(page.to())) {
             advanced = true;
             ring.add(page, flows.now());
@@ -174,5 +186,17 @@ final class Flow implements PageSource.Sink {
                 subscriber.fallOff(); // A final answer about the head of the ring need not be the answer for it.
             }
         }
+    }
+
+    private boolean isPatient() {
+        return flows.now() < patientUntil;
+    }
+
+    private Position slowest() {
+        Position slowest = taken;
+        for (Subscriber subscriber : subscribers) {
+            slowest = subscriber.position().isBefore(slowest) ? subscriber.position() : slowest;
+        }
+        return slowest;
     }
 }

@@ -5,7 +5,6 @@ import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Position;
-import braid.model.Stamps;
 import braid.peer.NodeContext;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,18 +14,18 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Puts each subscriber on a flow that covers its position, starts one where there is none, and joins flows that meet.
- * So a reader that falls behind gets a history read of its own, and shares the live pages again once it has caught up.
+ * Shares out what a node has for its readers: places for flows, memory for rings, and the pace of history. A subscriber
+ * goes on a flow that covers its position. One that has fallen behind gets a new flow, or waits for its turn or for its
+ * {@link Convoy}.
  *
- * <p>Memory stays bounded however many readers stall: the rings share one budget, a flow that nobody takes from is
- * closed, and those that trail another of their view are limited in number and take turns. Work stays bounded too:
- * trailing flows that are near each other form a convoy, or sixty teams set back by one hiccup would each read history.
+ * <p>Memory stays bounded however many readers stall: the rings have a budget, a flow that nobody takes from is closed,
+ * and those that trail another of their topic are limited in number.
  */
 final class Flows {
     private static final int MAX_TRAILING = 48;
     private static final long MAX_RING_BYTES = 8 << 20;
+    private static final long MAX_TRAILING_RING_BYTES = 1 << 20;
     private static final long TURN_MICROS = 1_000_000;
-    private static final long CONVOY_STAMPS = Stamps.ofMillis(60_000);
     private static final long SWEEP_MICROS = 250_000;
 
     /** Makes the source of a new flow. */
@@ -38,10 +37,14 @@ final class Flows {
 
     private final NodeContext context;
     private final Sources sources;
-    private final Map<Topic, List<Flow>> byTopic = new HashMap<>();
+    private final Map<Topic, Convoy> convoys = new HashMap<>();
     private final Set<Flow> all = new LinkedHashSet<>();
     /** Subscribers with no flow, longest waiting first. */
     private final Set<Subscriber> queued = new LinkedHashSet<>();
+
+    private int topicsWithFlows;
+    /** How many subscribers are behind and want to read. Each sweep counts them anew. */
+    private int laggards;
 
     private boolean placingSoon;
 
@@ -59,61 +62,48 @@ final class Flows {
 
     /** Finds or starts a flow for a subscriber, or queues it. */
     void place(Subscriber subscriber) {
+        Convoy convoy = enqueue(subscriber);
         Position position = subscriber.position();
-        List<Flow> siblings = byTopic.getOrDefault(subscriber.topic, List.of());
-        Flow best = null;
-        boolean trailing = false;
-        for (Flow flow : siblings) {
-            trailing |= flow.hasLeftBehind(position);
-            if (flow.ring.covers(position) && (best == null || best.ring.head().isBefore(flow.ring.head()))) {
-                best = flow;
-            }
-        }
-        if (best == null && trailing && all.size() - byTopic.size() >= MAX_TRAILING) {
-            queued.add(subscriber);
-            return;
-        }
-        queued.remove(subscriber);
-        if (best != null) {
-            subscriber.moveTo(best);
-        } else {
-            start(subscriber);
+        Flow covering = convoy.covering(position);
+        if (covering != null) {
+            board(subscriber, covering);
+        } else if (!convoy.isPast(position)) {
+            start(subscriber, convoy);
+        } else if (all.size() - topicsWithFlows < MAX_TRAILING && !waitsForConvoy(subscriber)) {
+            start(isCrowded(convoy) ? convoy.hindmostFrom(subscriber) : subscriber, convoy);
         }
     }
 
     void queue(Subscriber subscriber) {
         if (subscriber.isOpen()) {
-            queued.add(subscriber);
+            enqueue(subscriber);
             placeQueuedSoon();
         }
     }
 
     void onPage(Flow flow) {
-        joinSiblings(flow);
-        courier.onPage(flow, isTrailing(flow));
-    }
-
-    /** Returns whether a flow trails, and another is racing toward it from not far behind. */
-    boolean isBeingCaughtUp(Flow flow) {
-        List<Flow> siblings = flow.siblings;
-        Position start = flow.ring.start();
-        return siblings.size() > 2
-                && isTrailing(flow)
-                && siblings.stream()
-                        .anyMatch(other -> other.ring.head().isBefore(start)
-                                && start.stamp() - other.ring.head().stamp() < CONVOY_STAMPS
-                                && other.isRacing());
+        boolean trailing = flow.isTrailing();
+        if (trailing) {
+            flow.convoy.reachedBy(flow).forEach(subscriber -> board(subscriber, flow));
+        }
+        flow.convoy.join(flow);
+        courier.onPage(flow, trailing);
     }
 
     void forget(Flow flow) {
         all.remove(flow);
-        byTopic.computeIfPresent(
-                flow.topic, (topic, siblings) -> siblings.remove(flow) && siblings.isEmpty() ? null : siblings);
+        if (flow.convoy.flows.remove(flow) && flow.convoy.flows.isEmpty()) {
+            topicsWithFlows--;
+        }
+        dropIfEmpty(flow.topic);
         placeQueuedSoon();
     }
 
     void forget(Subscriber subscriber) {
-        queued.remove(subscriber);
+        if (queued.remove(subscriber)) {
+            convoyOf(subscriber.topic).waiting.remove(subscriber);
+            dropIfEmpty(subscriber.topic);
+        }
     }
 
     void endAll(BraidException reason) {
@@ -122,9 +112,15 @@ final class Flows {
         subscribers.forEach(subscriber -> subscriber.end(reason));
     }
 
-    /** Returns each ring's share of the budget. */
-    long ringBytes() {
-        return Math.min(MAX_RING_BYTES, context.config().tuning().ringBytes() / Math.max(1, all.size()));
+    /** Returns a ring's share of the budget. Readers who are behind take none of it from those who are live. */
+    long ringBytes(boolean trailing) {
+        long share = context.config().tuning().ringBytes() / Math.max(1, topicsWithFlows);
+        return Math.min(trailing ? MAX_TRAILING_RING_BYTES : MAX_RING_BYTES, share);
+    }
+
+    /** Returns how long so many bytes of history would take if everyone who is behind read alone. */
+    long microsAlone(int bytes) {
+        return 1_000_000L * bytes * laggards / context.config().tuning().historyBytesPerSecond();
     }
 
     int recoveries() {
@@ -135,44 +131,52 @@ final class Flows {
         return context.loop().nowMicros();
     }
 
-    private void start(Subscriber first) {
+    private Convoy convoyOf(Topic topic) {
+        return convoys.computeIfAbsent(topic, key -> new Convoy());
+    }
+
+    private void dropIfEmpty(Topic topic) {
+        convoys.computeIfPresent(
+                topic, (key, convoy) -> convoy.flows.isEmpty() && convoy.waiting.isEmpty() ? null : convoy);
+    }
+
+    private Convoy enqueue(Subscriber subscriber) {
+        Convoy convoy = convoyOf(subscriber.topic);
+        convoy.waiting.add(subscriber);
+        if (queued.add(subscriber) && convoy.isPast(subscriber.position())) {
+            laggards++;
+        }
+        return convoy;
+    }
+
+    private void board(Subscriber subscriber, Flow flow) {
+        forget(subscriber);
+        subscriber.moveTo(flow);
+    }
+
+    /** Returns whether so many are behind that reading alone would cost each more time than waiting for the others. */
+    private boolean isCrowded(Convoy convoy) {
+        return laggards > MAX_TRAILING || convoy.flows.size() > 2;
+    }
+
+    private boolean waitsForConvoy(Subscriber subscriber) {
+        Convoy convoy = convoyOf(subscriber.topic);
+        return isCrowded(convoy) && convoy.isComingTo(subscriber.position());
+    }
+
+    private void start(Subscriber first, Convoy convoy) {
         Feed feed = context.catalog().feed(first.topic.view().feed());
         if (feed == null) {
             first.end(new BraidException(ErrorCode.NOT_FOUND, "The feed was dropped."));
             return;
         }
         Position from = first.position();
-        List<Flow> siblings = byTopic.computeIfAbsent(first.topic, topic -> new ArrayList<>());
-        Flow flow = new Flow(this, first.topic, siblings, from, sink -> sources.create(feed, first.topic, from, sink));
+        Flow flow = new Flow(this, first.topic, convoy, from, sink -> sources.create(feed, first.topic, from, sink));
         all.add(flow);
-        siblings.add(flow);
-        first.moveTo(flow);
+        topicsWithFlows += convoy.flows.isEmpty() ? 1 : 0;
+        convoy.flows.add(flow);
+        board(first, flow);
         flow.open();
-    }
-
-    private void joinSiblings(Flow flow) {
-        List<Flow> siblings = flow.siblings;
-        if (siblings.size() > 1) {
-            for (Flow other : List.copyOf(siblings)) {
-                if (other != flow && all.contains(other) && all.contains(flow)) {
-                    join(flow, other);
-                }
-            }
-        }
-    }
-
-    /** Moves to the flow that is further on whoever it can serve. */
-    private static void join(Flow one, Flow other) {
-        Flow ahead = other.ring.head().isBefore(one.ring.head()) ? one : other;
-        Flow behind = ahead == one ? other : one;
-        if (ahead.hasAnswered() && ahead.ring.covers(behind.ring.head())) {
-            for (Subscriber subscriber : behind.subscribers()) {
-                if (ahead.ring.covers(subscriber.position())) {
-                    subscriber.moveTo(ahead);
-                    subscriber.pump();
-                }
-            }
-        }
     }
 
     private void placeQueuedSoon() {
@@ -186,20 +190,32 @@ final class Flows {
     }
 
     private void sweep() {
+        laggards = 0;
+        for (Flow flow : all) {
+            laggards += flow.isTrailing() ? flow.subscribers().size() : 0;
+        }
+        List<Subscriber> ready = queued.stream().filter(Subscriber::isReady).toList();
+        laggards += ready.size();
+        long placesWanted = placesWantedBy(ready) - (MAX_TRAILING - (all.size() - topicsWithFlows));
         long turnBegan = now() - TURN_MICROS;
-        long waiting = queued.stream().filter(Subscriber::canSend).count();
         for (Flow flow : List.copyOf(all)) {
-            joinSiblings(flow); // On a quiet stream no next page will do it, and each flow holds a place.
+            flow.convoy.join(flow); // On a quiet stream no next page will do it, and each flow holds a place.
             flow.trim();
             flow.goOn();
-            if (flow.isStalledSince(turnBegan) || (flow.openedAt < turnBegan && isTrailing(flow) && waiting-- > 0)) {
+            if (flow.isStalledSince(turnBegan)
+                    || (flow.hasServedSince(turnBegan) && flow.isTrailing() && placesWanted-- > 0)) {
                 flow.subscribers().forEach(Subscriber::fallOff);
             }
         }
+        placeQueuedSoon();
     }
 
-    private boolean isTrailing(Flow flow) {
-        return flow.siblings.size() > 1
-                && flow.siblings.stream().anyMatch(other -> other.hasLeftBehind(flow.ring.head()));
+    /** One place will do for all of a topic who wait, and none for those whose convoy is coming. */
+    private long placesWantedBy(List<Subscriber> waiting) {
+        return waiting.stream()
+                .filter(subscriber -> !waitsForConvoy(subscriber))
+                .map(subscriber -> subscriber.topic)
+                .distinct()
+                .count();
     }
 }

@@ -38,6 +38,11 @@ final class Subscriber extends Outlet {
         pump();
     }
 
+    /** Returns whether it could be sent a page now. */
+    boolean isReady() {
+        return admitted && canSend();
+    }
+
     void moveTo(@Nullable Flow next) {
         Flow left = flow;
         flow = next;
@@ -57,7 +62,7 @@ final class Subscriber extends Outlet {
 
     @Override
     protected void pump() {
-        if (!admitted || !canSend()) {
+        if (!isReady()) {
             return;
         }
         if (flow == null) {

@@ -122,6 +122,7 @@ final class Watch extends Outlet {
                         pace.admit(slice.runs(), live, () -> {
                             passOn(slice, limit);
                             pump();
+                            return isOpen();
                         });
                     }
                 },

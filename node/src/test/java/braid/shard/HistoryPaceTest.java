@@ -18,14 +18,15 @@ class HistoryPaceTest {
     private final List<String> passed = new ArrayList<>();
 
     @Test
-    void readersThatAreBehindTakeTurnsAndALiveOnePassesThem() {
+    void readersThatAreBehindTakeTurnsThatALiveOnePassesAndOneWhoLeftDoesNotUse() {
         pace.admit(A_SECONDS_WORTH, false, () -> passed.add("first"));
         pace.admit(A_SECONDS_WORTH, false, () -> passed.add("second"));
+        pace.admit(A_SECONDS_WORTH, false, () -> false);
         pace.admit(A_SECONDS_WORTH, true, () -> passed.add("live"));
         pace.admit(A_SECONDS_WORTH, false, () -> passed.add("third"));
         assertThat(passed).containsExactly("first", "live");
 
-        world.runFor(Duration.ofMillis(2_500));
+        world.runFor(Duration.ofMillis(1_500));
         assertThat(passed).containsExactly("first", "live", "second");
         world.runFor(Duration.ofSeconds(1));
         assertThat(passed).endsWith("third");

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import braid.config.NodeConfig.Policy;
+import braid.config.NodeConfig.Tuning;
 import braid.model.Cursor;
 import braid.model.PartitionIds;
 import braid.model.View;
@@ -12,7 +13,9 @@ import braid.simulation.check.Write;
 import braid.testing.SimHost;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -109,6 +112,32 @@ class CostsTest extends Story {
             assertThat(readToEnd(reader(0).after(daily.get(day))).changes.size())
                     .isGreaterThanOrEqualTo((7 - day) * 24 * 200);
         }
+    }
+
+    @Test
+    void sixtyTeamsThatFellBehindAtDifferentTimesShareTheirHistoryReads() {
+        start(new Plan(3, 3, Policy.DEFAULT, new Tuning(0, 4_096, 4, 1_024, 64 << 10, 100_000)), 500, 3);
+        SimReader live = team().via(node(0)).fromLatest().open();
+        List<SimReader> late = new ArrayList<>();
+        for (int i = 0; i < 60; i++) {
+            fillHistory(1);
+            world.runFor(Duration.ofMillis(100));
+            late.add(team().via(node(0)).afterStamp(live.lastCursor().position().stamp()));
+        }
+        fillHistory(60);
+        awaitCaughtUp(live);
+        pass(1);
+        long once = sum(node -> node.counter("merged_changes_total"));
+
+        Collections.shuffle(late, new Random(1));
+        for (SimReader team : late) {
+            team.options.bufferBytes(8_192);
+            team.open();
+        }
+        awaitCaughtUp(late.toArray(SimReader[]::new));
+
+        // Each alone would merge 45 times as much. The few who start before the hindmost is known do read alone.
+        assertThat(sum(node -> node.counter("merged_changes_total")) - once).isLessThan(10 * once);
     }
 
     private void fillHistory(int hundreds) {
