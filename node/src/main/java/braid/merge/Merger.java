@@ -34,6 +34,10 @@ import org.jspecify.annotations.Nullable;
 public final class Merger implements PageSource {
     private static final int STRAND_BYTES_IN_ALL = 1 << 20;
     private static final int MIN_STRAND_BYTES = 64 << 10;
+
+    /** A page of at least this part of the largest is compressed off the loop. For less, the trip costs more. */
+    private static final int LARGE_PAGE_DIVISOR = 8;
+
     static final long HEARTBEAT_MICROS = 1_000_000;
 
     private final Mergers mergers;
@@ -46,6 +50,12 @@ public final class Merger implements PageSource {
 
     private Feed feed;
     private @Nullable HandOff handOff;
+
+    /** Whether a worker has the next page. A new stretch drops that page, and starts from {@link #position}. */
+    private boolean packing;
+
+    private int stretches;
+
     private Position position;
     private long merged;
     private long awaited = Stamps.NONE;
@@ -163,7 +173,7 @@ public final class Merger implements PageSource {
     }
 
     private void advance() {
-        while (!closed && credit > 0) {
+        while (!closed && credit > 0 && !packing) {
             if (isAtHandOff()) {
                 emit(Page.of(requireNonNull(handOff), recoveries()));
                 if (!closed) {
@@ -177,7 +187,7 @@ public final class Merger implements PageSource {
             if (ready.isEmpty() && !isProgressWanted()) {
                 return;
             }
-            emit(nextPage());
+            packNextPage();
         }
     }
 
@@ -218,17 +228,38 @@ public final class Merger implements PageSource {
                         || context.loop().nowMicros() - lastPageAt >= HEARTBEAT_MICROS);
     }
 
-    private Page nextPage() {
+    private void packNextPage() {
         List<Run> runs = new ArrayList<>();
         int limit = context.config().tuning().pageBytes();
-        for (int bytes = 0; bytes < limit && !ready.isEmpty(); ) {
+        int bytes = 0;
+        while (bytes < limit && !ready.isEmpty()) {
             bytes += ready.getFirst().changes().length();
             runs.add(ready.removeFirst());
         }
         Position to = !ready.isEmpty()
                 ? runs.get(runs.size() - 1).end()
                 : merged > position.completeStamp() ? Position.endOf(merged) : position;
-        return Page.of(position, to, recoveries(), runs);
+        Position from = position;
+        int recoveries = recoveries();
+        if (bytes < limit / LARGE_PAGE_DIVISOR) {
+            emit(Page.of(from, to, recoveries, runs));
+            return;
+        }
+        packing = true;
+        int begunIn = stretches;
+        Futures.whenDone(
+                context.loop(),
+                context.host().calculator().submit(() -> Page.of(from, to, recoveries, runs)),
+                page -> onPacked(begunIn, page),
+                context.loop()::fail);
+    }
+
+    private void onPacked(int begunIn, Page page) {
+        if (begunIn == stretches) {
+            packing = false;
+            emit(page);
+            advance();
+        }
     }
 
     private void emit(Page page) {
@@ -256,6 +287,8 @@ public final class Merger implements PageSource {
         strands.forEach(Strand::close);
         strands.clear();
         ready.clear();
+        packing = false;
+        stretches++;
     }
 
     private void fail(BraidException reason) {

@@ -57,6 +57,11 @@ public final class SimHost implements Host {
         return process.worker(workerName);
     }
 
+    @Override
+    public Worker calculator() {
+        return process.calculator();
+    }
+
     public boolean isUp() {
         return process.isAlive();
     }

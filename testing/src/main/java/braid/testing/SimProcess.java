@@ -87,7 +87,11 @@ final class SimProcess implements Loop, Network {
     }
 
     Worker worker(String name) {
-        return workers.computeIfAbsent(name, unused -> new SimWorker(this, random.split()));
+        return workers.computeIfAbsent(name, unused -> new SimWorker(this, random.split(), true));
+    }
+
+    Worker calculator() {
+        return workers.computeIfAbsent("calculator", unused -> new SimWorker(this, random.split(), false));
     }
 
     boolean isAlive() {

@@ -15,6 +15,7 @@ final class SimWorker implements Worker {
 
     private final SimProcess process;
     private final RandomGenerator random;
+    private final boolean usesDisk;
     private final ArrayDeque<Job<?>> jobs = new ArrayDeque<>();
 
     private record Job<T>(Callable<T> work, CompletableFuture<T> result) {
@@ -29,7 +30,8 @@ final class SimWorker implements Worker {
         }
     }
 
-    SimWorker(SimProcess process, RandomGenerator random) {
+    SimWorker(SimProcess process, RandomGenerator random, boolean usesDisk) {
+        this.usesDisk = usesDisk;
         this.process = process;
         this.random = random;
     }
@@ -50,7 +52,7 @@ final class SimWorker implements Worker {
 
     private void begin() {
         SimDisk disk = process.host.disk();
-        if (disk.isStalled()) {
+        if (usesDisk && disk.isStalled()) {
             process.schedule(STALL_CHECK_MICROS, this::begin);
             return;
         }

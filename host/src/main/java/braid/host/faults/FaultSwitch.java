@@ -41,6 +41,11 @@ public final class FaultSwitch implements Network {
         }
 
         @Override
+        public Worker calculator() {
+            return host.calculator();
+        }
+
+        @Override
         public Worker worker(String name) {
             return host.worker(name);
         }

@@ -61,6 +61,11 @@ public final class RealHost implements Host, AutoCloseable {
         return workers.computeIfAbsent(workerName, key -> new ThreadWorker(loop, name + "-" + key));
     }
 
+    @Override
+    public Worker calculator() {
+        return worker("calculator");
+    }
+
     /** Stops as abruptly as a killed process does: nothing is synced. Call it from outside the loop. */
     @Override
     public void close() {
