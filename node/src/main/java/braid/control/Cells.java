@@ -4,10 +4,12 @@ import braid.catalog.Schema.Card;
 import braid.catalog.Schema.Holding;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -22,13 +24,15 @@ final class Cells {
 
     static List<Holding> place(List<Card> nodes, int shards) {
         List<Card> order = acrossZones(nodes);
+        Map<String, Card> zones = new TreeMap<>();
+        nodes.forEach(node -> zones.put(node.zone(), node));
         int[] followed = new int[order.size()];
         List<Holding> holdings = new ArrayList<>();
         for (int at = 0; at < order.size(); at++) {
             int cell = at / COPIES;
             boolean inFullCell = cell < order.size() / COPIES - 1 || order.size() % COPIES == 0;
             int leader = inFullCell && Leaderships.formsBundles(order.size()) ? cell * COPIES + cell % COPIES : at;
-            List<Integer> replicas = replicasLedBy(leader, order, followed);
+            List<Integer> replicas = replicasLedBy(leader, order, zones.values(), followed);
             int end = (int) ((at + 1L) * shards / order.size());
             while (holdings.size() < end) {
                 holdings.add(Holding.at(holdings.size(), replicas));
@@ -59,20 +63,27 @@ final class Cells {
         return order;
     }
 
-    /** Takes the next nodes around the leader's cell, and looks beyond it only for a zone that the cell lacks. */
-    private static List<Integer> replicasLedBy(int leader, List<Card> order, int[] followed) {
+    /** Takes the next nodes around the leader's cell, and looks beyond it only for a zone that the cell lacks. {@code zones} has a node of each. */
+    private static List<Integer> replicasLedBy(int leader, List<Card> order, Collection<Card> zones, int[] followed) {
         int lastCell = Math.max(0, order.size() / COPIES - 1);
         int first = Math.min(leader / COPIES, lastCell) * COPIES;
         int size = first == lastCell * COPIES ? order.size() - first : COPIES;
         List<Card> chosen = new ArrayList<>(List.of(order.get(leader)));
         while (chosen.size() < Math.min(COPIES, order.size())) {
-            int next = IntStream.range(0, order.size())
-                    .filter(at -> !chosen.contains(order.get(at)))
+            Comparator<Integer> best = Comparator.<Integer>comparingLong(at -> inZone(chosen, order.get(at)))
+                    .thenComparingInt(at ->
+                            at >= first && at < first + size ? Math.floorMod(at - leader, size) : size + followed[at]);
+            long fewest =
+                    zones.stream().mapToLong(zone -> inZone(chosen, zone)).min().orElseThrow();
+            IntPredicate isFree = at -> !chosen.contains(order.get(at));
+            int next = IntStream.range(first, Math.min(first + size, order.size()))
+                    .filter(isFree.and(at -> inZone(chosen, order.get(at)) == fewest))
                     .boxed()
-                    .min(Comparator.<Integer>comparingLong(at -> inZone(chosen, order.get(at)))
-                            .thenComparingInt(at -> at >= first && at < first + size
-                                    ? Math.floorMod(at - leader, size)
-                                    : size + followed[at]))
+                    .min(best)
+                    .or(() -> IntStream.range(0, order.size())
+                            .filter(isFree)
+                            .boxed()
+                            .min(best))
                     .orElseThrow();
             followed[next]++;
             chosen.add(order.get(next));

@@ -22,6 +22,8 @@ import java.util.function.IntPredicate;
  * and when nothing moves any more, the preferred leaders. Only a few replicas are copied at once.
  */
 final class Planner {
+    static final String WORKER = "planner";
+
     private static final int COPIES_TO_ONE_NODE = 2;
     private static final int MIN_COPIES_IN_ALL = 4;
     private static final int NODES_PER_COPY = 6;
@@ -31,7 +33,9 @@ final class Planner {
 
     private static final int NONE = -1;
 
-    private final Map<Integer, Member> members = new TreeMap<>();
+    private record Offer(Holding holding, int giver) {}
+
+    private final Map<Integer, Member> members = new HashMap<>();
     private final Map<Integer, Holding> holdings = new TreeMap<>();
     private final IntPredicate isFit;
     private final IntPredicate isLed;
@@ -58,6 +62,7 @@ final class Planner {
         members.forEach(member -> this.members.put(member.node(), member));
         takers = this.members.keySet().stream()
                 .filter(node -> isServing(node) && isFit.test(node))
+                .sorted()
                 .toList();
         holdings.forEach(this::enter);
     }
@@ -65,12 +70,15 @@ final class Planner {
     /** Returns the holdings to change. */
     List<Holding> plan() {
         List.copyOf(holdings.values()).forEach(this::repair);
-        int fullest = takers.stream().mapToInt(this::load).max().orElse(0);
+        int least = leastLoad(takers);
+        // Usually there are few, and then a round is quick however many nodes could take from them.
+        List<Integer> givers =
+                takers.stream().filter(node -> load(node) >= least + 2).toList();
         for (int taker :
                 takers.stream().sorted(Comparator.comparingInt(this::load)).toList()) {
-            boolean offered = load(taker) + 2 <= fullest;
+            boolean offered = true;
             while (offered && hasRoomForMove() && canReceive(taker)) {
-                offered = shareWholeOrPart(taker);
+                offered = shareWholeOrPart(taker, offersTo(taker, givers));
             }
         }
         return moving > 0 || !changes.isEmpty()
@@ -109,28 +117,41 @@ final class Planner {
                 .orElse(NONE);
     }
 
-    /** Three nodes that all lack replicas become a cell and take whole shards, which leaves every other cell whole. */
-    private boolean shareWholeOrPart(int taker) {
-        List<Integer> cell = new ArrayList<>(List.of(taker));
-        while (cell.size() < Math.min(Cells.COPIES, takers.size())) {
-            cell.add(takers.stream()
-                    .filter(node -> !cell.contains(node))
-                    .min(Comparator.<Integer>comparingLong(node -> inZoneOf(node, cell))
-                            .thenComparingLong(node -> load(node) + NEW_PEER_COST * newPeers(node, cell)))
-                    .orElseThrow());
+    /** Returns the replicas on nodes that have at least two more than this one. */
+    private List<Offer> offersTo(int taker, List<Integer> givers) {
+        int enough = load(taker) + 2;
+        List<Offer> offers = new ArrayList<>();
+        for (int giver : givers) {
+            if (load(giver) >= enough) {
+                shardsOf(giver).forEach(shard -> offers.add(new Offer(requireNonNull(holdings.get(shard)), giver)));
+            }
         }
+        return offers;
+    }
+
+    /** Three nodes that all lack replicas become a cell and take whole shards, which leaves every other cell whole. */
+    private boolean shareWholeOrPart(int taker, List<Offer> offers) {
+        List<Holding> crowded = offers.stream()
+                .filter(offer -> offer.giver == offer.holding.replicas().get(0))
+                .map(Offer::holding)
+                .filter(holding -> leastLoad(holding.replicas()) >= load(taker) + 2 && isSettled(holding))
+                .sorted(Comparator.comparingInt(Holding::shard))
+                .toList();
+        if (crowded.isEmpty()) {
+            return share(taker, offers);
+        }
+        List<Integer> cell = cellAround(taker);
         int enough = cell.stream().mapToInt(this::load).max().orElseThrow() + 2;
-        Holding whole = holdings.values().stream()
-                .filter(holding -> isSettled(holding)
-                        && holding.replicas().stream().allMatch(node -> load(node) >= enough)
-                        && zones(holding.replicas()) <= zones(cell))
+        long zones = zones(cell);
+        Holding whole = crowded.stream()
+                .filter(holding -> leastLoad(holding.replicas()) >= enough && zones(holding.replicas()) <= zones)
                 .min(Comparator.<Holding>comparingInt(holding -> -holding.replicas().stream()
                                 .mapToInt(this::load)
                                 .sum())
                         .thenComparingInt(holding -> distance(taker, holding.shard())))
                 .orElse(null);
         if (whole == null) {
-            return share(taker);
+            return share(taker, offers);
         }
         boolean ready = cell.stream().allMatch(this::canReceive);
         if (ready) {
@@ -139,13 +160,21 @@ final class Planner {
         return ready;
     }
 
+    private List<Integer> cellAround(int taker) {
+        List<Integer> cell = new ArrayList<>(List.of(taker));
+        while (cell.size() < Math.min(Cells.COPIES, takers.size())) {
+            cell.add(takers.stream()
+                    .filter(node -> !cell.contains(node))
+                    .min(Comparator.<Integer>comparingLong(node -> inZoneOf(node, cell))
+                            .thenComparingLong(node -> load(node) + NEW_PEER_COST * newPeers(node, cell)))
+                    .orElseThrow());
+        }
+        return cell;
+    }
+
     /** Moves a replica to a node from the fullest that has at least two more, if the zones allow. */
-    private boolean share(int taker) {
-        record Offer(Holding holding, int giver) {}
-        Offer best = takers.stream()
-                .filter(giver -> load(giver) >= load(taker) + 2)
-                .flatMap(giver ->
-                        shardsOf(giver).stream().map(shard -> new Offer(requireNonNull(holdings.get(shard)), giver)))
+    private boolean share(int taker, List<Offer> offers) {
+        Offer best = offers.stream()
                 .filter(offer -> mayGive(offer.holding, offer.giver, taker))
                 .min(Comparator.<Offer>comparingInt(offer -> -load(offer.giver))
                         .thenComparingLong(offer -> newPeers(taker, without(offer.holding.replicas(), offer.giver)))
@@ -227,9 +256,12 @@ final class Planner {
     }
 
     private long inZoneOf(int node, List<Integer> nodes) {
-        return nodes.stream()
-                .filter(other -> zoneOf(other).equals(zoneOf(node)))
-                .count();
+        String zone = zoneOf(node);
+        long count = 0;
+        for (int other : nodes) {
+            count += zoneOf(other).equals(zone) ? 1 : 0;
+        }
+        return count;
     }
 
     private long zones(List<Integer> nodes) {
@@ -253,6 +285,14 @@ final class Planner {
                 .mapToInt(own -> Math.abs(own - shard))
                 .min()
                 .orElse(0);
+    }
+
+    private int leastLoad(List<Integer> nodes) {
+        int least = Integer.MAX_VALUE - 2;
+        for (int node : nodes) {
+            least = Math.min(least, load(node));
+        }
+        return least;
     }
 
     private int load(int node) {

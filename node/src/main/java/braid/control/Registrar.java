@@ -119,7 +119,7 @@ final class Registrar {
             return editor.edit(draft -> found(draft, own.replica().members().voters()));
         }
         if (catalog.shards() == 0) {
-            return catalog.nodes() >= context.config().clusterSize() ? editor.edit(this::place) : completedFuture(null);
+            return catalog.nodes() >= context.config().clusterSize() ? place() : completedFuture(null);
         }
         return surveyor.surveyAll()
                 .thenCompose(census -> IntStream.range(0, catalog.shards()).allMatch(census::isLed)
@@ -135,16 +135,26 @@ final class Registrar {
         }
     }
 
-    private void place(Draft draft) {
-        if (catalog.shards() == 0) {
-            int count = context.config().shards() > 0
-                    ? context.config().shards()
-                    : Math.max(MIN_SHARDS, 2 * catalog.nodes());
-            Cells.place(catalog.members().stream().map(Member::card).toList(), count)
-                    .forEach(draft::put);
-            draft.put(new Charter(
-                    catalog.cluster(), count, false, catalog.charter().epoch()));
-        }
+    private CompletableFuture<Done> place() {
+        List<Card> cards = cards();
+        int count = context.config().shards() > 0 ? context.config().shards() : Math.max(MIN_SHARDS, 2 * cards.size());
+        return context.host()
+                .worker(Planner.WORKER)
+                .submit(() -> Cells.place(cards, count))
+                .thenCompose(holdings -> editor.edit(draft -> {
+                    if (catalog.shards() == 0 && cards.equals(cards())) {
+                        holdings.forEach(draft::put);
+                        draft.put(new Charter(
+                                catalog.cluster(),
+                                count,
+                                false,
+                                catalog.charter().epoch()));
+                    }
+                }));
+    }
+
+    private List<Card> cards() {
+        return catalog.members().stream().map(Member::card).toList();
     }
 
     private void declareFormed(Draft draft) {

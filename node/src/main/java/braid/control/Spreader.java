@@ -9,6 +9,7 @@ import braid.control.ControlProtocol.Poll;
 import braid.control.ControlProtocol.Refresh;
 import braid.host.Loop;
 import braid.link.Futures;
+import braid.link.Link;
 import braid.link.Request;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -149,7 +150,7 @@ final class Spreader {
                 context.loop(),
                 fetch(node, new Poll(catalog.version(), hold, isRoot())),
                 delta -> {
-                    if (!delta.current() || (hold && !parents().contains(node))) {
+                    if (!delta.current() || (hold && hasBetterParentThan(node))) {
                         onBehind.run();
                         return;
                     }
@@ -159,6 +160,16 @@ final class Spreader {
                     poll(node, true, this::findParent, this::findParent);
                 },
                 refusal -> onFailed.run());
+    }
+
+    /** A stand-in is left once the parent answers again, or some nodes would keep three parents' children. */
+    private boolean hasBetterParentThan(int node) {
+        List<Integer> parents = parents();
+        if (!parents.contains(node)) {
+            return true;
+        }
+        Link first = isRoot() || parents.get(0) == node ? null : context.peers().to(parents.get(0));
+        return first != null && first.remote() != null;
     }
 
     private void onNoParent() {

@@ -17,7 +17,9 @@ import braid.peer.NodeContext;
 import braid.protocol.AdminProtocol.DrainNode;
 import braid.protocol.AdminProtocol.RemoveNode;
 import braid.shard.Shards;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import org.slf4j.Logger;
@@ -38,6 +40,8 @@ final class Steward {
     private static final long GATHER_MICROS = 3_000_000;
 
     private static final int REMOVE_RETRY_MILLIS = 250;
+
+    private record Plan(List<Member> members, List<Holding> holdings, List<Holding> changes) {}
 
     private final NodeContext context;
     private final CatalogCopy catalog;
@@ -83,29 +87,51 @@ final class Steward {
             return completedFuture(null);
         }
         plannedVersion = catalog.version();
-        boolean quiet = catalog.holdings().stream().noneMatch(Holding::isMoving)
-                && plan(node -> true, shard -> true).isEmpty();
-        planAgainAt = quiet ? Long.MAX_VALUE : now + BLOCKED_MICROS;
-        if (quiet) {
-            return completedFuture(null);
-        }
-        return surveyor.surveyAll()
-                .thenCompose(census -> editor.edit(draft -> {
-                    for (Holding holding : plan(node -> census.isUp(node) && !census.isDiskFull(node), census::isLed)) {
-                        if (holding.isMoving()) {
-                            LOG.info(
-                                    "Moving shard {} from nodes {} to {}",
-                                    holding.shard(),
-                                    holding.replicas(),
-                                    holding.target());
-                        }
-                        draft.put(holding);
-                    }
-                }));
+        planAgainAt = now + BLOCKED_MICROS;
+        return isQuiet().thenCompose(quiet -> {
+            if (quiet) {
+                planAgainAt = Long.MAX_VALUE;
+                return completedFuture(new Done());
+            }
+            return surveyor.surveyAll()
+                    .thenCompose(census -> plan(node -> census.isUp(node) && !census.isDiskFull(node), census::isLed))
+                    .thenCompose(plan -> editor.edit(draft -> carryOut(draft, plan)));
+        });
     }
 
-    private List<Holding> plan(IntPredicate isFit, IntPredicate isLed) {
-        return new Planner(catalog.members(), catalog.holdings(), isFit, isLed).plan();
+    private CompletableFuture<Boolean> isQuiet() {
+        return catalog.holdings().stream().anyMatch(Holding::isMoving)
+                ? completedFuture(false)
+                : plan(node -> true, shard -> true).thenApply(plan -> plan.changes.isEmpty());
+    }
+
+    /** Plans off the loop. For a thousand nodes that can take seconds, and this node may lead shards as well. */
+    private CompletableFuture<Plan> plan(IntPredicate isFit, IntPredicate isLed) {
+        List<Member> members = List.copyOf(catalog.members());
+        List<Holding> holdings = List.copyOf(catalog.holdings());
+        return context.host()
+                .worker(Planner.WORKER)
+                .submit(() -> new Plan(members, holdings, new Planner(members, holdings, isFit, isLed).plan()));
+    }
+
+    /** Leaves out what the catalog has overtaken since the plan was made. The next round sees to that. */
+    private void carryOut(Draft draft, Plan plan) {
+        if (!plan.members.equals(List.copyOf(catalog.members()))) {
+            return;
+        }
+        Set<Holding> basis = new HashSet<>(plan.holdings);
+        for (Holding holding : plan.changes) {
+            if (basis.contains(catalog.holding(holding.shard()))) {
+                if (holding.isMoving()) {
+                    LOG.info(
+                            "Moving shard {} from nodes {} to {}",
+                            holding.shard(),
+                            holding.replicas(),
+                            holding.target());
+                }
+                draft.put(holding);
+            }
+        }
     }
 
     private void arrive(Draft draft, Arrived arrived) {
