@@ -2,6 +2,7 @@ package braid.cli;
 
 import braid.client.BraidClient;
 import braid.host.real.Address;
+import braid.local.LocalCluster;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.server.Values;
@@ -22,15 +23,8 @@ abstract class ClientCommand extends BraidCommand {
 
     @Override
     public final Integer call() throws IOException {
-        if (Values.addresses(servers()).stream().noneMatch(ClientCommand::mayAnswer)) {
-            throw new BraidException(
-                    ErrorCode.UNAVAILABLE,
-                    "No node is listening at " + servers() + ". Start a cluster with 'braid cluster up', or name a"
-                            + " running node with --server or BRAID_SERVER.",
-                    1000);
-        }
         BraidClient client = BraidClient.builder()
-                .servers(servers())
+                .servers(listening(servers()))
                 .credentials(credentials())
                 .build();
         try {
@@ -42,7 +36,25 @@ abstract class ClientCommand extends BraidCommand {
         }
     }
 
+    /** Returns all the nodes of the local cluster that has a node at this address, or else just the address. */
+    static String withLocalPeers(String servers) {
+        return LocalCluster.runningAt(servers).map(LocalCluster::servers).orElse(servers);
+    }
+
     /** The client would retry a closed port until its timeout, while a person wants to hear of it at once. */
+    private static String listening(String servers) {
+        if (Values.addresses(servers).stream().anyMatch(ClientCommand::mayAnswer)) {
+            return servers;
+        }
+        return LocalCluster.runningAt(servers)
+                .map(LocalCluster::servers)
+                .orElseThrow(() -> new BraidException(
+                        ErrorCode.UNAVAILABLE,
+                        "No node is listening at " + servers + ". Start a cluster with 'braid cluster up', or name a"
+                                + " running node with --server or BRAID_SERVER.",
+                        1000));
+    }
+
     private static boolean mayAnswer(Address server) {
         try (Socket socket = new Socket()) {
             socket.connect(server.resolve(), KNOCK_MILLIS);

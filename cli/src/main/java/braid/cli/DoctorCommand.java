@@ -2,7 +2,6 @@ package braid.cli;
 
 import braid.client.BraidClient;
 import braid.json.FindingView;
-import braid.local.LocalCluster;
 import braid.model.Words;
 import braid.protocol.MonitorProtocol.Diagnose;
 import braid.protocol.MonitorProtocol.Diagnosis;
@@ -23,12 +22,10 @@ final class DoctorCommand extends ClientCommand {
 
     private boolean ok;
 
-    /** A local cluster is asked through all its nodes, since the first may be the one that is down. */
+    /** The first node may be the one that hangs. */
     @Override
     String servers() {
-        return LocalCluster.runningAt(super.servers())
-                .map(LocalCluster::servers)
-                .orElse(super.servers());
+        return withLocalPeers(super.servers());
     }
 
     @Override

@@ -26,16 +26,11 @@ final class StatusCommand extends ClientCommand {
     @Mixin
     ClusterFolder folder = new ClusterFolder();
 
-    /** A local cluster in the folder is asked through all its nodes, since the first may be the one that is down. */
+    /** The first node may be the one that hangs. */
     @Override
     String servers() {
         boolean named = spec.commandLine().getParseResult().hasMatchedOption("--dir");
-        if (givenServers().isEmpty() && named) {
-            return folder.cluster().servers();
-        }
-        boolean local =
-                LocalCluster.isIn(folder.path) && folder.cluster().address(0).equals(super.servers());
-        return local ? folder.cluster().servers() : super.servers();
+        return givenServers().isEmpty() && named ? folder.cluster().servers() : withLocalPeers(super.servers());
     }
 
     @Override

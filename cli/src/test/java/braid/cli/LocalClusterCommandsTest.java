@@ -46,10 +46,10 @@ final class LocalClusterCommandsTest {
         shell.run("put", "orders", "a", "placed").succeeded();
         String cursor = tail("earliest").get(0).get("cursor").asText();
 
-        shell.run("cluster", "kill", 1, "--dir", dir).succeeded();
+        shell.run("cluster", "kill", 0, "--dir", dir).succeeded(); // The one that commands are pointed at.
         assertThat(processes()).isEqualTo(2);
         shell.run("put", "orders", "a", "paid").succeeded();
-        shell.run("cluster", "start", 1, "--dir", dir).succeeded();
+        shell.run("cluster", "start", 0, "--dir", dir).succeeded();
         assertThat(processes()).isEqualTo(3);
 
         shell.run("cluster", "down", "--dir", dir).succeeded();

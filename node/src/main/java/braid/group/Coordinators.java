@@ -146,7 +146,7 @@ final class Coordinators implements Shards.Observer {
         return coordinator
                 .register
                 .edit(group -> {
-                    Edits.checkOwner(group, coordinator.name, caller);
+                    Edits.checkManager(group, coordinator.name, caller);
                     GroupRecord result = shown.apply(group);
                     status.add(statusOf(coordinator, result));
                     return outcome.keep(group, result);

@@ -156,6 +156,16 @@ final class Edits {
         }
     }
 
+    /** Any reader of its feed may work in a group that has no owner, but only an admin may move or drop it. */
+    static void checkManager(@Nullable GroupRecord group, String name, String caller) {
+        checkOwner(group, name, caller);
+        if (group != null && group.owner().isEmpty() && !caller.isEmpty()) {
+            throw new BraidException(
+                    ErrorCode.FORBIDDEN,
+                    "Group '" + name + "' has no owner, so only a token with --admin '*' may move or drop it.");
+        }
+    }
+
     static void checkKind(GroupRecord group, String name, Kind wanted) {
         if (group.kind() != wanted) {
             String keeps = switch (group.kind()) {
