@@ -14,7 +14,7 @@ final class Window {
     private static final int MAX_BATCHES = 16;
 
     /** An answer is slow if it takes this much longer than twice the quickest. */
-    private static final long SLACK_MICROS = 40_000;
+    private static final long SLACK_MICROS = 120_000;
 
     /** The quickest is forgotten this slowly, so that a way that has become longer for good does not keep it small. */
     private static final int MEMORY_ANSWERS = 1024;

@@ -109,14 +109,14 @@ final class Lanes {
     }
 
     /** Records a batch as saved. The caller {@linkplain Receipts#fill fills in} its receipt before the entry is done. */
-    Receipts save(Batch batch, long stamp, int changes) {
+    Receipts save(Batch batch, long stamp, int checksum, int changes) {
         Lane lane = byId.get(batch.lane());
         if (lane == null) {
             forgetIdle(stamp);
             lane = open(batch.lane());
         }
         lane.receipts.dropThrough(batch.acknowledged());
-        lane.receipts.add(batch.number(), stamp, batch.changes().checksum(), changes);
+        lane.receipts.add(batch.number(), stamp, checksum, changes);
         return lane.receipts;
     }
 

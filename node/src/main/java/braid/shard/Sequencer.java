@@ -42,8 +42,10 @@ final class Sequencer {
             Batch batch = batches.get(i);
             unsaved[i] = lanes.answerWithoutSaving(batch);
             if (unsaved[i] == null) {
+                // First, since one straight pass brings the bytes into the cache far sooner than hops between changes.
+                int checksum = batch.changes().checksum();
                 collect(batch.changes().reader());
-                receipts[i] = lanes.save(batch, stamp, count - starts[i]);
+                receipts[i] = lanes.save(batch, stamp, checksum, count - starts[i]);
             }
             starts[i + 1] = count;
         }

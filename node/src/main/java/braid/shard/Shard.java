@@ -33,7 +33,7 @@ public final class Shard implements StateMachine {
     private static final int ENTRY_OVERHEAD_BYTES = 128;
 
     /** Beyond this much that is not applied yet, writers are pushed back. */
-    private static final long BACKLOG_BYTES = 3 << 20;
+    private static final long BACKLOG_BYTES = 4 << 20;
 
     /** The state in a checkpoint. */
     private record Saved(Bytes logs, Lanes.Saved lanes, List<Registers.Register> registers) {}

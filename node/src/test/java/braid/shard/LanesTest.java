@@ -69,11 +69,7 @@ class LanesTest {
             acknowledged = Math.min(number - 1, acknowledged + (random.nextInt(4) == 0 ? random.nextInt(9) : 0));
             long[] sequences = random.longs(1 + random.nextInt(random.nextInt(20) == 0 ? 500 : 3))
                     .toArray();
-            lanes.save(
-                            new Batch(0, 1, 0, number, acknowledged, Bytes.utf8("changes " + number)),
-                            number,
-                            sequences.length)
-                    .fill(number, sequences, 0);
+            save(new Batch(0, 1, 0, number, acknowledged, Bytes.utf8("changes " + number)), number, sequences);
             owed.put(number, sequences);
             for (long repeat = acknowledged + 1; repeat <= number; repeat++) {
                 assertThat(offer(batch(1, 0, repeat), 0).sequences()).isEqualTo(owed.get(repeat));
@@ -99,7 +95,7 @@ class LanesTest {
     @Test
     void aCheckpointStaysSmallAndNothingIsSavedTwiceForIt() {
         for (int lane = 1; lane <= 100; lane++) {
-            lanes.save(batch(lane, 0, 1), lane, 100_000).fill(1, new long[100_000], 0);
+            save(batch(lane, 0, 1), lane, new long[100_000]);
         }
         assertThat(Records.encode(Lanes.Saved.class, lanes.save()).length()).isLessThan(2 << 20);
         assertThat(offer(batch(1, 0, 1), 200).failure().code()).isEqualTo(ErrorCode.WRITER_FORGOTTEN);
@@ -110,9 +106,13 @@ class LanesTest {
     private Ack offer(Batch batch, long stamp) {
         Ack answer = lanes.answerWithoutSaving(batch);
         if (answer == null) {
-            lanes.save(batch, stamp, 1).fill(batch.number(), new long[] {stamp}, 0);
+            save(batch, stamp, new long[] {stamp});
         }
         return answer != null ? answer : lanes.answerWithoutSaving(batch);
+    }
+
+    private void save(Batch batch, long stamp, long[] sequences) {
+        lanes.save(batch, stamp, batch.changes().checksum(), sequences.length).fill(batch.number(), sequences, 0);
     }
 
     private static Batch batch(long lane, long since, long number) {

@@ -9,13 +9,15 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class PermanentLanesTest {
+    private static final int CHECKSUM = Bytes.utf8("a").checksum();
+
     @Test
     void repeatOnAPermanentLaneIsKnownHoweverLongItIdledAmongOthers() {
         Lanes lanes = new Lanes(new Lanes.Saved(Stamps.NONE, List.of()));
-        lanes.save(batch(Batch.permanentLane(3)), 10, 1);
-        lanes.save(batch(0), 11, 1);
+        lanes.save(batch(Batch.permanentLane(3)), 10, CHECKSUM, 1);
+        lanes.save(batch(0), 11, CHECKSUM, 1);
         for (int lane = 1; lane < 300; lane++) {
-            lanes.save(batch(lane), Stamps.ofMillis(7_200_000), 1);
+            lanes.save(batch(lane), Stamps.ofMillis(7_200_000), CHECKSUM, 1);
         }
 
         assertThat(lanes.answerWithoutSaving(batch(0))).as("an ordinary lane").isNull();

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** Keeps files ready for the next segments, on a worker of its own, so that a commit never waits for one. */
 final class Spares {
     private static final int WANTED = 2;
-    private static final int MOST = 6;
+    private static final int MOST = 12;
     private static final long RETRY_MICROS = 250_000;
 
     private final Host host;
