@@ -1,5 +1,7 @@
 package braid.bench.kafka;
 
+import braid.model.BraidException;
+import braid.model.ErrorCode;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import braid.bench.cluster.BraidTarget;
@@ -33,13 +35,15 @@ import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.jspecify.annotations.Nullable;
 
-/** A Braid cluster that stock Kafka clients read, write or both, with the settings that they have against Kafka. */
+/** A Braid cluster that is used through a door. Kafka clients have the settings that they have against Kafka. */
 final class DoorTarget implements Target {
     /** What goes through the Kafka door. The rest uses Braid's own client. */
     enum Use {
         READ,
         WRITE,
-        BOTH
+        BOTH,
+        /** Nothing; each team reads through the HTTP door instead, with one worker. */
+        HTTP
     }
 
     private static final String FEED = "all-tables";
@@ -49,7 +53,7 @@ final class DoorTarget implements Target {
     private final Tuning tuning;
     private final BraidTarget braid;
     private final BraidClient client;
-    private final String servers;
+    private final List<NodeStatus> members;
     private final byte[][] tables;
     private final @Nullable Tap tap;
     private final List<KafkaProducer<byte[], byte[]>> producers = new ArrayList<>();
@@ -60,18 +64,16 @@ final class DoorTarget implements Target {
         this.tuning = tuning;
         braid = new BraidTarget(workload, new BraidTarget.Access(nodes.servers(), "", "", 1, 0, false), nodes);
         client = BraidClient.connect(nodes.servers());
-        servers = client.await(client.admin().status()).nodes().stream()
-                .map(NodeStatus::kafka)
-                .collect(Collectors.joining(","));
+        members = client.await(client.admin().status()).nodes();
         tables = workload.tables().stream()
                 .map(table -> table.name().getBytes(UTF_8))
                 .toArray(byte[][]::new);
-        tap = use == Use.READ ? null : new Tap(client, FEED);
+        tap = use == Use.WRITE || use == Use.BOTH ? new Tap(client, FEED) : null;
     }
 
     @Override
     public String description() {
-        return "Braid's Kafka door (%s), with clients set to producer %s and consumer %s"
+        return use == Use.HTTP ? "Braid's HTTP door" : "Braid's Kafka door (%s), with clients set to producer %s and consumer %s"
                 .formatted(use, tuning.of("producer"), tuning.of("consumer"));
     }
 
@@ -123,6 +125,9 @@ final class DoorTarget implements Target {
         if (use == Use.WRITE) {
             return braid.read(assignment, receiver);
         }
+        if (use == Use.HTTP) {
+            return readOverHttp(assignment, receiver);
+        }
         List<TopicPartition> partitions = IntStream.range(0, workload.streams())
                 .filter(assignment::includes)
                 .mapToObj(partition -> new TopicPartition(FEED, partition))
@@ -152,6 +157,21 @@ final class DoorTarget implements Target {
         braid.close();
     }
 
+    private Reading readOverHttp(Assignment assignment, Receiver receiver) {
+        if (assignment.set().workers() != 1) {
+            throw new BraidException(ErrorCode.INVALID_ARGUMENT, "A team that reads over HTTP must have one worker.");
+        }
+        List<String> names = workload.tables().stream().map(Workload.Table::name).toList();
+        HttpReaderThread worker = new HttpReaderThread(
+                members.get(assignment.team() % members.size()).http(),
+                FEED,
+                assignment,
+                receiver,
+                (table, partition) -> logs().of(names.indexOf(table), partition));
+        worker.start();
+        return worker;
+    }
+
     /** The last three headers are the table, the partition and the sequence number. */
     private void place(ConsumerRecord<?, ?> record, Delivery delivery) {
         Header[] headers = record.headers().toArray();
@@ -173,7 +193,7 @@ final class DoorTarget implements Target {
 
     private Map<String, Object> settings(String part) {
         Map<String, Object> settings = new HashMap<>(tuning.of(part));
-        settings.put("bootstrap.servers", servers);
+        settings.put("bootstrap.servers", members.stream().map(NodeStatus::kafka).collect(Collectors.joining(",")));
         return settings;
     }
 }

@@ -1,5 +1,7 @@
 package braid.bench.kafka;
 
+import java.io.PrintStream;
+import java.io.OutputStream;
 import braid.bench.cluster.LocalNodes;
 import braid.bench.crew.Crew;
 import braid.bench.run.Report;
@@ -44,8 +46,8 @@ public final class KafkaBench implements Callable<Integer> {
 
     @Option(
             names = "--braid-door",
-            paramLabel = "read|write|both",
-            description = "Start Braid instead, and use the same Kafka clients for this part of the work.")
+            paramLabel = "read|write|both|http",
+            description = "Start Braid instead, and use the same Kafka clients for this part of the work, or read over HTTP.")
     DoorTarget.@Nullable Use door;
 
     @Option(names = "--node-java", paramLabel = "OPTION", description = "An option for every Braid node's JVM.")
@@ -69,7 +71,13 @@ public final class KafkaBench implements Callable<Integer> {
     @Override
     public Integer call() throws Exception {
         try {
-            Report report = conduct(run.workload());
+            Workload workload = run.workload();
+            KafkaTarget.validate(workload);
+            if (Rehearsal.isNeededFor(workload)) {
+                System.err.println("Rehearsing, so that the generator's JVM is warm...");
+                Report unused = conduct(Rehearsal.of(workload), new PrintStream(OutputStream.nullOutputStream()));
+            }
+            Report report = conduct(workload, System.err);
             run.save(report);
             System.out.println(report.summary());
             return report.isOk() ? 0 : 1;
@@ -79,20 +87,19 @@ public final class KafkaBench implements Callable<Integer> {
         }
     }
 
-    private Report conduct(Workload workload) throws Exception {
-        KafkaTarget.validate(workload);
+    private Report conduct(Workload workload, PrintStream progress) throws Exception {
         Tuning tuning = new Tuning(goal, fsync, workload.nodes(), overrides);
         if (door != null) {
             var options = new LocalNodes.Options(Files.createTempDirectory(dir, "braid-"), port, Map.of(), nodeOptions);
             try (LocalNodes nodes = new LocalNodes(workload, options);
                     DoorTarget target = new DoorTarget(workload, door, nodes, tuning)) {
-                return Run.conduct(workload, target, Crew.alone(), run.observer(System.err));
+                return Run.conduct(workload, target, Crew.alone(), run.observer(progress));
             }
         }
         try (Brokers brokers = new Brokers(Files.createTempDirectory(dir, "kafka-"), workload.nodes(), port, tuning)) {
             brokers.start();
             try (KafkaTarget target = new KafkaTarget(workload, brokers, tuning)) {
-                return Run.conduct(workload, target, Crew.alone(), run.observer(System.err));
+                return Run.conduct(workload, target, Crew.alone(), run.observer(progress));
             }
         }
     }
