@@ -63,9 +63,17 @@ public final class ShardProtocol implements Vocabulary.Protocol {
     @Tag(64)
     public record Stamped(long stamp) implements Message {}
 
-    /** Asks for the stamp of the last trimmed change of some partitions. */
+    /**
+     * Asks for the stamp of the last trimmed change of some partitions.
+     *
+     * @param lasting asks instead for one after which none of their changes will be trimmed in the next few seconds
+     */
     @Tag(65)
-    public record Earliest(int shard, PartitionSet partitions) implements ToShard<Stamped> {}
+    public record Earliest(int shard, PartitionSet partitions, boolean lasting) implements ToShard<Stamped> {
+        public Earliest(int shard, PartitionSet partitions) {
+            this(shard, partitions, false);
+        }
+    }
 
     /** Asks how many changes some partitions have had up to a stamp, or up to now if that is not closed yet. */
     @Tag(66)

@@ -175,10 +175,6 @@ public final class Shards {
         dispatcher.on(OpenWatch.class, this::openWatch);
         dispatcher.on(Raise.class, this::raise);
         serve(Close.class, (shard, close) -> shard.close(close.stamp()).thenApply(Stamped::new));
-        serve(
-                Earliest.class,
-                (shard, earliest) ->
-                        shard.logs().earliest(earliest.partitions()).thenApply(Stamped::new));
         serve(Closed.class, (shard, closed) -> CompletableFuture.completedFuture(new Stamped(shard.closedStamp())));
         serve(Fence.class, Fences::place);
         serve(

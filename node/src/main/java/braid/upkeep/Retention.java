@@ -1,5 +1,10 @@
 package braid.upkeep;
 
+import braid.shard.ShardProtocol.Earliest;
+import braid.shard.ShardProtocol.Stamped;
+import java.util.concurrent.CompletableFuture;
+import braid.partition.PartitionLogs;
+import braid.model.PartitionSet;
 import braid.config.NodeConfig;
 import braid.history.History;
 import braid.history.Manifest;
@@ -28,6 +33,9 @@ final class Retention {
     private static final int FILES_PER_RETENTION = 8;
 
     private static final long WISH_LIFE_MICROS = 5 * Upkeep.ROUND_MICROS / 2;
+
+    /** Time for a Kafka client that has asked where the history begins to come back and read from there. */
+    private static final long LASTING_MICROS = 5_000_000;
 
     private record Heard(Wish wish, long atMicros) {}
 
@@ -58,7 +66,10 @@ final class Retention {
             Wish wish = wishFor(shard, excess[i], all.size());
             if (shard.replica().isLeader()) {
                 onWish(context.self(), wish);
-            } else if (!wish.isEmpty() && shard.replica().leader() != Replica.NO_LEADER) {
+                continue;
+            }
+            ledgerOf(shard).doomedThrough = 0;
+            if (!wish.isEmpty() && shard.replica().leader() != Replica.NO_LEADER) {
                 context.peers().send(shard.replica().leader(), wish);
             }
         }
@@ -69,6 +80,21 @@ final class Retention {
         if (shard != null && shard.replica().isLeader()) {
             ledgerOf(shard).onWish(shard, node, wish);
         }
+    }
+
+    /** A lasting answer passes over what is about to be trimmed, and delays the trim after that. None waits for ever. */
+    CompletableFuture<Stamped> earliest(Shard shard, Earliest request) {
+        PartitionLogs logs = shard.logs();
+        PartitionSet partitions = request.partitions();
+        long doomed = request.lasting() ? ledgerOf(shard).promise() : 0;
+        return logs.earliest(partitions)
+                .thenCompose(trimmed -> doomed <= trimmed
+                        ? CompletableFuture.completedFuture(trimmed)
+                        : logs.countThrough(partitions, trimmed)
+                                .thenCombine(
+                                        logs.countThrough(partitions, doomed),
+                                        (gone, going) -> gone.equals(going) ? trimmed : doomed))
+                .thenApply(Stamped::new);
     }
 
     private Wish wishFor(Shard shard, long excessThrough, int shardCount) {
@@ -111,6 +137,18 @@ final class Retention {
         private long watchedSinceMicros;
         private boolean proposing;
 
+        /** The last trim that was decided on, which waits for the promises made before that. */
+        private long doomedThrough;
+
+        private long trimAtMicros;
+        private long promisedUntilMicros = Long.MIN_VALUE;
+
+        /** Returns the stamp after which nothing will be trimmed for a while. */
+        long promise() {
+            promisedUntilMicros = context.loop().nowMicros() + LASTING_MICROS;
+            return doomedThrough;
+        }
+
         /** Notes when the open file got its first change. Followers do too, since they may lead next. */
         void watchOpenFile(Shard shard) {
             long openStart = shard.logs().history().latest().openStart();
@@ -126,8 +164,12 @@ final class Retention {
             heard.values().removeIf(each -> now - each.atMicros > WISH_LIFE_MICROS);
             Manifest manifest = shard.logs().history().latest();
             long through = Math.min(manifest.openStart(), Math.max(agreedOldThrough(shard), wish.excessThrough()));
-            if (through > manifest.trimmedThrough()) {
-                propose(shard, new Command.Trim(through));
+            if (doomedThrough <= manifest.trimmedThrough()) {
+                doomedThrough = through > manifest.trimmedThrough() ? through : 0;
+                trimAtMicros = promisedUntilMicros;
+            }
+            if (doomedThrough > 0 && now >= trimAtMicros) {
+                propose(shard, new Command.Trim(doomedThrough));
             } else if (shard.logs().lastStamp() > manifest.openStart()
                     && ((wish.endFile() && wish.openStart() == manifest.openStart())
                             || isOpenFileOld(shard, manifest))) {

@@ -1,5 +1,6 @@
 package braid.upkeep;
 
+import braid.shard.ShardProtocol.Earliest;
 import braid.history.Copies;
 import braid.history.Manifest;
 import braid.model.BraidException;
@@ -39,6 +40,7 @@ public final class Upkeep implements Shards.Fetcher {
             scrub.round();
             retention.round();
         });
+        shards.serve(Earliest.class, retention::earliest);
         context.dispatcher().on(Wish.class, (link, wish) -> retention.onWish(link.node(), wish));
         context.dispatcher()
                 .serve(
