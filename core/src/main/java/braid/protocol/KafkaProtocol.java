@@ -24,6 +24,12 @@ public final class KafkaProtocol implements Vocabulary.Protocol {
     /** The most that the batches of one {@link Produce} may weigh. A shard's registers must hold twice this. */
     public static final int PRODUCE_BYTES = 1536 << 10;
 
+    /**
+     * A forced recovery that may have taken changes from a stream begins a new <em>era</em> of its offsets. An offset
+     * is its era times this, plus the number of changes before it.
+     */
+    public static final long ERA_OFFSETS = 1_000_000_000_000_000L;
+
     /** Returns the shards in each section but the last. Intakes are stored by it, so it must never change. */
     public static int sectionSize(int shards) {
         return Math.min(MAX_SECTION_SHARDS, (shards - 1) / SECTIONS_PER_DISTRICT + 1);
@@ -42,15 +48,18 @@ public final class KafkaProtocol implements Vocabulary.Protocol {
     public record Broker(int node, String address) implements Message {}
 
     public enum Goal {
-        /** The first change from which nothing has been trimmed. */
+        /** The first change from which nothing has been trimmed, or will be in the next few seconds. */
         EARLIEST,
-        /** After every write acknowledged before the request, and before every write sent after the reply. */
+        /**
+         * After every write acknowledged before the request, and before every write sent after the reply. A Kafka
+         * offset may be given, whose era the answer must know if the cluster does.
+         */
         LATEST,
         /** Near the latest and never beyond it. Costs no log entry, and names no stamp. */
         RECENT,
         /** The first change that is kept from the given millisecond on, or {@link Offset#NONE}. */
         TIME,
-        /** The given offset or one shortly before it; {@code CURSOR_EXPIRED} if it was trimmed. */
+        /** After the given number of changes, or shortly before; {@code CURSOR_EXPIRED} if the next was trimmed. */
         OFFSET
     }
 
@@ -58,9 +67,15 @@ public final class KafkaProtocol implements Vocabulary.Protocol {
     @Tag(213)
     public record FindOffset(int feed, int stream, Goal goal, long given) implements Request<Offset> {}
 
-    /** The stream has had {@code offset} changes up to the end of {@code stamp}. */
+    /**
+     * The stream has had {@code changes} changes up to the end of {@code stamp}.
+     *
+     * @param recoveries how many forced recoveries the cluster has had
+     * @param eras for each of those that concerns the stream, how many of its changes were sure to be kept, or {@link
+     *     #NONE} if a later one has been trimmed since
+     */
     @Tag(214)
-    public record Offset(long offset, long stamp) implements Message {
+    public record Offset(long changes, long stamp, int recoveries, List<Long> eras) implements Message {
         public static final long NONE = -1;
     }
 

@@ -1,28 +1,57 @@
 package braid.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import braid.host.real.NettyLoop;
 import braid.host.real.NetworkOptions;
 import braid.host.real.Sockets;
+import braid.json.ChangeLines;
+import braid.json.ChangeWriter;
+import braid.json.Json;
+import braid.json.Receipt;
 import braid.server.Door;
+import braid.wire.Bytes;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.codec.http.HttpServerCodec;
 import java.io.Closeable;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Opens the port. All else waits for the first connection. */
+/** Opens the port. The door's state, and its link to the node, wait for the first connection. */
 public final class HttpDoor implements Door {
     private static final WriteBufferWaterMark WATER_MARKS = new WriteBufferWaterMark(128 << 10, 256 << 10);
 
     @Override
     public String name() {
         return "http";
+    }
+
+    @Override
+    public void rehearse() {
+        EmbeddedChannel channel = new EmbeddedChannel(new HttpServerCodec());
+        channel.writeInbound(Unpooled.copiedBuffer("POST /?a=b HTTP/1.1\r\nContent-Length: 0\r\n\r\n", UTF_8));
+        channel.writeOutbound(Refusals.closing(Exchange.invalid("")));
+        channel.finishAndReleaseAll();
+        try {
+            ChangeLines.readAll(Bytes.utf8("{\"key\": \"a\", \"value\": \"b\"}"), 1);
+            Json.mapper().readTree(Json.write(List.of(new Receipt("", 0, 0, ChangeWriter.time(0)))));
+            new ChangeWriter(OutputStream.nullOutputStream()).generator().close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     @Override

@@ -1,123 +1,172 @@
 package braid.kafka;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import braid.model.BraidException;
+import braid.model.ErrorCode;
 import java.nio.ByteBuffer;
-import java.util.EnumMap;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
 import java.util.function.Function;
-import org.apache.kafka.common.errors.UnsupportedVersionException;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.ApiVersionsResponseData.ApiVersion;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
+import org.apache.kafka.common.message.DeleteGroupsResponseData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
+import org.apache.kafka.common.message.DescribeConfigsResponseData;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
+import org.apache.kafka.common.message.DescribeGroupsResponseData;
 import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.HeartbeatResponseData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
+import org.apache.kafka.common.message.LeaveGroupResponseData;
 import org.apache.kafka.common.message.ListGroupsRequestData;
+import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetDeleteRequestData;
+import org.apache.kafka.common.message.OffsetDeleteResponseData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
+import org.apache.kafka.common.message.SaslAuthenticateResponseData;
 import org.apache.kafka.common.message.SaslHandshakeRequestData;
+import org.apache.kafka.common.message.SaslHandshakeResponseData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
-import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.protocol.Readable;
-import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.protocol.MessageUtil;
+import org.apache.kafka.common.protocol.types.Schema;
 
 /**
  * The requests that the door answers. The versions stop short of topic ids. They reach low because older clients detect
  * features by that: librdkafka compresses only if Produce 0 is listed, though it never sends one.
+ *
+ * <p>The door never touches Kafka's {@code ApiKeys}, which would load some 500 classes for all of Kafka's requests.
  */
 final class Apis {
-    private record Api<Q>(
+    static final short PRODUCE = new ProduceRequestData().apiKey();
+    static final short API_VERSIONS = new ApiVersionsRequestData().apiKey();
+
+    private record Api<Q extends ApiMessage, R extends ApiMessage>(
+            Supplier<Q> request,
+            Supplier<R> reply,
             int lowest,
             int highest,
-            BiFunction<Readable, Short, Q> parser,
-            Function<Call<Q>, CompletableFuture<? extends ApiMessage>> handler) {
-        CompletableFuture<? extends ApiMessage> answer(
-                Broker broker, Connection connection, RequestHeader header, ByteBuffer body) {
-            Q request = parser.apply(new ByteBufferAccessor(body), header.apiVersion());
-            return handler.apply(new Call<>(broker, connection, header, request));
+            int firstFlexible,
+            Function<Call<Q>, CompletableFuture<R>> handler) {
+        CompletableFuture<R> answer(Broker broker, Connection connection, Head head, ByteBuffer body) {
+            Q parsed = request.get();
+            connection.login.admit(parsed);
+            parsed.read(new ByteBufferAccessor(body), head.version());
+            return handler.apply(new Call<>(broker, connection, head, parsed));
         }
     }
 
-    private final Map<ApiKeys, Api<?>> byKey = new EnumMap<>(ApiKeys.class);
+    private final Map<Short, Api<?, ?>> byKey = new TreeMap<>();
 
     Apis(boolean secured) {
         if (secured) {
-            add(ApiKeys.SASL_HANDSHAKE, 0, 1, SaslHandshakeRequestData::new, Login::handshake);
-            add(ApiKeys.SASL_AUTHENTICATE, 0, 2, SaslAuthenticateRequestData::new, Login::authenticate);
+            add(SaslHandshakeRequestData::new, SaslHandshakeResponseData::new, 0, 1, Login::handshake);
+            add(SaslAuthenticateRequestData::new, SaslAuthenticateResponseData::new, 0, 2, Login::authenticate);
         }
-        add(ApiKeys.API_VERSIONS, 0, 3, ApiVersionsRequestData::new, call -> completedFuture(versions()));
-        add(ApiKeys.METADATA, 0, 9, MetadataRequestData::new, Topics::metadata);
-        add(ApiKeys.LIST_OFFSETS, 1, 6, ListOffsetsRequestData::new, Topics::listOffsets);
-        add(ApiKeys.FETCH, 4, 12, FetchRequestData::new, Fetch::start);
-        add(ApiKeys.PRODUCE, 0, 9, ProduceRequestData::new, Production::start);
-        add(ApiKeys.INIT_PRODUCER_ID, 0, 4, InitProducerIdRequestData::new, Production::newProducer);
-        add(ApiKeys.FIND_COORDINATOR, 0, 3, FindCoordinatorRequestData::new, Membership::findCoordinator);
-        add(ApiKeys.JOIN_GROUP, 0, 7, JoinGroupRequestData::new, Membership::join);
-        add(ApiKeys.SYNC_GROUP, 0, 5, SyncGroupRequestData::new, Membership::sync);
-        add(ApiKeys.HEARTBEAT, 0, 4, HeartbeatRequestData::new, Membership::heartbeat);
-        add(ApiKeys.LEAVE_GROUP, 0, 4, LeaveGroupRequestData::new, Membership::leave);
-        add(ApiKeys.OFFSET_COMMIT, 2, 8, OffsetCommitRequestData::new, Commits::commit);
-        add(ApiKeys.OFFSET_FETCH, 1, 7, OffsetFetchRequestData::new, Commits::fetch);
-        add(ApiKeys.OFFSET_DELETE, 0, 0, OffsetDeleteRequestData::new, Commits::delete);
-        add(ApiKeys.LIST_GROUPS, 0, 4, ListGroupsRequestData::new, GroupAdmin::list);
-        add(ApiKeys.DESCRIBE_GROUPS, 0, 5, DescribeGroupsRequestData::new, GroupAdmin::describe);
-        add(ApiKeys.DELETE_GROUPS, 0, 2, DeleteGroupsRequestData::new, GroupAdmin::delete);
-        add(ApiKeys.CREATE_TOPICS, 2, 5, CreateTopicsRequestData::new, TopicAdmin::create);
-        add(ApiKeys.DESCRIBE_CONFIGS, 1, 4, DescribeConfigsRequestData::new, TopicAdmin::describeConfigs);
+        add(ApiVersionsRequestData::new, ApiVersionsResponseData::new, 0, 3, call -> completedFuture(versions()));
+        add(MetadataRequestData::new, MetadataResponseData::new, 0, 9, Topics::metadata);
+        add(ListOffsetsRequestData::new, ListOffsetsResponseData::new, 1, 6, Seeks::listOffsets);
+        add(FetchRequestData::new, FetchResponseData::new, 4, 12, Fetch::start);
+        add(ProduceRequestData::new, ProduceResponseData::new, 0, 9, Production::start);
+        add(InitProducerIdRequestData::new, InitProducerIdResponseData::new, 0, 4, Production::newProducer);
+        add(FindCoordinatorRequestData::new, FindCoordinatorResponseData::new, 0, 3, Membership::findCoordinator);
+        add(JoinGroupRequestData::new, JoinGroupResponseData::new, 0, 7, Membership::join);
+        add(SyncGroupRequestData::new, SyncGroupResponseData::new, 0, 5, Membership::sync);
+        add(HeartbeatRequestData::new, HeartbeatResponseData::new, 0, 4, Membership::heartbeat);
+        add(LeaveGroupRequestData::new, LeaveGroupResponseData::new, 0, 4, Membership::leave);
+        add(OffsetCommitRequestData::new, OffsetCommitResponseData::new, 2, 8, Commits::commit);
+        add(OffsetFetchRequestData::new, OffsetFetchResponseData::new, 1, 7, Commits::fetch);
+        add(OffsetDeleteRequestData::new, OffsetDeleteResponseData::new, 0, 0, Commits::delete);
+        add(ListGroupsRequestData::new, ListGroupsResponseData::new, 0, 4, GroupAdmin::list);
+        add(DescribeGroupsRequestData::new, DescribeGroupsResponseData::new, 0, 5, GroupAdmin::describe);
+        add(DeleteGroupsRequestData::new, DeleteGroupsResponseData::new, 0, 2, GroupAdmin::delete);
+        add(CreateTopicsRequestData::new, CreateTopicsResponseData::new, 2, 5, TopicAdmin::create);
+        add(DescribeConfigsRequestData::new, DescribeConfigsResponseData::new, 1, 4, TopicAdmin::describeConfigs);
     }
 
-    boolean knows(RequestHeader header) {
-        Api<?> api = byKey.get(header.apiKey());
-        return api != null && header.apiVersion() >= api.lowest && header.apiVersion() <= api.highest;
+    /** Reads a request's header, or throws if the connection cannot go on. */
+    Head readHead(ByteBuffer frame) {
+        short key = frame.getShort(0);
+        short version = frame.getShort(Short.BYTES);
+        Api<?, ?> api = byKey.get(key);
+        boolean known = api != null && version >= api.lowest && version <= api.highest;
+        if (api == null || (!known && key != API_VERSIONS)) {
+            throw new BraidException(
+                    ErrorCode.UNSUPPORTED_VERSION,
+                    "Braid does not answer version " + version + " of the request with API key " + key + ".");
+        }
+        return Head.read(frame, known, known && version >= api.firstFlexible);
     }
 
-    /** Answers a request, or throws if the connection cannot go on. */
-    CompletableFuture<? extends ApiMessage> answer(
-            Broker broker, Connection connection, RequestHeader header, ByteBuffer body) {
-        connection.login.admit(header.apiKey());
-        Api<?> api = byKey.get(header.apiKey());
-        if (api != null && knows(header)) {
-            return api.answer(broker, connection, header, body);
-        }
-        if (header.apiKey() == ApiKeys.API_VERSIONS) {
-            return completedFuture(versions().setErrorCode(Errors.UNSUPPORTED_VERSION.code()));
-        }
-        throw new UnsupportedVersionException(
-                "Braid does not answer version " + header.apiVersion() + " of " + header.apiKey());
+    CompletableFuture<? extends ApiMessage> answer(Broker broker, Connection connection, Head head, ByteBuffer body) {
+        return head.isKnown()
+                ? requireNonNull(byKey.get(head.key())).answer(broker, connection, head, body)
+                : completedFuture(versions().setErrorCode(Errors.UNSUPPORTED_VERSION.code()));
     }
 
-    private <Q> void add(
-            ApiKeys key,
+    /** Encodes an empty reply of each kind, which loads its classes. */
+    void rehearse() {
+        byKey.values().forEach(api -> MessageUtil.toByteBufferAccessor(api.reply.get(), (short) api.highest));
+    }
+
+    private <Q extends ApiMessage, R extends ApiMessage> void add(
+            Supplier<Q> request,
+            Supplier<R> reply,
             int lowest,
             int highest,
-            BiFunction<Readable, Short, Q> parser,
-            Function<Call<Q>, CompletableFuture<? extends ApiMessage>> handler) {
-        byKey.put(key, new Api<>(lowest, highest, parser, handler));
+            Function<Call<Q>, CompletableFuture<R>> handler) {
+        Q sample = request.get();
+        byKey.put(sample.apiKey(), new Api<>(request, reply, lowest, highest, firstFlexible(sample), handler));
+    }
+
+    /** Returns the first version that has tagged fields, and with them another form of header. */
+    private static int firstFlexible(ApiMessage sample) {
+        try {
+            Schema[] schemas = (Schema[]) sample.getClass().getField("SCHEMAS").get(null);
+            return IntStream.range(0, schemas.length)
+                    .filter(version -> schemas[version] != null && schemas[version].get("_tagged_fields") != null)
+                    .findFirst()
+                    .orElse(Integer.MAX_VALUE);
+        } catch (ReflectiveOperationException e) {
+            throw new IllegalStateException(e);
+        }
     }
 
     private ApiVersionsResponseData versions() {
         ApiVersionsResponseData versions = new ApiVersionsResponseData();
         byKey.forEach((key, api) -> versions.apiKeys()
                 .add(new ApiVersion()
-                        .setApiKey(key.id)
+                        .setApiKey(key)
                         .setMinVersion((short) api.lowest)
                         .setMaxVersion((short) api.highest)));
         return versions;

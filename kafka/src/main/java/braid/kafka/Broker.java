@@ -20,9 +20,10 @@ final class Broker {
     private static final long SWEEP_MICROS = 500_000;
 
     /** Longer than a failover, and shorter than a Kafka client waits for an answer. */
-    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(8);
+    static final Duration CALL_TIMEOUT = Duration.ofSeconds(8);
 
     final Loop loop;
+    final long startedAt;
     final Apis apis;
     final Decoder decoder = new Decoder();
     final Complaints complaints;
@@ -40,6 +41,7 @@ final class Broker {
         boolean secured = context.protection().isOn();
         this.apis = new Apis(secured);
         this.loop = loop;
+        this.startedAt = loop.nowMicros();
         this.complaints = new Complaints(loop);
         this.directory = new Directory(loop, own, context.nodeId());
         this.cache = new Cache(loop, own, context.nodeAddress());

@@ -5,13 +5,13 @@ import braid.client.ReadOptions;
 import braid.client.Reader;
 import braid.client.Start;
 import braid.host.Loop;
+import braid.kafka.Claims.Claim;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.protocol.KafkaProtocol.FindOffset;
 import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.KafkaProtocol.Offset;
-import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -23,18 +23,23 @@ import java.util.function.Predicate;
 /**
  * The record batches that all consumers of this door share. Memory stays bounded however many are slow: the leading
  * windows divide one budget, and those that trail are small, limited in number, and take turns.
+ *
+ * <p>Reading history costs far more than sending it. So once few windows are left the cache is <em>crowded</em>, and
+ * consumers that are behind travel together: see {@link Partition} and {@link Window}.
  */
 final class Cache {
-    /** Outside the heap, whose limit is also the JVM's for that. It is taken only as far as consumers lag. */
-    private static final long BYTES = Math.min(1 << 30, Runtime.getRuntime().maxMemory() / 4);
+    /** Outside the heap. It is taken only as far as consumers lag. */
+    private static final long BYTES = 128 << 20;
 
-    private static final long LEADING_BYTES = BYTES / 4 * 3;
+    private static final long TRAILING_BYTES = 1 << 20;
     private static final int MAX_TRAILING = 48;
+    private static final int CROWD = MAX_TRAILING * 3 / 4;
     private static final long TURN_MICROS = 2_000_000;
     private static final long UNUSED_MICROS = 1_000_000;
-    private static final int READER_BYTES = 1 << 20;
+    private static final int READER_BYTES = 512 << 10;
 
-    private record Key(int feed, int stream) {}
+    /** After a forced recovery, nothing that was read before it is given to a new claim. */
+    private record Key(int feed, int stream, int recoveries) {}
 
     final Loop loop;
     final Encoder encoder = new Encoder();
@@ -52,26 +57,33 @@ final class Cache {
         this.nodeAddress = nodeAddress;
     }
 
-    Partition partition(Feed feed, int stream) {
-        return partitions.computeIfAbsent(new Key(feed.id(), stream), key -> new Partition(this, feed, stream));
+    Partition partition(Claim claim) {
+        Key key = new Key(claim.feed().id(), claim.stream(), claim.numbering().recoveries());
+        Partition partition = partitions.computeIfAbsent(key, absent -> new Partition(this, claim));
+        partition.onEnd(claim.end());
+        return partition;
     }
 
     /** The pages of many streams arrive together. Waiting for the end of the turn makes them one reply. */
-    void wakeSoon(Collection<Fetch> fetches) {
-        if (due.isEmpty() && !fetches.isEmpty()) {
+    void wakeSoon(Fetch fetch) {
+        if (due.isEmpty()) {
             loop.execute(() -> {
                 List<Fetch> woken = List.copyOf(due);
                 due.clear();
                 woken.forEach(Fetch::attempt);
             });
         }
-        due.addAll(fetches);
+        due.add(fetch);
     }
 
     long budgetOf(Partition partition, Window window) {
         return window == partition.leading()
-                ? LEADING_BYTES / Math.max(1, partitions.size())
-                : (BYTES - LEADING_BYTES) / MAX_TRAILING;
+                ? (BYTES - trailing * TRAILING_BYTES) / Math.max(1, partitions.size())
+                : TRAILING_BYTES;
+    }
+
+    boolean isCrowded() {
+        return trailing >= CROWD;
     }
 
     boolean hasRoomToTrail() {
@@ -79,10 +91,8 @@ final class Cache {
         return trailing < MAX_TRAILING;
     }
 
-    void onWindowsChanged() {
-        trailing = partitions.values().stream()
-                .mapToInt(partition -> partition.trailing().size())
-                .sum();
+    void onTrailing(int more) {
+        trailing += more;
     }
 
     void sweep() {
@@ -90,24 +100,24 @@ final class Cache {
         partitions.values().removeIf(partition -> !partition.sweep());
     }
 
-    CompletableFuture<Offset> seek(Partition partition, long offset) {
-        return client.call(new FindOffset(partition.feed.id(), partition.stream, Goal.OFFSET, offset));
-    }
-
-    CompletableFuture<Offset> recentEnd(Partition partition) {
-        return client.call(new FindOffset(partition.feed.id(), partition.stream, Goal.RECENT, 0));
+    CompletableFuture<Offset> find(Partition partition, Goal goal, long given) {
+        return client.call(new FindOffset(partition.feed.id(), partition.stream, goal, given))
+                .thenApply(found -> {
+                    partition.requireRecoveries(found.recoveries());
+                    return found;
+                });
     }
 
     /** Reads through this node, which sends the pages of all streams in one write a tick. */
-    CompletableFuture<Reader> openReader(Partition partition, long afterStamp) {
-        ReadOptions options = ReadOptions.feed(partition.feed.name())
-                .streams(partition.stream)
+    CompletableFuture<Reader> openReader(Feed feed, int stream, long afterStamp) {
+        ReadOptions options = ReadOptions.feed(feed.name())
+                .streams(stream)
                 .firstLayout()
                 .from(Start.afterStamp(afterStamp))
                 .via(nodeAddress)
                 .bufferBytes(READER_BYTES);
         return client.openReader(options).thenApply(reader -> {
-            if (reader.feed().identity() != partition.feed.identity()) {
+            if (reader.feed().identity() != feed.identity()) {
                 reader.close();
                 throw new BraidException(ErrorCode.CURSOR_FOREIGN, "The feed was dropped, and another has its name.");
             }

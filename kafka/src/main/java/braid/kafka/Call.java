@@ -1,19 +1,40 @@
 package braid.kafka;
 
-import org.apache.kafka.common.requests.RequestHeader;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.model.Limits;
+import java.util.Collection;
+import java.util.function.Function;
 
 /** One request, and where it came from. */
-record Call<Q>(Broker broker, Connection connection, RequestHeader header, Q request) {
+record Call<Q>(Broker broker, Connection connection, Head head, Q request) {
+    /** Twice the partitions of the largest topic. */
+    private static final int MAX_PARTITIONS = 2 * Limits.STREAMS;
+
+    /** Ends the connection if the request names too many partitions, since each may cost a call to the cluster. */
+    <T> void requireFew(Collection<T> topics, Function<T, Collection<?>> partitions) {
+        long named = 0;
+        for (T topic : topics) {
+            named += Math.max(1, partitions.apply(topic).size());
+        }
+        if (named > MAX_PARTITIONS) {
+            throw new BraidException(
+                    ErrorCode.TOO_LARGE,
+                    "A request may name %d partitions or topics, not %d. Divide them among more clients."
+                            .formatted(MAX_PARTITIONS, named));
+        }
+    }
+
     Caller caller() {
         return connection.login.caller();
     }
 
     short version() {
-        return header.apiVersion();
+        return head.version();
     }
 
     /** Logs the reason for a refusal that the client will see only as a number. */
     void complain(String what) {
-        broker.complaints.log(connection, "(" + header.clientId() + ") " + what);
+        broker.complaints.log(connection, "(" + head.clientId() + ") " + what);
     }
 }

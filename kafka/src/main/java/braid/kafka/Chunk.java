@@ -2,24 +2,14 @@ package braid.kafka;
 
 import io.netty.buffer.ByteBuf;
 
-/** One encoded record batch. */
-final class Chunk {
-    /** The offset after its last record. */
-    final long end;
-
-    /** How much its window had encoded before it. */
-    final long bytesBefore;
-
-    final ByteBuf bytes;
-    long usedAt;
-
-    Chunk(long end, long bytesBefore, ByteBuf bytes, long now) {
-        this.end = end;
-        this.bytesBefore = bytesBefore;
-        this.bytes = bytes;
-        this.usedAt = now;
-    }
-
+/**
+ * One encoded record batch.
+ *
+ * @param end the position after its last record
+ * @param bytesBefore how much its window had encoded before it
+ * @param savedMillis about when its last change was saved
+ */
+record Chunk(long end, long bytesBefore, ByteBuf bytes, long savedMillis, long encodedAtMicros) {
     int size() {
         return bytes.readableBytes();
     }

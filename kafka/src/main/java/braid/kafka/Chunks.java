@@ -31,6 +31,11 @@ final class Chunks implements BaseRecords {
         return cutShort;
     }
 
+    /** Returns the position after the last chunk. */
+    long endOr(long ifEmpty) {
+        return chunks.isEmpty() ? ifEmpty : chunks.get(chunks.size() - 1).end();
+    }
+
     void forEach(Consumer<Chunk> action) {
         chunks.forEach(action);
     }

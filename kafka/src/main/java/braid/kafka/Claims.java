@@ -14,8 +14,8 @@ import org.apache.kafka.common.TopicPartition;
  * end. So a door that is behind never reports an end below one that the client could have seen elsewhere.
  */
 final class Claims {
-    /** A feed, and an offset up to which its partition is known to exist. */
-    record Claim(Feed feed, long end) {}
+    /** A feed, and a position up to which its partition is known to exist. */
+    record Claim(Feed feed, int stream, Numbering numbering, long end) {}
 
     private final Map<TopicPartition, CompletableFuture<Claim>> byPartition = new HashMap<>();
     private final Map<TopicPartition, Long> identities = new HashMap<>();
@@ -27,8 +27,11 @@ final class Claims {
             claim = call.caller()
                     .topic(name.topic(), name.partition())
                     .thenCompose(feed -> confirm(call, requireSame(feed, name, offset), name, offset));
-        } else if (claim.isDone() && !claim.isCompletedExceptionally() && isBeyond(call, claim.join(), name, offset)) {
-            claim = confirm(call, claim.join().feed, name, offset);
+        } else if (claim.isDone()) {
+            claim = claim.thenCompose(
+                    known -> call.broker().cache.partition(known).has(offset)
+                            ? CompletableFuture.completedFuture(known)
+                            : confirm(call, known.feed, name, offset));
         }
         byPartition.put(name, claim);
         return claim;
@@ -48,25 +51,17 @@ final class Claims {
         return feed;
     }
 
-    private static boolean isBeyond(Call<?> call, Claim claim, TopicPartition name, long offset) {
-        return offset > claim.end
-                && offset
-                        > call.broker()
-                                .cache
-                                .partition(claim.feed, name.partition())
-                                .highWatermark();
-    }
-
     private static CompletableFuture<Claim> confirm(Call<?> call, Feed feed, TopicPartition name, long offset) {
-        return call.caller().offset(feed, name.partition(), Goal.LATEST, 0).thenApply(end -> {
-            if (offset > end.offset()) {
+        return call.caller().offset(feed, name.partition(), Goal.LATEST, offset).thenApply(end -> {
+            Numbering numbering = Numbering.of(end);
+            if (numbering.positionOf(offset) > end.changes()) {
                 // Waiting for it to come into being would skip whatever comes before.
                 throw new BraidException(
                         ErrorCode.CURSOR_FOREIGN,
                         "Offset %d is beyond the end, %d. It may be from another cluster, or a feed that was dropped."
-                                .formatted(offset, end.offset()));
+                                .formatted(offset, numbering.offsetAt(end.changes())));
             }
-            return new Claim(feed, end.offset());
+            return new Claim(feed, name.partition(), numbering, end.changes());
         });
     }
 }

@@ -38,6 +38,7 @@ final class Commits {
     private Commits() {}
 
     static CompletableFuture<OffsetCommitResponseData> commit(Call<OffsetCommitRequestData> call) {
+        call.requireFew(call.request().topics(), topic -> topic.partitions());
         OffsetCommitResponseData reply = new OffsetCommitResponseData();
         List<OffsetCommitResponsePartition> answers = new ArrayList<>();
         List<CompletableFuture<Optional<KafkaOffset>>> offsets = new ArrayList<>();
@@ -64,6 +65,8 @@ final class Commits {
 
     /** Reads the record itself, since a door's memory may be out of date without its knowing. */
     static CompletableFuture<OffsetFetchResponseData> fetch(Call<OffsetFetchRequestData> call) {
+        call.requireFew(
+                Objects.requireNonNullElse(call.request().topics(), List.of()), topic -> topic.partitionIndexes());
         return Refusals.orElse(
                 call.caller()
                         .client

@@ -11,9 +11,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
-import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
-import org.apache.kafka.common.requests.RequestHeader;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,15 +28,15 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     private static final int REQUEST_OVERHEAD_BYTES = 8 << 10;
 
     private static final class Exchange {
-        final RequestHeader header;
+        final Head head;
         final int weight;
         boolean wantsReply = true;
 
         @Nullable
         ApiMessage reply;
 
-        Exchange(RequestHeader header, int weight) {
-            this.header = header;
+        Exchange(Head head, int weight) {
+            this.head = head;
             this.weight = weight;
         }
     }
@@ -153,16 +151,15 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
     /** Only writes overlap. A fetch's reply borrows from the cache, so it must not wait behind another. */
     private boolean mayStart(ByteBuffer frame) {
-        boolean overlaps =
-                exclusive == null && frame.remaining() >= Short.BYTES && frame.getShort(0) == ApiKeys.PRODUCE.id;
+        boolean overlaps = exclusive == null && frame.remaining() >= Short.BYTES && frame.getShort(0) == Apis.PRODUCE;
         return (started.isEmpty() || overlaps) && (channel.isWritable() || !isOpen());
     }
 
     private void start(ByteBuffer frame) {
-        Exchange exchange = new Exchange(RequestHeader.parse(frame), frame.capacity() + REQUEST_OVERHEAD_BYTES);
+        Exchange exchange = new Exchange(broker.apis.readHead(frame), frame.capacity() + REQUEST_OVERHEAD_BYTES);
         started.add(exchange);
         exclusive = exchange;
-        CompletableFuture<? extends ApiMessage> answer = broker.apis.answer(broker, this, exchange.header, frame);
+        CompletableFuture<? extends ApiMessage> answer = broker.apis.answer(broker, this, exchange.head, frame);
         var unused = answer.whenComplete((reply, failure) -> {
             if (failure != null) {
                 drop(Futures.cause(failure).toString());
@@ -180,9 +177,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
             started.remove();
             backlogBytes -= next.weight;
             if (next.wantsReply && isOpen()) {
-                // A client that does not know which versions it may use can read only version 0.
-                short version = broker.apis.knows(next.header) ? next.header.apiVersion() : 0;
-                ReplyWriter.write(channel, next.header, version, next.reply);
+                ReplyWriter.write(channel, next.head, next.reply);
                 written = true;
             }
         }

@@ -59,6 +59,10 @@ final class Encoder {
         batch.writeRaw(record.view());
     }
 
+    int size() {
+        return batch.size();
+    }
+
     /** Returns the batch outside the heap, from where each consumer's copy goes straight to its socket. */
     ByteBuf finish() {
         byte[] bytes = batch.view().array();

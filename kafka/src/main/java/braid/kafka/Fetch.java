@@ -24,6 +24,8 @@ final class Fetch {
     private static final int MAX_REPLY_BYTES = 8 << 20;
     private static final int MAX_WAIT_MILLIS = 30_000;
 
+    private static final int PATIENT_BYTES = 64 << 10;
+
     /** Too early to say where a partition ends. Clients ignore it. */
     private static final long UNKNOWN_END = -1;
 
@@ -31,6 +33,9 @@ final class Fetch {
         final TopicPartition name;
         final FetchPartition asked;
         final PartitionData answer;
+
+        Chunks chunks = new Chunks();
+        long position;
 
         @Nullable
         Partition partition;
@@ -51,11 +56,15 @@ final class Fetch {
     private final CompletableFuture<FetchResponseData> done = new CompletableFuture<>();
     private Loop.@Nullable Timer timer;
 
+    /** Until this much more has come, another attempt is in vain. */
+    private long lackingBytes;
+
     private Fetch(Call<FetchRequestData> call) {
         this.call = call;
     }
 
     static CompletableFuture<FetchResponseData> start(Call<FetchRequestData> call) {
+        call.requireFew(call.request().topics(), FetchTopic::partitions);
         Fetch fetch = new Fetch(call);
         for (FetchTopic topic : call.request().topics()) {
             FetchableTopicResponse answers = new FetchableTopicResponse().setTopic(topic.topic());
@@ -77,13 +86,28 @@ final class Fetch {
         }
     }
 
+    /** Returns whether the consumer asks for so much that it must want batches more than haste. */
+    boolean isPatient() {
+        return call.request().minBytes() >= PATIENT_BYTES;
+    }
+
+    void onMore(long bytes) {
+        lackingBytes -= bytes;
+        if (lackingBytes <= 0) {
+            wakeIfParked();
+        }
+    }
+
     private PartitionData add(TopicPartition name, FetchPartition asked) {
         Item item = new Item(name, asked);
         items.add(item);
         Futures.whenDone(
                 call.broker().loop,
-                call.connection().claims.of(call, name, asked.fetchOffset()),
-                claim -> onClaimed(item, claim),
+                call.connection()
+                        .claims
+                        .of(call, name, asked.fetchOffset())
+                        .thenAccept(claim -> onClaimed(item, claim)),
+                claimed -> wakeIfParked(),
                 refusal -> {
                     item.refusal = refusal;
                     wakeIfParked();
@@ -95,27 +119,44 @@ final class Fetch {
         if (done.isDone()) {
             return;
         }
-        Partition partition = call.broker().cache.partition(claim.feed(), item.name.partition());
-        partition.onEnd(claim.end());
+        Partition partition = call.broker().cache.partition(claim);
         // A claim that an earlier fetch asked for may not reach this one's offset. The next fetch will ask again.
-        if (item.asked.fetchOffset() <= partition.highWatermark()) {
+        if (partition.has(item.asked.fetchOffset())) {
+            item.position = partition.numbering.positionOf(item.asked.fetchOffset());
             item.partition = partition;
-            partition.waiting.add(this);
-            wakeIfParked();
+            partition.onAsked(this);
+            if (!isPatient()) {
+                partition.pullDeferred();
+            }
         }
     }
 
+    /**
+     * Patient fetches with the same wait end on a common tick. Threads then wake once for them all, and each partition
+     * has one new batch, which is copied to every socket while it is in the processor's cache.
+     */
     private void park() {
-        long waitMillis = Math.max(0, Math.min(call.request().maxWaitMs(), MAX_WAIT_MILLIS));
-        timer = call.broker().loop.schedule(waitMillis * 1000, () -> {
-            gather();
-            finish();
-        });
+        Loop loop = call.broker().loop;
+        long waitMicros = 1000L * Math.max(0, Math.min(call.request().maxWaitMs(), MAX_WAIT_MILLIS));
+        if (isPatient() && waitMicros > 0) {
+            waitMicros -= (loop.nowMicros() - call.broker().startedAt) % waitMicros;
+        }
+        timer = loop.schedule(waitMicros, this::onTimeUp);
+    }
+
+    private void onTimeUp() {
+        for (Item item : items) {
+            if (item.partition != null) {
+                item.partition.pullDeferred();
+            }
+        }
+        gather();
+        finish();
     }
 
     private void wakeIfParked() {
         if (timer != null) {
-            call.broker().cache.wakeSoon(List.of(this));
+            call.broker().cache.wakeSoon(this);
         }
     }
 
@@ -123,24 +164,28 @@ final class Fetch {
     private boolean gather() {
         int maxBytes = Math.min(call.request().maxBytes(), MAX_REPLY_BYTES);
         int bytes = 0;
+        int leastRoom = maxBytes;
         boolean pressing = false;
         for (Item item : items) {
-            Chunks chunks = new Chunks();
+            item.chunks = new Chunks();
+            int room = Math.min(item.asked.partitionMaxBytes(), maxBytes - bytes);
             long end = UNKNOWN_END;
             if (item.partition != null && item.refusal == null) {
-                end = item.partition.highWatermark();
+                end = item.partition.numbering.offsetAt(item.partition.end());
                 try {
-                    int room = Math.min(item.asked.partitionMaxBytes(), maxBytes - bytes);
-                    item.partition.read(item.asked.fetchOffset(), chunks, room, bytes == 0);
+                    item.partition.read(item.position, item.chunks, room, bytes == 0);
                 } catch (BraidException refusal) {
                     item.refusal = refusal;
                 }
             }
-            item.answer.setRecords(chunks).setHighWatermark(end).setLastStableOffset(end);
-            bytes += chunks.sizeInBytes();
-            pressing |= item.refusal != null || chunks.isCutShort();
+            item.answer.setRecords(item.chunks).setHighWatermark(end).setLastStableOffset(end);
+            bytes += item.chunks.sizeInBytes();
+            leastRoom = Math.min(leastRoom, room - item.chunks.sizeInBytes());
+            pressing |= item.refusal != null || item.chunks.isCutShort();
         }
-        return pressing || bytes >= Math.max(1, call.request().minBytes());
+        int minBytes = Math.max(1, call.request().minBytes());
+        lackingBytes = Math.min(minBytes - bytes, leastRoom);
+        return pressing || bytes >= minBytes;
     }
 
     private void finish() {
@@ -149,7 +194,7 @@ final class Fetch {
         }
         for (Item item : items) {
             if (item.partition != null) {
-                item.partition.waiting.remove(this);
+                item.partition.onAnswered(this, call.connection(), item.chunks.endOr(item.position));
             }
             if (item.refusal != null) {
                 call.connection().claims.forget(item.name);

@@ -3,6 +3,8 @@ package braid.kafka;
 import braid.host.real.NettyLoop;
 import braid.host.real.NetworkOptions;
 import braid.host.real.Sockets;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
 import braid.server.Door;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelFactory;
@@ -18,19 +20,30 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.Closeable;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.jspecify.annotations.Nullable;
 
-/** Listens for Kafka clients. Until the first one comes, it costs a sleeping thread and loads nothing of Kafka's. */
+/** Listens for Kafka clients. Until the first one comes, it costs a sleeping thread. */
 public final class KafkaDoor implements Door {
     /** Copying each batch to every consumer's socket is most of the work, and more than one thread can do. */
-    private static final int SOCKET_THREADS =
-            Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 4));
+    private static final int SOCKET_THREADS = Math.min(4, Runtime.getRuntime().availableProcessors());
 
     private static final WriteBufferWaterMark UNSENT_BYTES = new WriteBufferWaterMark(1 << 20, 2 << 20);
 
     @Override
     public String name() {
         return "kafka";
+    }
+
+    @Override
+    public void rehearse() {
+        new Apis(false).rehearse();
+        Errors unused = Refusals.ofReading(new BraidException(ErrorCode.UNAVAILABLE, ""));
+        SimpleRecord record = new SimpleRecord(new byte[1], new byte[1]);
+        new Decoder().decode(MemoryRecords.withRecords(Compression.NONE, record));
     }
 
     @Override

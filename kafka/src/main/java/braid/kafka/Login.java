@@ -14,11 +14,12 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
 import org.apache.kafka.common.message.SaslAuthenticateResponseData;
 import org.apache.kafka.common.message.SaslHandshakeRequestData;
 import org.apache.kafka.common.message.SaslHandshakeResponseData;
-import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -84,12 +85,12 @@ final class Login {
     }
 
     /** Throws unless the connection may send such a request now. */
-    void admit(ApiKeys api) {
-        boolean logsIn = api == ApiKeys.SASL_HANDSHAKE || api == ApiKeys.SASL_AUTHENTICATE;
+    void admit(ApiMessage request) {
+        boolean logsIn = request instanceof SaslHandshakeRequestData || request instanceof SaslAuthenticateRequestData;
         if (logsIn && visit != null) {
             throw new BraidException(ErrorCode.UNAUTHENTICATED, "A connection logs in once.");
         }
-        if (!logsIn && api != ApiKeys.API_VERSIONS) {
+        if (!logsIn && !(request instanceof ApiVersionsRequestData)) {
             Caller unused = caller();
         }
     }

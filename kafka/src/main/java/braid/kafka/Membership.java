@@ -53,7 +53,7 @@ final class Membership {
             return completedFuture(Member.joinRefusal(request.memberId(), Errors.INVALID_SESSION_TIMEOUT));
         }
         boolean hasId = !request.memberId().isEmpty();
-        String id = hasId ? request.memberId() : call.header().clientId() + "-" + UUID.randomUUID();
+        String id = hasId ? request.memberId() : call.head().clientId() + "-" + UUID.randomUUID();
         if (!hasId && JoinGroupRequest.requiresKnownMemberId(request, call.version())) {
             // Were its first join to time out, a consumer with no id would leave a ghost behind with each try.
             call.connection().offeredMemberId = id;
@@ -64,7 +64,7 @@ final class Membership {
         Profile profile = new Profile(
                 id,
                 request.groupInstanceId(),
-                call.header().clientId(),
+                call.head().clientId(),
                 call.connection().host(),
                 request.sessionTimeoutMs(),
                 request.rebalanceTimeoutMs() < 0 ? request.sessionTimeoutMs() : request.rebalanceTimeoutMs(),

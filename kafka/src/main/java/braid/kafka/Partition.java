@@ -1,69 +1,125 @@
 package braid.kafka;
 
+import braid.kafka.Claims.Claim;
 import braid.link.Futures;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
 import braid.model.Feed;
+import braid.protocol.KafkaProtocol.Goal;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** One partition of a topic, as far as this door has it: its windows, its end, and the fetches that wait for it. */
+/**
+ * One partition of a topic, as far as this door has it: its windows, its end, where its consumers are, and the fetches
+ * that wait for it. All but {@link #has} count in positions; see {@link Numbering}.
+ */
 final class Partition {
     private static final long IDLE_MICROS = 5_000_000;
     private static final long BEHIND_MILLIS = 2_000;
 
+    /** A consumer that is no further ahead of a window than this waits for it, rather than opening another. */
+    private static final int NEAR_CHANGES = 2_000;
+
+    /** The same in a crowded cache, where a new window also goes back this far to fetch others. */
+    private static final int CONVOY_CHANGES = 50_000;
+
+    private record Place(long position, long atMicros) {}
+
     final Feed feed;
     final int stream;
-    final Set<Fetch> waiting = new LinkedHashSet<>();
+    final Numbering numbering;
 
     private final Cache cache;
+    private final Set<Fetch> waiting = new LinkedHashSet<>();
     private final List<Window> windows = new ArrayList<>();
-    private long highWatermark;
+    private final Map<Connection, Place> places = new LinkedHashMap<>();
+    private int hurried;
+    private long end;
     private boolean extended;
     private boolean askingForEnd;
 
-    Partition(Cache cache, Feed feed, int stream) {
+    Partition(Cache cache, Claim claim) {
         this.cache = cache;
-        this.feed = feed;
-        this.stream = stream;
+        this.feed = claim.feed();
+        this.stream = claim.stream();
+        this.numbering = claim.numbering();
     }
 
     /** Returns the highest end that this door has heard of. Everything below it is committed. */
-    long highWatermark() {
-        return highWatermark;
+    long end() {
+        return end;
     }
 
-    void onEnd(long offset) {
-        highWatermark = Math.max(highWatermark, offset);
+    /** Returns whether an offset is known to exist, or throws if it is unsafe. */
+    boolean has(long offset) {
+        return numbering.positionOf(offset) <= end;
     }
 
-    void onExtended(long offset) {
+    /** The refusal makes each consumer claim anew, and so have its offset checked. */
+    void requireRecoveries(int recoveries) {
+        if (recoveries != numbering.recoveries()) {
+            throw new BraidException(ErrorCode.UNAVAILABLE, "A shard was recovered by force.");
+        }
+    }
+
+    void onEnd(long position) {
+        end = Math.max(end, position);
+    }
+
+    void onExtended(long position, long bytes) {
         extended = true;
-        onEnd(offset);
-        wake();
+        onEnd(position);
+        waiting.forEach(fetch -> fetch.onMore(bytes));
+    }
+
+    void onAsked(Fetch fetch) {
+        hurried += waiting.add(fetch) && !fetch.isPatient() ? 1 : 0;
+    }
+
+    /** Notes what a consumer will ask for next. */
+    void onAnswered(Fetch fetch, Connection consumer, long position) {
+        hurried -= waiting.remove(fetch) && !fetch.isPatient() ? 1 : 0;
+        places.put(consumer, new Place(position, cache.loop.nowMicros()));
+        windows.forEach(Window::resumeSoon);
+    }
+
+    /** Returns whether a fetch wants changes as soon as they come. */
+    boolean isInAHurry() {
+        return hurried > 0;
+    }
+
+    void pullDeferred() {
+        windows.forEach(Window::pullDeferred);
     }
 
     void wake() {
-        cache.wakeSoon(waiting);
+        waiting.forEach(cache::wakeSoon);
     }
 
-    /** Adds what is at hand from an offset that exists, and sees to it that more comes. */
-    void read(long offset, Chunks into, int maxBytes, boolean firstAnyway) {
-        Window best = null;
-        for (Window window : windows) {
-            if (window.covers(offset) && (best == null || window.end() > best.end())) {
-                best = window;
-            }
-        }
+    /** Adds what is at hand from a position that exists, and sees to it that more comes. */
+    void read(long position, Chunks into, int maxBytes, boolean firstAnyway) {
+        Window best = windowFor(position);
         if (best != null) {
-            best.read(offset, into, maxBytes, firstAnyway);
-        } else if (windows.isEmpty() || offset == highWatermark || cache.hasRoomToTrail()) {
-            Window window = new Window(cache, this, offset);
-            windows.add(window);
-            cache.onWindowsChanged();
-            window.open();
+            best.read(position, into, maxBytes, firstAnyway);
+        } else if (windows.isEmpty() || position == end) {
+            open(position, position);
+        } else if (cache.hasRoomToTrail()) {
+            open(cache.isCrowded() ? rearOfConvoy(position) : position, position);
         }
+    }
+
+    /** Returns the position of the last consumer that is at or beyond a position. */
+    long rearFrom(long start) {
+        long rear = Long.MAX_VALUE;
+        for (Place place : places.values()) {
+            rear = place.position >= start ? Math.min(rear, place.position) : rear;
+        }
+        return rear;
     }
 
     /** Returns the window that is furthest on, which live consumers share. */
@@ -85,14 +141,16 @@ final class Partition {
     void close(Window window) {
         windows.remove(window);
         window.close();
-        cache.onWindowsChanged();
+        cache.onTrailing(windows.isEmpty() ? 0 : -1);
     }
 
     /** Returns whether anything is left. */
     boolean sweep() {
         long usedSince = cache.loop.nowMicros() - IDLE_MICROS;
+        places.entrySet().removeIf(each -> !each.getKey().isOpen() || each.getValue().atMicros < usedSince);
         for (Window window : List.copyOf(windows)) {
             window.trim();
+            window.resumeSoon();
             if (window.usedAt() < usedSince || (window.hasFailed() && window.usedAt() < usedSince + IDLE_MICROS / 2)) {
                 close(window);
             }
@@ -106,14 +164,39 @@ final class Partition {
         return !windows.isEmpty() || !waiting.isEmpty();
     }
 
+    private @Nullable Window windowFor(long position) {
+        int reach = cache.isCrowded() && position < end ? CONVOY_CHANGES : NEAR_CHANGES;
+        Window best = null;
+        for (Window window : windows) {
+            if (window.covers(position, reach) && (best == null || window.end() > best.end())) {
+                best = window;
+            }
+        }
+        return best;
+    }
+
+    private long rearOfConvoy(long position) {
+        return places.values().stream()
+                .mapToLong(Place::position)
+                .filter(other -> other >= position - CONVOY_CHANGES && windowFor(other) == null)
+                .reduce(position, Math::min);
+    }
+
+    private void open(long start, long wanted) {
+        cache.onTrailing(windows.isEmpty() ? 0 : 1);
+        Window window = new Window(cache, this, start, wanted);
+        windows.add(window);
+        window.open();
+    }
+
     /** With no live window, this is what keeps the lag true that consumers report. */
     private void askForEnd() {
         if (!askingForEnd) {
             askingForEnd = true;
             Futures.whenDone(
                     cache.loop,
-                    cache.recentEnd(this).whenComplete((end, failure) -> askingForEnd = false),
-                    end -> onEnd(end.offset()),
+                    cache.find(this, Goal.RECENT, 0).whenComplete((recent, failure) -> askingForEnd = false),
+                    recent -> onEnd(recent.changes()),
                     later -> {});
         }
     }

@@ -60,6 +60,7 @@ final class Production {
     }
 
     static CompletableFuture<ProduceResponseData> start(Call<ProduceRequestData> call) {
+        call.requireFew(call.request().topicData(), TopicProduceData::partitionData);
         if (call.request().acks() == 0) {
             call.connection().skipReply();
         }

@@ -1,17 +1,17 @@
 package braid.kafka;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.kafka.common.message.ResponseHeaderData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.MessageSizeAccumulator;
 import org.apache.kafka.common.protocol.ObjectSerializationCache;
 import org.apache.kafka.common.record.internal.BaseRecords;
-import org.apache.kafka.common.requests.RequestHeader;
-import org.apache.kafka.common.requests.ResponseHeader;
 
 /** Encodes a reply. The cache's batches go to the socket as they are, between the pieces of everything else. */
 final class ReplyWriter extends ByteBufferAccessor {
@@ -24,17 +24,17 @@ final class ReplyWriter extends ByteBufferAccessor {
         super(ByteBuffer.allocate(capacity));
     }
 
-    static void write(Channel channel, RequestHeader request, short version, ApiMessage reply) {
-        ResponseHeader header = request.toResponseHeader();
+    static void write(Channel channel, Head request, ApiMessage reply) {
+        ResponseHeaderData header = new ResponseHeaderData().setCorrelationId(request.correlation());
         ObjectSerializationCache strings = new ObjectSerializationCache();
         MessageSizeAccumulator size = new MessageSizeAccumulator();
-        header.data().addSize(size, strings, header.headerVersion());
-        reply.addSize(size, strings, version);
+        header.addSize(size, strings, request.replyHeaderVersion());
+        reply.addSize(size, strings, request.version());
 
         ReplyWriter out = new ReplyWriter(Integer.BYTES + size.sizeExcludingZeroCopy());
         out.writeInt(size.totalSize());
-        header.data().write(out, strings, header.headerVersion());
-        reply.write(out, strings, version);
+        header.write(out, strings, request.replyHeaderVersion());
+        reply.write(out, strings, request.version());
         out.send(channel);
     }
 
@@ -45,17 +45,17 @@ final class ReplyWriter extends ByteBufferAccessor {
         }
     }
 
+    /** One buffer of many parts, because each write is a task for the socket's thread. */
     private void send(Channel channel) {
         int length = buffer().position();
         ByteBuf rest = channel.alloc().ioBuffer(length).writeBytes(buffer().array(), 0, length);
+        List<ByteBuf> parts = new ArrayList<>();
         for (Insert insert : inserts) {
-            write(channel, rest.readRetainedSlice(insert.at - rest.readerIndex()));
-            insert.chunks.forEach(chunk -> write(channel, chunk.bytes.retainedDuplicate()));
+            parts.add(rest.readRetainedSlice(insert.at - rest.readerIndex()));
+            insert.chunks.forEach(chunk -> parts.add(chunk.bytes().retain()));
         }
-        write(channel, rest);
-    }
-
-    private static void write(Channel channel, ByteBuf bytes) {
-        var unused = channel.write(bytes, channel.voidPromise());
+        parts.add(rest.slice());
+        var unused =
+                channel.write(Unpooled.wrappedUnmodifiableBuffer(parts.toArray(ByteBuf[]::new)), channel.voidPromise());
     }
 }

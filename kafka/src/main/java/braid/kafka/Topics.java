@@ -6,28 +6,18 @@ import braid.host.real.Address;
 import braid.link.Futures;
 import braid.model.Feed;
 import braid.protocol.KafkaProtocol;
-import braid.protocol.KafkaProtocol.Goal;
-import braid.protocol.KafkaProtocol.Offset;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntUnaryOperator;
-import org.apache.kafka.common.message.ListOffsetsRequestData;
-import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
-import org.apache.kafka.common.message.ListOffsetsResponseData;
-import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
-import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsTopicResponse;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
-import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.utils.Utils;
 
-/** Says which topics there are, who serves their partitions, and where those begin and end. */
+/** Says which topics there are, and who serves their partitions. */
 final class Topics {
     private Topics() {}
 
@@ -47,24 +37,13 @@ final class Topics {
             }
             // The same on every node and connection, or each new answer would move the client.
             int lot = Utils.murmur2(
-                    Utils.utf8(call.connection().host() + "/" + call.header().clientId()));
+                    Utils.utf8(call.connection().host() + "/" + call.head().clientId()));
             return topics(call, section -> Directory.leaderOf(brokers, section, lot))
                     .thenApply(topics -> {
                         reply.topics().addAll(topics);
                         return reply;
                     });
         });
-    }
-
-    static CompletableFuture<ListOffsetsResponseData> listOffsets(Call<ListOffsetsRequestData> call) {
-        List<CompletableFuture<ListOffsetsTopicResponse>> topics = new ArrayList<>();
-        for (var topic : call.request().topics()) {
-            topics.add(Futures.all(topic.partitions().stream()
-                            .map(asked -> offset(call.caller(), topic.name(), asked))
-                            .toList())
-                    .thenApply(new ListOffsetsTopicResponse().setName(topic.name())::setPartitions));
-        }
-        return Futures.all(topics).thenApply(new ListOffsetsResponseData()::setTopics);
     }
 
     /** Asking for a topic never creates it: a table is for good, and consumers with a misspelt name ask too. */
@@ -81,6 +60,7 @@ final class Topics {
                             .map(feed -> describe(feed, leaderOfSection))
                             .toList());
         }
+        call.requireFew(asked, topic -> List.of());
         return Futures.all(asked.stream()
                 .map(MetadataRequestTopic::name)
                 .distinct()
@@ -120,21 +100,5 @@ final class Topics {
                             .setIsrNodes(List.of(leader)));
         }
         return topic;
-    }
-
-    private static CompletableFuture<ListOffsetsPartitionResponse> offset(
-            Caller caller, String topic, ListOffsetsPartition asked) {
-        var answer = new ListOffsetsPartitionResponse().setPartitionIndex(asked.partitionIndex());
-        long time = asked.timestamp();
-        if (time < ListOffsetsRequest.EARLIEST_TIMESTAMP) {
-            return completedFuture(answer.setErrorCode(Errors.UNSUPPORTED_VERSION.code()));
-        }
-        Goal goal = time >= 0 ? Goal.TIME : time == ListOffsetsRequest.LATEST_TIMESTAMP ? Goal.LATEST : Goal.EARLIEST;
-        return Refusals.orElse(
-                caller.topic(topic, asked.partitionIndex())
-                        .thenCompose(feed -> caller.offset(feed, asked.partitionIndex(), goal, time))
-                        .thenApply(found -> answer.setOffset(found.offset())
-                                .setTimestamp(goal == Goal.TIME && found.offset() != Offset.NONE ? time : -1)),
-                why -> answer.setErrorCode(Refusals.ofReading(why).code()));
     }
 }

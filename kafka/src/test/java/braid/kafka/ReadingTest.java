@@ -7,18 +7,28 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import braid.client.Saved;
 import braid.model.Header;
 import braid.model.Stamps;
+import braid.protocol.KafkaProtocol.FindOffset;
+import braid.protocol.KafkaProtocol.Goal;
 import braid.wire.Bytes;
 import java.io.EOFException;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.utils.Utils;
@@ -109,10 +119,11 @@ class ReadingTest {
             TestCluster.await("the time", () -> System.currentTimeMillis() > after);
             cluster.write("timed", 100, 110);
             assertThat(TestCluster.take(consumer, 10)).hasSize(10).allMatch(record -> record.offset() >= 100);
-            assertThat(consumer.offsetsForTimes(Map.of(partition, after))
-                            .get(partition)
-                            .offset())
-                    .isEqualTo(100);
+            var records = cluster.readAll("timed");
+            assertThat(consumer.offsetsForTimes(Map.of(partition, after)).get(partition))
+                    .isEqualTo(new OffsetAndTimestamp(100, records.get(100).timestamp()));
+            assertThat(consumer.offsetsForTimes(Map.of(partition, 1L)).get(partition))
+                    .isEqualTo(new OffsetAndTimestamp(0, records.get(0).timestamp()));
         }
     }
 
@@ -141,6 +152,9 @@ class ReadingTest {
                 error = wire.fetch("twice", 10, 1).errorCode();
             }
             assertThat(Errors.forCode(error)).isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED);
+            cluster.write("source", 10, 20);
+            assertThat(Errors.forCode(wire.fetch("twice", 10, 1).errorCode()))
+                    .isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED);
             assertThat(wire.fetch("twice", 0, 1).records().sizeInBytes()).isPositive();
         }
     }
@@ -158,15 +172,53 @@ class ReadingTest {
     }
 
     @Test
+    void crowdThatIsBehindGetsEveryRecordFromWhereEachBegan() throws Exception {
+        cluster.createTable("convoy", 1);
+        cluster.write("convoy", 0, 150_000);
+        List<Callable<Long>> crowd = IntStream.range(0, 70)
+                .<Callable<Long>>mapToObj(place -> () -> readOn("convoy", 149_000 - place * 2_100L, 150_000))
+                .toList();
+        ExecutorService threads = Executors.newCachedThreadPool();
+        try {
+            for (Future<Long> reached : threads.invokeAll(crowd)) {
+                assertThat(reached.get()).isEqualTo(150_000);
+            }
+        } finally {
+            threads.shutdown();
+        }
+    }
+
+    @Test
+    void patientConsumerGetsLiveRecordsThoughItsFetchNeverFills() {
+        cluster.createTable("patient", 1);
+        try (var consumer = cluster.consumer("fetch.min.bytes", 8_000_000, "fetch.max.wait.ms", 30)) {
+            consumer.assign(List.of(new TopicPartition("patient", 0)));
+            consumer.seek(new TopicPartition("patient", 0), 0);
+            for (long first = 0; first < 200; first += 20) {
+                cluster.write("patient", 0, 20);
+                assertThat(TestCluster.take(consumer, 20))
+                        .map(ConsumerRecord::offset)
+                        .isEqualTo(LongStream.range(first, first + 20).boxed().toList());
+            }
+        }
+    }
+
+    @Test
     void expiredOffsetIsAnErrorOnWhichADefaultConsumerDoesNotReset(@TempDir Path own) throws Exception {
         TopicPartition partition = new TopicPartition("brief", 0);
         try (TestCluster brief = new TestCluster(own, Map.of("retention", "3s"));
                 var consumer = brief.consumer()) {
             brief.createTable("brief", 1);
             brief.write("brief", 0, 100);
+            var find = new FindOffset(
+                    brief.braid.await(brief.braid.describe("brief")).id(), 0, Goal.OFFSET, 99);
             TestCluster.await(
                     "the trim",
-                    () -> consumer.beginningOffsets(List.of(partition)).get(partition) == 100);
+                    () -> brief.braid
+                            .call(find)
+                            .handle((found, refusal) -> found == null)
+                            .join());
+            assertThat(consumer.beginningOffsets(List.of(partition))).containsEntry(partition, 100L);
             consumer.assign(List.of(partition));
             consumer.seek(partition, 40);
             assertThatThrownBy(() -> TestCluster.take(consumer, 1)).isInstanceOf(TopicAuthorizationException.class);
@@ -174,8 +226,23 @@ class ReadingTest {
             int leader = consumer.partitionsFor("brief").get(0).leader().id();
             assertThat(Files.readString(brief.nodes.log(leader))).contains("Offset 40 has passed retention");
 
+            keepEverythingFromNowOn(brief);
+            brief.write("brief", 100, 101);
             consumer.seekToBeginning(List.of(partition));
-            assertThat(consumer.position(partition)).isEqualTo(100);
+            assertThat(TestCluster.take(consumer, 1).get(0).offset()).isEqualTo(100);
+        }
+    }
+
+    @Test
+    void requestThatNamesTooManyPartitionsEndsItsConnection() throws Exception {
+        var topic = new FetchRequestData.FetchTopic()
+                .setTopic("any")
+                .setPartitions(IntStream.rangeClosed(0, 8192)
+                        .mapToObj(number -> new FetchRequestData.FetchPartition().setPartition(number))
+                        .toList());
+        try (Wire wire = new Wire(cluster.nodes.kafkaAddress(1))) {
+            assertThatThrownBy(() -> wire.call(new FetchRequestData().setTopics(List.of(topic)), 12))
+                    .isInstanceOf(EOFException.class);
         }
     }
 
@@ -193,5 +260,29 @@ class ReadingTest {
             cluster.nodes.resume(2);
             cluster.braid.await(cluster.braid.admin().awaitReady());
         }
+    }
+
+    /** Fetches from one offset up to another, and checks that no batch leaves a gap. */
+    private static long readOn(String topic, long from, long end) throws IOException {
+        long next = from;
+        try (Wire wire = new Wire(cluster.nodes.kafkaAddress(1))) {
+            while (next < end) {
+                for (var batch :
+                        ((MemoryRecords) wire.fetch(topic, next, 200_000).records()).batches()) {
+                    assertThat(next).isBetween(batch.baseOffset(), batch.lastOffset());
+                    next = batch.nextOffset();
+                }
+            }
+        }
+        return next;
+    }
+
+    private static void keepEverythingFromNowOn(TestCluster brief) throws IOException {
+        for (int node = 0; node < 3; node++) {
+            brief.nodes.kill(node);
+            Path file = brief.nodes.log(node).resolveSibling("braid.conf");
+            Files.writeString(file, Files.readString(file).replaceFirst("retention *= *3s", "retention = 1d"));
+        }
+        List.of(0, 1, 2).forEach(brief.nodes::start);
     }
 }

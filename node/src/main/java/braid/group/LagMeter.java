@@ -14,6 +14,7 @@ import braid.peer.NodeContext;
 import braid.protocol.GroupProtocol.GroupStatus;
 import braid.protocol.GroupProtocol.Lag;
 import braid.protocol.GroupProtocol.StreamStatus;
+import braid.protocol.KafkaProtocol;
 import braid.shard.ShardProtocol.Count;
 import braid.shard.ShardProtocol.Counted;
 import java.util.ArrayList;
@@ -84,7 +85,7 @@ final class LagMeter {
         });
     }
 
-    /** A Kafka offset is the number of changes before it, in the feed's first layout. */
+    /** A Kafka offset has the number of changes before it, in the feed's first layout. */
     private CompletableFuture<Lag> lagAfter(long offset, Feed feed, int stream) {
         if (offset < 0) {
             return Futures.refused(ErrorCode.NOT_FOUND, "The group has not committed an offset.");
@@ -93,7 +94,7 @@ final class LagMeter {
             List<CompletableFuture<Long>> parts = new ArrayList<>();
             feed.partitionsOf(stream, feed.layouts().get(0))
                     .forEach((shard, set) -> parts.add(count(shard, set, through)));
-            return sum(parts).thenApply(changes -> changes - offset);
+            return sum(parts).thenApply(changes -> changes - offset % KafkaProtocol.ERA_OFFSETS);
         });
     }
 

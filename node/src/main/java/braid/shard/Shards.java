@@ -21,7 +21,6 @@ import braid.shard.ShardProtocol.Close;
 import braid.shard.ShardProtocol.Closed;
 import braid.shard.ShardProtocol.Count;
 import braid.shard.ShardProtocol.Counted;
-import braid.shard.ShardProtocol.Earliest;
 import braid.shard.ShardProtocol.Fence;
 import braid.shard.ShardProtocol.OpenWatch;
 import braid.shard.ShardProtocol.Raise;

@@ -2,6 +2,8 @@ package braid.topic;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import braid.catalog.Catalog;
+import braid.catalog.Catalog.Recovery;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -10,7 +12,9 @@ import braid.model.PartitionSet;
 import braid.model.Stamps;
 import braid.peer.Leaders;
 import braid.peer.NodeContext;
+import braid.protocol.KafkaProtocol;
 import braid.protocol.KafkaProtocol.FindOffset;
+import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.KafkaProtocol.Offset;
 import braid.shard.ShardProtocol.Close;
 import braid.shard.ShardProtocol.Count;
@@ -34,6 +38,8 @@ final class Offsets {
 
     private static final long FIRST_STRIDE = Stamps.ofMillis(250);
 
+    private record Point(long changes, long stamp) {}
+
     private final Leaders leaders;
     private final SortedMap<Integer, PartitionSet> partitions;
 
@@ -49,72 +55,93 @@ final class Offsets {
     }
 
     static CompletableFuture<Offset> find(NodeContext context, FindOffset request) {
-        return context.catalog().requireFeed(request.feed()).thenCompose(feed -> {
-            Offsets offsets = new Offsets(context.leaders(), feed, request.stream());
-            return switch (request.goal()) {
-                case EARLIEST -> offsets.earliest();
-                case LATEST -> offsets.latest();
-                case RECENT -> offsets.recent();
-                case TIME -> offsets.within((first, last) -> offsets.atTime(request.given(), first, last));
-                case OFFSET -> offsets.within((first, last) -> offsets.near(request.given(), first, last));
-            };
-        });
+        Catalog catalog = context.catalog();
+        boolean namesEra = request.goal() == Goal.LATEST && request.given() >= KafkaProtocol.ERA_OFFSETS;
+        CompletableFuture<?> current = namesEra ? catalog.refresh().exceptionally(down -> null) : completedFuture(null);
+        return current.thenCompose(known -> catalog.requireFeed(request.feed()))
+                .thenCompose(feed -> new Offsets(context.leaders(), feed, request.stream())
+                        .find(request, List.copyOf(catalog.recoveries())));
     }
 
-    private CompletableFuture<Offset> earliest() {
-        return atHighest((shard, set) -> leaders.call(new Earliest(shard, set)));
+    /** The recoveries were listed before anything is counted. A list that is out of date makes an offset unsafe. */
+    private CompletableFuture<Offset> find(FindOffset request, List<Recovery> recoveries) {
+        CompletableFuture<Point> found = switch (request.goal()) {
+            case EARLIEST -> earliest(true);
+            case LATEST -> latest();
+            case RECENT -> recent();
+            case TIME -> within((first, last) -> atTime(request.given(), first, last));
+            case OFFSET -> within((first, last) -> near(request.given(), first, last));
+        };
+        List<CompletableFuture<Long>> eras = recoveries.stream()
+                .filter(recovery -> partitions.containsKey(recovery.shard()))
+                .map(this::keptBy)
+                .toList();
+        return found.thenCombine(
+                Futures.all(eras), (point, kept) -> new Offset(point.changes, point.stamp, recoveries.size(), kept));
+    }
+
+    private CompletableFuture<Long> keptBy(Recovery recovery) {
+        return earliest(false)
+                .thenCompose(first -> recovery.stamp() < first.stamp()
+                        ? completedFuture(Offset.NONE)
+                        : at(recovery.stamp()).thenApply(Point::changes));
+    }
+
+    private CompletableFuture<Point> earliest(boolean lasting) {
+        return atHighest((shard, set) ->
+                leaders.call(new Earliest(shard, set, lasting)).exceptionallyCompose(Offsets::retryIfTrimmed));
     }
 
     /** Counting closes every shard at the highest stamp, so a later write sorts after it whatever its clock. */
-    private CompletableFuture<Offset> latest() {
+    private CompletableFuture<Point> latest() {
         return atHighest((shard, set) -> leaders.call(new Close(shard, Stamps.NONE)));
     }
 
-    private CompletableFuture<Offset> recent() {
+    private CompletableFuture<Point> recent() {
         return each((shard, set) ->
                         leaders.call(new Count(shard, set, Long.MAX_VALUE)).thenApply(Counted::changes))
-                .thenApply(counts -> new Offset(counts.sum(), Stamps.NONE));
+                .thenApply(counts -> new Point(counts.sum(), Stamps.NONE));
     }
 
-    private CompletableFuture<Offset> within(BiFunction<Offset, Offset, CompletableFuture<Offset>> search) {
-        return earliest().thenCompose(first -> latest().thenCompose(last -> search.apply(first, last)));
+    private CompletableFuture<Point> within(BiFunction<Point, Point, CompletableFuture<Point>> search) {
+        return earliest(false).thenCompose(first -> latest().thenCompose(last -> search.apply(first, last)));
     }
 
-    private CompletableFuture<Offset> atTime(long millis, Offset first, Offset last) {
+    private CompletableFuture<Point> atTime(long millis, Point first, Point last) {
         long stamp = Math.max(first.stamp(), Math.min(Stamps.ofMillis(millis) - 1, last.stamp()));
-        return at(stamp).thenApply(found -> found.offset() < last.offset() ? found : new Offset(Offset.NONE, stamp));
+        return at(stamp).thenApply(found -> found.changes() < last.changes() ? found : new Point(Offset.NONE, stamp));
     }
 
-    private CompletableFuture<Offset> near(long offset, Offset first, Offset last) {
-        if (offset < first.offset()) {
+    private CompletableFuture<Point> near(long offset, Point first, Point last) {
+        if (offset < first.changes()) {
             return Futures.refused(
                     ErrorCode.CURSOR_EXPIRED,
-                    "Offset %d has passed retention; the oldest kept is %d.".formatted(offset, first.offset()));
+                    "Offset %d has passed retention; the oldest kept is %d.".formatted(offset, first.changes()));
         }
-        return offset >= last.offset() ? completedFuture(last) : search(offset, first, last, FIRST_STRIDE);
+        return offset >= last.changes() ? completedFuture(last) : search(offset, first, last, FIRST_STRIDE);
     }
 
     /** Steps back in growing strides, since most readers are near the end, and then halves. */
-    private CompletableFuture<Offset> search(long offset, Offset below, Offset above, long stride) {
+    private CompletableFuture<Point> search(long offset, Point below, Point above, long stride) {
         long width = above.stamp() - below.stamp();
-        if (offset - below.offset() <= NEAR_CHANGES || width <= 1) {
+        if (offset - below.changes() <= NEAR_CHANGES || width <= 1) {
             return completedFuture(below);
         }
         long step = Math.min(stride, width / 2);
         return at(above.stamp() - step)
-                .thenCompose(probe -> probe.offset() <= offset
+                .thenCompose(probe -> probe.changes() <= offset
                         ? search(offset, probe, above, step)
                         : search(offset, below, probe, Math.min(step, Long.MAX_VALUE / 4) * 4));
     }
 
-    private CompletableFuture<Offset> atHighest(BiFunction<Integer, PartitionSet, CompletableFuture<Stamped>> ask) {
+    private CompletableFuture<Point> atHighest(BiFunction<Integer, PartitionSet, CompletableFuture<Stamped>> ask) {
         return each((shard, set) -> ask.apply(shard, set).thenApply(Stamped::stamp))
                 .thenCompose(stamps -> at(stamps.max().orElse(Stamps.NONE)));
     }
 
-    private CompletableFuture<Offset> at(long stamp) {
+    private CompletableFuture<Point> at(long stamp) {
         return each((shard, set) -> count(new Count(shard, set, stamp)))
-                .thenApply(counts -> new Offset(counts.sum(), stamp))
+                .thenApply(counts -> new Point(counts.sum(), stamp))
                 .exceptionallyCompose(Offsets::retryIfTrimmed);
     }
 
@@ -127,7 +154,7 @@ final class Offsets {
     }
 
     /** A step of a search that has just been trimmed says nothing about the offset that is looked for. */
-    private static CompletableFuture<Offset> retryIfTrimmed(Throwable failure) {
+    private static <T> CompletableFuture<T> retryIfTrimmed(Throwable failure) {
         return Futures.cause(failure) instanceof BraidException refusal && refusal.code() == ErrorCode.CURSOR_EXPIRED
                 ? Futures.refused(ErrorCode.BUSY, "History was trimmed while an offset was looked for.")
                 : CompletableFuture.failedFuture(failure);

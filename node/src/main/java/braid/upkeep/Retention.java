@@ -1,25 +1,25 @@
 package braid.upkeep;
 
-import braid.shard.ShardProtocol.Earliest;
-import braid.shard.ShardProtocol.Stamped;
-import java.util.concurrent.CompletableFuture;
-import braid.partition.PartitionLogs;
-import braid.model.PartitionSet;
 import braid.config.NodeConfig;
 import braid.history.History;
 import braid.history.Manifest;
 import braid.history.StoredFile;
 import braid.link.Futures;
+import braid.model.PartitionSet;
 import braid.model.Stamps;
+import braid.partition.PartitionLogs;
 import braid.peer.NodeContext;
 import braid.replication.Replica;
 import braid.shard.Command;
 import braid.shard.Shard;
+import braid.shard.ShardProtocol.Earliest;
+import braid.shard.ShardProtocol.Stamped;
 import braid.shard.Shards;
 import braid.upkeep.UpkeepProtocol.Wish;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Trims history by age and by size. Each replica tells its leader what it would drop, and the leader proposes it.

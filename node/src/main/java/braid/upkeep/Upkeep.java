@@ -1,12 +1,12 @@
 package braid.upkeep;
 
-import braid.shard.ShardProtocol.Earliest;
 import braid.history.Copies;
 import braid.history.Manifest;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.peer.NodeContext;
 import braid.shard.Shard;
+import braid.shard.ShardProtocol.Earliest;
 import braid.shard.Shards;
 import braid.upkeep.UpkeepProtocol.GetOutline;
 import braid.upkeep.UpkeepProtocol.GetPiece;

@@ -17,6 +17,12 @@ public interface Door {
     /** Returns the prefix of the door's settings, as in {@code http.listen}. */
     String name();
 
+    /**
+     * Runs what is slow the first time, such as the start of libraries. The node joins its cluster only afterwards, so
+     * it never counts as healthy while a first request would wait for that.
+     */
+    void rehearse();
+
     /** Starts to listen, or throws a {@code BraidException} such as {@code PORT_IN_USE}. */
     Closeable open(Context context);
 

@@ -15,7 +15,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.ServiceLoader;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -71,7 +70,10 @@ public final class Server implements AutoCloseable {
     public static Server start(Configuration file) {
         Server server = new Server(file);
         try {
-            server.openDoors(server.startNode());
+            List<Door> wanted = server.wantedDoors();
+            wanted.forEach(Door::rehearse);
+            Node node = server.startNode();
+            wanted.forEach(door -> server.open(door, node));
         } catch (RuntimeException e) {
             server.close();
             throw e;
@@ -114,28 +116,32 @@ public final class Server implements AutoCloseable {
         return started.join();
     }
 
-    private void openDoors(Node node) {
+    private List<Door> wantedDoors() {
+        return ServiceLoader.load(Door.class, Door.class.getClassLoader()).stream()
+                .map(ServiceLoader.Provider::get)
+                .filter(door -> settingsOf(door).listenIn(file).isPresent())
+                .toList();
+    }
+
+    private static Settings.DoorSettings settingsOf(Door door) {
+        return door.name().equals(Settings.HTTP.name()) ? Settings.HTTP : Settings.KAFKA;
+    }
+
+    private void open(Door door, Node node) {
         Address listen = Settings.listenIn(file);
         String own = (listen.isWildcard() ? new Address("127.0.0.1", listen.port()) : listen).toString();
-        for (Door door : ServiceLoader.load(Door.class, Door.class.getClassLoader())) {
-            Settings.DoorSettings settings = door.name().equals(Settings.HTTP.name()) ? Settings.HTTP : Settings.KAFKA;
-            Optional<Address> address = settings.listenIn(file);
-            if (address.isPresent()) {
-                Address advertised = settings.advertisedIn(file).orElseThrow();
-                doors.add(door.open(new Door.Context(
-                        config.id(),
-                        address.get(),
-                        advertised,
-                        own,
-                        file,
-                        protection,
-                        () -> onLoop(node.monitor()::readiness),
-                        secret -> onLoop(() -> node.access()
-                                .admitWatcher(secret)
-                                .thenCompose(admitted -> node.monitor().metrics())),
-                        failure::completeExceptionally)));
-            }
-        }
+        doors.add(door.open(new Door.Context(
+                config.id(),
+                settingsOf(door).listenIn(file).orElseThrow(),
+                settingsOf(door).advertisedIn(file).orElseThrow(),
+                own,
+                file,
+                protection,
+                () -> onLoop(node.monitor()::readiness),
+                secret -> onLoop(() -> node.access()
+                        .admitWatcher(secret)
+                        .thenCompose(admitted -> node.monitor().metrics())),
+                failure::completeExceptionally)));
     }
 
     private <T> CompletableFuture<T> onLoop(Supplier<CompletableFuture<T>> question) {

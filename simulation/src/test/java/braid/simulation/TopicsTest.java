@@ -161,16 +161,38 @@ class TopicsTest {
         Offset latest = world.await(client.call(new FindOffset(feed, 0, Goal.LATEST, 0)));
         world.await(produce(0, batch(1, KEYS, 1)));
 
-        assertThat(latest.offset()).isEqualTo(KEYS);
+        assertThat(latest.changes()).isEqualTo(KEYS);
         assertThat(read(ReadOptions.feed("one").streams(0).firstLayout()))
                 .map(Change::valueText)
                 .hasSize(2 * KEYS)
                 .isSorted();
     }
 
+    @Test
+    void earliestOffsetCanStillBeReadSecondsLaterAndYetHistoryIsTrimmed() {
+        start(1, Story.keeping(Duration.ofSeconds(8)));
+        int feed = cluster.createFeed("one", List.of("orders"), List.of(), 1).id();
+        List<Long> answers = new ArrayList<>();
+        for (int second = 0; second < 60; second++) {
+            world.await(produce(0, batch(1, second * KEYS, second)));
+            answers.add(world.await(client.call(new FindOffset(feed, 0, Goal.EARLIEST, 0)))
+                    .changes());
+            world.runFor(Duration.ofSeconds(1));
+            long earlier = answers.get(Math.max(0, second - 2));
+            assertThat(world.await(client.call(new FindOffset(feed, 0, Goal.OFFSET, earlier)))
+                            .changes())
+                    .isLessThanOrEqualTo(earlier);
+        }
+        assertThat(read(ReadOptions.feed("one")).size()).isBetween(7 * KEYS, 25 * KEYS);
+    }
+
     private void start(long seed) {
+        start(seed, Policy.DEFAULT);
+    }
+
+    private void start(long seed, Policy policy) {
         world = new World(seed);
-        cluster = new SimCluster(world, new Plan(6, 12, Policy.DEFAULT, Story.SMALL));
+        cluster = new SimCluster(world, new Plan(6, 12, policy, Story.SMALL));
         orders = cluster.createTable("orders", 100, "");
         cluster.await("health", cluster::isHealthy, cluster::toString);
         client = cluster.client(cluster.newHost("door"));

@@ -1,7 +1,5 @@
 package braid.bench.kafka;
 
-import braid.model.BraidException;
-import braid.model.ErrorCode;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import braid.bench.cluster.BraidTarget;
@@ -16,6 +14,8 @@ import braid.bench.system.Target;
 import braid.bench.system.Write;
 import braid.bench.workload.Workload;
 import braid.client.BraidClient;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
 import braid.protocol.AdminProtocol.NodeStatus;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -73,8 +73,10 @@ final class DoorTarget implements Target {
 
     @Override
     public String description() {
-        return use == Use.HTTP ? "Braid's HTTP door" : "Braid's Kafka door (%s), with clients set to producer %s and consumer %s"
-                .formatted(use, tuning.of("producer"), tuning.of("consumer"));
+        return use == Use.HTTP
+                ? "Braid's HTTP door"
+                : "Braid's Kafka door (%s), with clients set to producer %s and consumer %s"
+                        .formatted(use, tuning.of("producer"), tuning.of("consumer"));
     }
 
     @Override
@@ -161,7 +163,8 @@ final class DoorTarget implements Target {
         if (assignment.set().workers() != 1) {
             throw new BraidException(ErrorCode.INVALID_ARGUMENT, "A team that reads over HTTP must have one worker.");
         }
-        List<String> names = workload.tables().stream().map(Workload.Table::name).toList();
+        List<String> names =
+                workload.tables().stream().map(Workload.Table::name).toList();
         HttpReaderThread worker = new HttpReaderThread(
                 members.get(assignment.team() % members.size()).http(),
                 FEED,
@@ -193,7 +196,8 @@ final class DoorTarget implements Target {
 
     private Map<String, Object> settings(String part) {
         Map<String, Object> settings = new HashMap<>(tuning.of(part));
-        settings.put("bootstrap.servers", members.stream().map(NodeStatus::kafka).collect(Collectors.joining(",")));
+        settings.put(
+                "bootstrap.servers", members.stream().map(NodeStatus::kafka).collect(Collectors.joining(",")));
         return settings;
     }
 }

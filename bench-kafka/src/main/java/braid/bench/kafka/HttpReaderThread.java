@@ -29,7 +29,11 @@ final class HttpReaderThread implements Target.Reading {
 
     /** Takes a function from a table's name and a partition to the checker's log. */
     HttpReaderThread(
-            String server, String feed, Assignment assignment, Receiver receiver, ToIntBiFunction<String, Integer> logOf) {
+            String server,
+            String feed,
+            Assignment assignment,
+            Receiver receiver,
+            ToIntBiFunction<String, Integer> logOf) {
         byte[] cursor = assignment.cursors().get(STREAM);
         String from = cursor == null ? "earliest" : new String(cursor, UTF_8);
         this.changes = URI.create("http://%s/v1/feeds/%s/changes?format=lines&from=%s".formatted(server, feed, from));

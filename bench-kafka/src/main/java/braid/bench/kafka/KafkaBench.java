@@ -1,7 +1,5 @@
 package braid.bench.kafka;
 
-import java.io.PrintStream;
-import java.io.OutputStream;
 import braid.bench.cluster.LocalNodes;
 import braid.bench.crew.Crew;
 import braid.bench.run.Report;
@@ -9,6 +7,8 @@ import braid.bench.run.Run;
 import braid.bench.run.RunOptions;
 import braid.bench.workload.Workload;
 import braid.model.BraidException;
+import java.io.OutputStream;
+import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -47,7 +47,8 @@ public final class KafkaBench implements Callable<Integer> {
     @Option(
             names = "--braid-door",
             paramLabel = "read|write|both|http",
-            description = "Start Braid instead, and use the same Kafka clients for this part of the work, or read over HTTP.")
+            description =
+                    "Start Braid instead, and use the same Kafka clients for this part of the work, or read over HTTP.")
     DoorTarget.@Nullable Use door;
 
     @Option(names = "--node-java", paramLabel = "OPTION", description = "An option for every Braid node's JVM.")

@@ -24,7 +24,10 @@ final class Rehearsal {
     private Rehearsal() {}
 
     static boolean isNeededFor(Workload real) {
-        return real.teams().stream().mapToInt(set -> set.count() * set.workers()).sum() >= CROWD;
+        return real.teams().stream()
+                        .mapToInt(set -> set.count() * set.workers())
+                        .sum()
+                >= CROWD;
     }
 
     static Workload of(Workload real) {

@@ -1,0 +1,31 @@
+package braid.kafka;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.nio.ByteBuffer;
+import org.apache.kafka.common.message.RequestHeaderData;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+
+/**
+ * A request's header.
+ *
+ * @param version that of the reply too. A client that has asked for an unknown one can read only version 0.
+ * @param isFlexible whether this version has tagged fields
+ */
+record Head(short key, short version, boolean isKnown, boolean isFlexible, int correlation, String clientId) {
+    static Head read(ByteBuffer frame, boolean isKnown, boolean isFlexible) {
+        var data = new RequestHeaderData(new ByteBufferAccessor(frame), (short) (isFlexible ? 2 : 1));
+        return new Head(
+                data.requestApiKey(),
+                isKnown ? data.requestApiVersion() : 0,
+                isKnown,
+                isFlexible,
+                data.correlationId(),
+                requireNonNullElse(data.clientId(), ""));
+    }
+
+    /** A client must be able to read the list of versions before it knows any. */
+    short replyHeaderVersion() {
+        return (short) (isFlexible && key != Apis.API_VERSIONS ? 1 : 0);
+    }
+}

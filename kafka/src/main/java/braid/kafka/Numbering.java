@@ -1,0 +1,61 @@
+package braid.kafka;
+
+import static braid.protocol.KafkaProtocol.ERA_OFFSETS;
+
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.protocol.KafkaProtocol.Offset;
+import java.util.List;
+
+/**
+ * Translates between a partition's offsets and positions, a position being a number of changes.
+ *
+ * <p>The two are equal until a forced recovery gives up changes. Others then take their positions, so those get offsets
+ * of a new era, far above. An offset of an old era beyond what was kept thus names nothing, and is refused wherever its
+ * reader stored it.
+ *
+ * @param recoveries how many forced recoveries the cluster had had
+ * @param eras the position at which each era but the first begins
+ */
+record Numbering(int recoveries, List<Long> eras) {
+    static Numbering of(Offset answer) {
+        return new Numbering(answer.recoveries(), answer.eras());
+    }
+
+    /** Returns the offset of the change that follows a position. */
+    long offsetAfter(long position) {
+        int era = eras.size();
+        while (era > 0 && eras.get(era - 1) > position) {
+            era--;
+        }
+        return era * ERA_OFFSETS + position;
+    }
+
+    /** Returns the offset of a consumer that has read up to a position. Clients wait for an end that is higher. */
+    long offsetAt(long position) {
+        return position == 0 ? 0 : offsetAfter(position - 1) + 1;
+    }
+
+    /** Returns the position of an offset, which is beyond every end if its era is unknown. Throws if it is unsafe. */
+    long positionOf(long offset) {
+        long era = Math.max(0, offset / ERA_OFFSETS);
+        if (era > eras.size()) {
+            return Long.MAX_VALUE;
+        }
+        long position = era == 0 ? offset : Math.max(offset % ERA_OFFSETS, eras.get((int) era - 1));
+        for (int later = (int) era; later < eras.size(); later++) {
+            if (position > eras.get(later)) {
+                throw new BraidException(
+                        ErrorCode.CURSOR_UNSAFE,
+                        "Offset " + offset + " is from before a forced recovery, which may have lost changes that "
+                                + "this reader has seen. Check your copy, then seek to a time or to the beginning.");
+            }
+        }
+        return position;
+    }
+
+    /** A record batch cannot span the gap before an era. */
+    boolean beginsEra(long position) {
+        return !eras.isEmpty() && eras.contains(position);
+    }
+}

@@ -1,0 +1,106 @@
+package braid.kafka;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.apache.kafka.common.requests.ListOffsetsRequest.EARLIEST_TIMESTAMP;
+import static org.apache.kafka.common.requests.ListOffsetsRequest.LATEST_TIMESTAMP;
+
+import braid.client.Batch;
+import braid.client.Reader;
+import braid.client.Scan;
+import braid.host.Loop;
+import braid.link.Futures;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.model.Feed;
+import braid.model.Stamps;
+import braid.protocol.KafkaProtocol.Goal;
+import braid.protocol.KafkaProtocol.Offset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsTopicResponse;
+import org.apache.kafka.common.protocol.Errors;
+
+/** Finds the offset at the beginning of a partition, at its end, or at a time. */
+final class Seeks {
+    private Seeks() {}
+
+    static CompletableFuture<ListOffsetsResponseData> listOffsets(Call<ListOffsetsRequestData> call) {
+        call.requireFew(call.request().topics(), ListOffsetsTopic::partitions);
+        List<CompletableFuture<ListOffsetsTopicResponse>> topics = new ArrayList<>();
+        for (ListOffsetsTopic topic : call.request().topics()) {
+            topics.add(Futures.all(topic.partitions().stream()
+                            .map(asked -> seek(call, topic.name(), asked))
+                            .toList())
+                    .thenApply(new ListOffsetsTopicResponse().setName(topic.name())::setPartitions));
+        }
+        return Futures.all(topics).thenApply(new ListOffsetsResponseData()::setTopics);
+    }
+
+    private static CompletableFuture<ListOffsetsPartitionResponse> seek(
+            Call<?> call, String topic, ListOffsetsPartition asked) {
+        int stream = asked.partitionIndex();
+        var answer = new ListOffsetsPartitionResponse().setPartitionIndex(stream);
+        long time = asked.timestamp();
+        if (time < EARLIEST_TIMESTAMP) {
+            return completedFuture(answer.setErrorCode(Errors.UNSUPPORTED_VERSION.code()));
+        }
+        Goal goal = time >= 0 ? Goal.TIME : time == LATEST_TIMESTAMP ? Goal.LATEST : Goal.EARLIEST;
+        Caller caller = call.caller();
+        return Refusals.orElse(
+                caller.topic(topic, stream)
+                        .thenCompose(feed -> caller.offset(feed, stream, goal, time)
+                                .thenCompose(found -> {
+                                    if (found.changes() == Offset.NONE) {
+                                        return completedFuture(answer);
+                                    }
+                                    if (goal != Goal.TIME) {
+                                        return completedFuture(answer.setOffset(
+                                                Numbering.of(found).offsetAt(found.changes())));
+                                    }
+                                    answer.setOffset(Numbering.of(found).offsetAfter(found.changes()));
+                                    return timeOfNext(call.broker(), feed, stream, found)
+                                            .thenApply(answer::setTimestamp);
+                                })),
+                why -> new ListOffsetsPartitionResponse()
+                        .setPartitionIndex(stream)
+                        .setErrorCode(Refusals.ofReading(why).code()));
+    }
+
+    /** Reads the change that follows a point, which must not be the end. */
+    private static CompletableFuture<Long> timeOfNext(Broker broker, Feed feed, int stream, Offset point) {
+        return broker.cache.openReader(feed, stream, point.stamp()).thenCompose(reader -> {
+            CompletableFuture<Long> time = new CompletableFuture<>();
+            Loop.Timer deadline = broker.loop.schedule(
+                    Broker.CALL_TIMEOUT.toMillis() * 1000, () -> time.completeExceptionally(searchAgain()));
+            reader.onReady(() -> takeTime(reader, time));
+            return time.whenComplete((found, failure) -> {
+                deadline.cancel();
+                reader.close();
+            });
+        });
+    }
+
+    private static void takeTime(Reader reader, CompletableFuture<Long> time) {
+        try {
+            for (Batch batch = reader.poll(); batch != null; batch = reader.poll()) {
+                Scan scan = batch.scan();
+                if (scan.next()) {
+                    time.complete(Stamps.toMillis(scan.stamp()));
+                    return;
+                }
+            }
+        } catch (BraidException trimmedOrDropped) {
+            time.completeExceptionally(searchAgain());
+        }
+    }
+
+    private static BraidException searchAgain() {
+        return new BraidException(ErrorCode.BUSY, "The change at that time could not be read just now.");
+    }
+}

@@ -1,0 +1,95 @@
+package braid.kafka;
+
+import static braid.protocol.KafkaProtocol.ERA_OFFSETS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import braid.model.BraidException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A forced recovery gives the positions of lost changes to others. No offset may carry a consumer past those. */
+class RecoveryTest {
+    private static final TopicPartition PARTITION = new TopicPartition("orders", 0);
+
+    @Test
+    void offsetAmongLostChangesIsRefusedAndOneBeforeThemMissesNothing(@TempDir Path folder) throws Exception {
+        try (TestCluster cluster = new TestCluster(folder, Map.of("cluster.shards", "1"));
+                var running = consumerAt(cluster, 0)) {
+            cluster.createTable("orders", 1);
+            cluster.write("orders", 0, 10);
+            cluster.nodes.kill(0);
+            cluster.nodes.copyDisk(0);
+            cluster.nodes.start(0);
+            loseTenChangesThatItHasRead(cluster, running);
+            try (var producer = cluster.producer()) { // The shard has lost what it told the old writer.
+                for (int i = 0; i < 30; i++) {
+                    var unused = producer.send(new ProducerRecord<>("orders", "k", "later"));
+                }
+            }
+
+            assertThatThrownBy(() -> TestCluster.take(running, 1)).isInstanceOf(TopicAuthorizationException.class);
+            try (var stale = consumerAt(cluster, 11);
+                    var safe = consumerAt(cluster, 5);
+                    var resumed = consumerAt(cluster, ERA_OFFSETS + 35)) {
+                assertThat(TestCluster.take(safe, 35))
+                        .map(ConsumerRecord::offset)
+                        .isEqualTo(LongStream.range(5, 40)
+                                .mapToObj(position -> position < 10 ? position : ERA_OFFSETS + position)
+                                .toList());
+                assertThat(safe.endOffsets(List.of(PARTITION))).containsEntry(PARTITION, ERA_OFFSETS + 40);
+                assertThat(TestCluster.take(resumed, 5).get(0).offset()).isEqualTo(ERA_OFFSETS + 35);
+                assertThatThrownBy(() -> TestCluster.take(stale, 1)).isInstanceOf(TopicAuthorizationException.class);
+            }
+        }
+    }
+
+    @Test
+    void laterRecoveryThatGoesFurtherBackEndsTheEraBeforeIt() {
+        Numbering twice = new Numbering(2, List.of(10L, 20L));
+        assertThat(twice.positionOf(ERA_OFFSETS + 20)).isEqualTo(20);
+        assertThat(twice.offsetAt(20)).isEqualTo(ERA_OFFSETS + 20);
+        assertThat(twice.offsetAfter(20)).isEqualTo(2 * ERA_OFFSETS + 20);
+        assertThat(twice.positionOf(2 * ERA_OFFSETS + 3)).as("in the gap").isEqualTo(20);
+        assertThatThrownBy(() -> twice.positionOf(11)).isInstanceOf(BraidException.class);
+        assertThatThrownBy(() -> twice.positionOf(ERA_OFFSETS + 21)).isInstanceOf(BraidException.class);
+
+        Numbering further = new Numbering(2, List.of(10L, 4L));
+        assertThat(further.offsetAfter(4)).isEqualTo(2 * ERA_OFFSETS + 4);
+        assertThat(further.offsetAfter(12)).isEqualTo(2 * ERA_OFFSETS + 12);
+        assertThat(further.positionOf(4)).isEqualTo(4);
+        assertThatThrownBy(() -> further.positionOf(5)).isInstanceOf(BraidException.class);
+        assertThatThrownBy(() -> further.positionOf(ERA_OFFSETS + 10)).isInstanceOf(BraidException.class);
+    }
+
+    /** One node's disk goes back in time, and the other two are emptied. */
+    private static void loseTenChangesThatItHasRead(TestCluster cluster, KafkaConsumer<String, String> consumer) {
+        cluster.braid.await(cluster.braid.admin().awaitReady());
+        cluster.write("orders", 10, 20);
+        assertThat(TestCluster.take(consumer, 20)).hasSize(20);
+        List.of(0, 1, 2).forEach(cluster.nodes::kill);
+        cluster.nodes.restoreDisk(0);
+        cluster.nodes.wipeDisk(1);
+        cluster.nodes.wipeDisk(2);
+        List.of(0, 1, 2).forEach(cluster.nodes::start);
+        cluster.braid.await(cluster.braid.admin().recover(-1));
+        cluster.braid.await(cluster.braid.admin().recover(0));
+        cluster.braid.await(cluster.braid.admin().awaitReady());
+    }
+
+    private static KafkaConsumer<String, String> consumerAt(TestCluster cluster, long offset) {
+        var consumer = cluster.consumer();
+        consumer.assign(List.of(PARTITION));
+        consumer.seek(PARTITION, offset);
+        return consumer;
+    }
+}
