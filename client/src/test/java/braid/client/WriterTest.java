@@ -60,6 +60,34 @@ class WriterTest {
     }
 
     @Test
+    void aBacklogWaitsInTheWriterWhileItsShardRefuses() {
+        String key = keyIn(0);
+        world.await(writer.put("orders", key, ""));
+        answer = (node, batch) -> refusal(batch, ErrorCode.OVERLOADED);
+        received.clear();
+        for (int i = 0; i < 8000; i++) {
+            var unused = writer.put("orders", key, "x".repeat(1000));
+        }
+        world.runFor(500_000);
+        assertThat(received).isNotEmpty().allMatch(each -> bytesOf(each.write) < 64 << 10);
+
+        answer = (node, batch) -> save(batch);
+        world.await(writer.flush());
+        assertThat(saved).hasSize(8001);
+        assertThat(received).anyMatch(each -> bytesOf(each.write) > 1 << 20);
+    }
+
+    @Test
+    void aWriterOpensItsOtherLanesAheadOfTheirFirstWrites() {
+        world.await(writer.put("orders", keyIn(0), ""));
+        world.runFor(500_000);
+        world.network().setLatency(1000, 1000);
+        long start = world.nowMicros();
+        world.await(writer.put("orders", keyIn(3), ""));
+        assertThat(world.nowMicros() - start).as("one round trip").isLessThan(3000);
+    }
+
+    @Test
     void aLoneWriteDoesNotWaitForTheTick() {
         world.await(writer.put("orders", "key", "1"));
         world.network().setLatency(100, 100);
@@ -294,6 +322,12 @@ class WriterTest {
             var unused = writer.put("orders", "key" + i, "");
             world.runFor(apartMicros);
         }
+    }
+
+    private static int bytesOf(Write write) {
+        return write.batches().stream()
+                .mapToInt(batch -> batch.changes().length())
+                .sum();
     }
 
     private Received last() {
