@@ -43,6 +43,7 @@ public record NodeConfig(
      * @param windowBytes the log bytes of a window; the same on every node, like {@code windowsPerFile}
      * @param ringBytes the memory for pages that wait for slower subscribers
      * @param historyBytesPerSecond how fast all readers together may read history on this node
+     * @param readersTogether how many readers of the same streams share a relay while another relay is idle
      */
     public record Tuning(
             long tickMicros,
@@ -50,11 +51,12 @@ public record NodeConfig(
             int windowsPerFile,
             int pageBytes,
             long ringBytes,
-            long historyBytesPerSecond) {
+            long historyBytesPerSecond,
+            int readersTogether) {
         public static final Tuning DEFAULT = new Tuning(0, 1 << 20, 64, 256 << 10, 96 << 20);
 
         public Tuning(long tickMicros, int windowBytes, int windowsPerFile, int pageBytes, long ringBytes) {
-            this(tickMicros, windowBytes, windowsPerFile, pageBytes, ringBytes, 400 << 20);
+            this(tickMicros, windowBytes, windowsPerFile, pageBytes, ringBytes, 400 << 20, 16);
         }
     }
 }

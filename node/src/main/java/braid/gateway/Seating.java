@@ -16,13 +16,16 @@ import java.util.stream.Stream;
  * <p>It counts the readers that it has dealt with, not those that are still there, so its owner starts anew after a lull.
  */
 final class Seating {
-    /** A relay's own copy of the streams costs about as much as one more reader, so this many make it worth having. */
-    static final int TABLE = 8;
-
     private static final int MAX_PARTIES = 4096;
 
+    private final int table;
     private final Map<Long, Set<Integer>> relaysOfParty = new HashMap<>();
     private final Map<Integer, Double> loads = new HashMap<>();
+
+    /** Makes a seating with tables for so many readers. Each table costs a message a tick from each of its mergers. */
+    Seating(int table) {
+        this.table = table;
+    }
 
     /**
      * Returns the relay for one more reader.
@@ -40,7 +43,7 @@ final class Seating {
         int relay = Collections.min(
                 Stream.concat(holders.stream(), candidates.stream()).toList(),
                 Comparator.comparingDouble(
-                        node -> loads.getOrDefault(node, 0.0) + (tables.contains(node) ? 0 : (TABLE - 0.5) * weight)));
+                        node -> loads.getOrDefault(node, 0.0) + (tables.contains(node) ? 0 : (table - 0.5) * weight)));
         tables.add(relay);
         loads.merge(relay, weight, Double::sum);
         return relay;

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Shows a reader to one relay in each district that it reads. Sending to readers is the heaviest work in a cluster, so it
@@ -30,7 +31,7 @@ public final class Usher {
 
     private final NodeContext context;
     private final Districts districts;
-    private Seating seating = new Seating();
+    private @Nullable Seating seating;
     private long seatedAt;
 
     private Usher(NodeContext context, Districts districts) {
@@ -63,8 +64,8 @@ public final class Usher {
     /** Names the chosen relay, and then those to fall back on, in other zones first. */
     private Relays seat(Feed feed, List<Integer> streams) {
         long now = context.loop().nowMicros();
-        if (now - seatedAt > LULL_MICROS) {
-            seating = new Seating();
+        if (seating == null || now - seatedAt > LULL_MICROS) {
+            seating = new Seating(context.config().tuning().readersTogether());
         }
         seatedAt = now;
         List<Integer> relays = new ArrayList<>(districts.relaysOf(districtOf(feed, streams.get(0))));

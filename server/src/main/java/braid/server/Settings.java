@@ -47,6 +47,8 @@ public final class Settings {
     /** So that catching up leaves most of each core to live traffic. */
     private static final long HISTORY_BYTES_A_CORE = 20 << 20;
 
+    private static final int READERS_A_CORE = 8;
+
     /** A door's two settings. By default it is at the node's own addresses, a fixed number of ports further. */
     public record DoorSettings(
             String name, int portOffset, Setting<Optional<Address>> listen, Setting<Address> advertise) {
@@ -100,6 +102,7 @@ public final class Settings {
         List<Address> founders = file.require(FOUNDERS);
         int size = file.get(SIZE).orElse(founders.size());
         checkFounders(file, id, advertised, founders, size);
+        int cores = Runtime.getRuntime().availableProcessors();
         return new NodeConfig(
                 id,
                 listenIn(file).toString(),
@@ -120,9 +123,8 @@ public final class Settings {
                         Tuning.DEFAULT.windowsPerFile(),
                         Tuning.DEFAULT.pageBytes(),
                         file.get(RING).orElse(Tuning.DEFAULT.ringBytes()),
-                        Math.min(
-                                Tuning.DEFAULT.historyBytesPerSecond(),
-                                HISTORY_BYTES_A_CORE * Runtime.getRuntime().availableProcessors())));
+                        Math.min(Tuning.DEFAULT.historyBytesPerSecond(), HISTORY_BYTES_A_CORE * cores),
+                        Math.min(Tuning.DEFAULT.readersTogether(), READERS_A_CORE * cores)));
     }
 
     /** Returns how many of a new cluster's nodes are its founders. */

@@ -116,7 +116,7 @@ class CostsTest extends Story {
 
     @Test
     void sixtyTeamsThatFellBehindAtDifferentTimesShareTheirHistoryReads() {
-        start(new Plan(3, 3, Policy.DEFAULT, new Tuning(0, 4_096, 4, 1_024, 64 << 10, 100_000)), 500, 3);
+        start(new Plan(3, 3, Policy.DEFAULT, new Tuning(0, 4_096, 4, 1_024, 64 << 10, 100_000, 16)), 500, 3);
         SimReader live = team().via(node(0)).fromLatest().open();
         List<SimReader> late = new ArrayList<>();
         for (int i = 0; i < 60; i++) {

@@ -107,11 +107,11 @@ class DistrictsTest extends Story {
         openTeams(4);
         assertThat(readersByRelay(pages).values()).containsExactly(4L);
 
-        openTeams(100);
+        openTeams(204);
         Map<String, Long> readers = readersByRelay(pages);
         assertThat(readers.values())
                 .hasSize(13)
-                .allSatisfy(count -> assertThat(count).isBetween(7L, 9L));
+                .allSatisfy(count -> assertThat(count).isBetween(15L, 17L));
         assertThat(readers)
                 .doesNotContainKeys(IntStream.range(0, 48)
                         .mapToObj(shard -> leaderOf(shard).name())
