@@ -1,0 +1,108 @@
+package braid.wire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import braid.model.Run;
+import braid.protocol.ReadProtocol.Deliver;
+import braid.protocol.WriteProtocol.Ack;
+import braid.protocol.WriteProtocol.Batch;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Samples are made from each record's declaration, so a component that its {@link Fields} forget fails here. */
+class FieldsTest {
+    private static final int SAMPLES = 50;
+
+    record Forgetful(long kept, boolean addedLater) {
+        static final Fields<Forgetful> FIELDS = new Fields<>() {
+            @Override
+            public void write(ByteWriter out, Forgetful record) {
+                out.writeSigned(record.kept);
+            }
+
+            @Override
+            public Forgetful read(ByteReader in) {
+                return new Forgetful(in.readSigned(), false);
+            }
+        };
+    }
+
+    private final Random random = new Random(1);
+
+    @ParameterizedTest
+    @ValueSource(classes = {Batch.class, Ack.class, Run.class, Deliver.class})
+    <T> void everyComponentComesBack(Class<T> type) throws ReflectiveOperationException {
+        assertThat(Formats.of(type)).isInstanceOf(HandFormat.class);
+        for (int i = 0; i < SAMPLES; i++) {
+            T sample = type.cast(sampleOf(type));
+            assertThat(Records.decode(type, Records.encode(type, sample)))
+                    .usingRecursiveComparison()
+                    .withEqualsForType(Bytes::equals, Bytes.class)
+                    .isEqualTo(sample);
+        }
+    }
+
+    /** {@link Deliver} is not among these: it writes its page's components as its own. */
+    @ParameterizedTest
+    @ValueSource(classes = {Batch.class, Ack.class, Run.class})
+    <T> void theBytesAreThoseThatTheDeclarationGives(Class<T> type) throws ReflectiveOperationException {
+        for (int i = 0; i < SAMPLES; i++) {
+            T sample = type.cast(sampleOf(type));
+            ByteWriter declared = new ByteWriter();
+            new RecordFormat(type).write(declared, sample);
+            assertThat(Records.encode(type, sample)).isEqualTo(declared.view());
+        }
+    }
+
+    @Test
+    void aForgottenComponentIsNoticed() {
+        assertThatThrownBy(() -> everyComponentComesBack(Forgetful.class))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("addedLater");
+    }
+
+    private Object sampleOf(Type type) throws ReflectiveOperationException {
+        if (type instanceof ParameterizedType list) {
+            Type element = list.getActualTypeArguments()[0];
+            return List.of(sampleOf(element), sampleOf(element));
+        } else if (type == long.class) {
+            return random.nextLong();
+        } else if (type == int.class || type == Integer.class) {
+            return random.nextInt();
+        } else if (type == boolean.class) {
+            return random.nextBoolean();
+        } else if (type == long[].class) {
+            return random.longs(random.nextInt(4)).toArray();
+        } else if (type == String.class) {
+            return "text " + random.nextInt();
+        } else if (type == Bytes.class) {
+            return Bytes.utf8("bytes " + random.nextInt());
+        }
+        Class<?> named = (Class<?>) type;
+        return named.isEnum()
+                ? named.getEnumConstants()[random.nextInt(named.getEnumConstants().length)]
+                : sampleOfRecord(named);
+    }
+
+    private Object sampleOfRecord(Class<?> type) throws ReflectiveOperationException {
+        RecordComponent[] components = type.getRecordComponents();
+        Object[] values = new Object[components.length];
+        for (int i = 0; i < components.length; i++) {
+            boolean absent = components[i].getAnnotatedType().isAnnotationPresent(Nullable.class) && random.nextBoolean();
+            values[i] = absent ? null : sampleOf(components[i].getGenericType());
+        }
+        Constructor<?> canonical = type.getDeclaredConstructor(
+                Arrays.stream(components).map(RecordComponent::getType).toArray(Class<?>[]::new));
+        return canonical.newInstance(values);
+    }
+}
