@@ -1,5 +1,7 @@
 /**
- * The audit's command: makes a record, then checks it. Uses the three packages below it.
+ * The audit's command: makes a record, then checks it.
+ *
+ * <p>May use: audit.check, audit.drive, audit.record.
  */
 @NullMarked
 package braid.audit;

@@ -1,4 +1,8 @@
-/** Makes a cluster's certificates and its first token, as files. No node runs it. Depends on {@code braid.host.tls}. */
+/**
+ * Makes a cluster's certificates and its first token, as files. No node runs it.
+ *
+ * <p>May use: model, host.tls.
+ */
 @NullMarked
 package braid.authority;
 

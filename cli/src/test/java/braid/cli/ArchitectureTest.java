@@ -2,83 +2,88 @@ package braid.cli;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
-import org.jspecify.annotations.NullMarked;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** Holds what each package says it may use. */
+/** Holds each package to the "May use:" line of its {@code package-info.java}. Names are without {@code braid.}. */
 final class ArchitectureTest {
     private static final JavaClasses BRAID = new ClassFileImporter()
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
             .importPackages("braid");
 
-    /** Every package may use these, which depend on each other in this order. */
+    /** What "core" stands for: the packages of that module, which depend on each other in this order. */
     private static final List<String> CORE = List.of("wire", "host", "model", "link", "protocol");
 
-    /** The packages of a node, from the bottom up, and what each may use beyond the core. */
-    private static final String NODE = """
-            config:
-            journal:
-            raft:
-            replication: journal raft
-            readiness:
-            history: readiness
-            partition: history readiness
-            catalog: config
-            peer: catalog config
-            shard: catalog config partition peer raft replication
-            upkeep: catalog config history partition peer raft replication shard
-            gateway: catalog config peer shard
-            merge: catalog config peer shard
-            fanout: catalog config gateway merge peer shard
-            group: catalog config merge peer replication shard
-            reshape:
-            """;
+    private static final Pattern MAY_USE = Pattern.compile("<p>May use: ([a-z.,\\s*]+)\\.\\s+\\*/");
+    private static final Pattern IMPORT = Pattern.compile("(?m)^import (?:static )?braid\\.([a-z.]+)\\.[A-Z]");
+
+    /** The source folder of every package, also in modules that the command does not contain. */
+    private static final Map<String, Path> PACKAGES = new TreeMap<>();
+
+    static {
+        for (Path module : list(Path.of(".."))) {
+            findPackages("", module.resolve("src/main/java/braid"));
+        }
+    }
+
+    @Test
+    void everyPackageSaysWhatItIsForAndIsCheckedForNulls() {
+        assertThat(PACKAGES).containsKeys("wire", "shard", "bench.run", "examples");
+        assertThat(PACKAGES.keySet())
+                .allSatisfy(name -> assertThat(infoOf(name))
+                        .containsPattern("^/\\*\\*\\s+\\* [A-Z]")
+                        .contains("@NullMarked"));
+    }
+
+    @Test
+    void everyPackageUsesOnlyWhatItSaysItMay() {
+        assertThat(usedBy("shard")).contains("replication", "wire");
+        assertThat(PACKAGES.keySet()).allSatisfy(name -> {
+            assertThat(mayUse(name)).as("what %s may use", name).isSubsetOf(PACKAGES.keySet());
+            assertThat(usedBy(name)).as("what %s uses", name).isSubsetOf(mayUse(name));
+        });
+    }
 
     @Test
     void packagesDependOneWay() {
         slices().matching("braid.(**)").should().beFreeOfCycles().check(BRAID);
-    }
-
-    @Test
-    void thePathOfAChangeUsesOnlyWhatLiesBelowIt() {
         for (String core : CORE) {
-            assertThat(usedBy(core)).as(core).isSubsetOf(CORE.subList(0, CORE.indexOf(core)));
-        }
-        for (String line : NODE.lines().toList()) {
-            List<String> words = List.of(line.split("[: ]+", -1));
-            List<String> allowed = new ArrayList<>(CORE);
-            allowed.addAll(words);
-            assertThat(usedBy(words.get(0))).as(line).isSubsetOf(allowed);
+            assertThat(mayUse(core)).as(core).isSubsetOf(CORE.subList(0, CORE.indexOf(core)));
         }
     }
 
     @Test
     void whatTheSimulationRunsHasNoClockThreadOrSocketOfItsOwn() {
-        List<String> simulated = new ArrayList<>(CORE);
-        NODE.lines().forEach(line -> simulated.add(line.substring(0, line.indexOf(':'))));
-        simulated.addAll(List.of("control", "node", "topic"));
         noClasses()
                 .that()
                 .resideInAnyPackage(
-                        simulated.stream().map(name -> "braid." + name).toArray(String[]::new))
+                        withAllBelow("node").map(name -> "braid." + name).toArray(String[]::new))
                 .should()
                 .dependOnClassesThat()
                 .resideInAnyPackage("io.netty..", "java.net..", "java.nio.channels..")
                 .orShould()
                 .dependOnClassesThat()
-                .belongToAnyOf(Thread.class, java.nio.file.Files.class, java.util.concurrent.ThreadLocalRandom.class)
+                .belongToAnyOf(Thread.class, Files.class, ThreadLocalRandom.class)
                 .orShould()
                 .callMethod(System.class, "nanoTime")
                 .orShould()
@@ -88,22 +93,80 @@ final class ArchitectureTest {
                 .check(BRAID);
     }
 
-    @Test
-    void everyPackageDescribesItselfAndIsCheckedForNulls() {
-        assertThat(BRAID.stream()
-                        .map(JavaClass::getPackage)
-                        .distinct()
-                        .filter(each -> !each.isAnnotatedWith(NullMarked.class)))
-                .isEmpty();
+    private static Set<String> mayUse(String name) {
+        Matcher line = MAY_USE.matcher(infoOf(name));
+        assertThat(line.find())
+                .as("%s ends its description with '<p>May use: core, a, b.'", name)
+                .isTrue();
+        Set<String> allowed = new TreeSet<>(List.of(line.group(1).split("[,\\s*]+", -1)));
+        allowed.remove("nothing");
+        if (allowed.remove("core")) {
+            allowed.addAll(CORE);
+        }
+        return allowed;
     }
 
+    /** Imports show a constant that the compiler copies; classes show a type that is used without being named. */
     private static Set<String> usedBy(String name) {
         Set<String> used = new TreeSet<>();
-        for (JavaClass type : BRAID.getPackage("braid." + name).getClasses()) {
-            type.getDirectDependenciesFromSelf()
-                    .forEach(use -> used.add(use.getTargetClass().getPackageName()));
+        for (Path source : sourcesIn(requireNonNull(PACKAGES.get(name)))) {
+            IMPORT.matcher(read(source)).results().forEach(found -> used.add(found.group(1)));
         }
-        used.removeIf(other -> !other.startsWith("braid.") || other.equals("braid." + name));
-        return used.stream().map(other -> other.substring("braid.".length())).collect(Collectors.toSet());
+        if (BRAID.containPackage("braid." + name)) {
+            for (JavaClass type : BRAID.getPackage("braid." + name).getClasses()) {
+                type.getDirectDependenciesFromSelf().stream()
+                        .map(use -> use.getTargetClass().getPackageName())
+                        .filter(other -> other.startsWith("braid."))
+                        .forEach(other -> used.add(other.substring("braid.".length())));
+            }
+        }
+        used.remove(name);
+        return used;
+    }
+
+    private static Stream<String> withAllBelow(String name) {
+        Set<String> found = new TreeSet<>(Set.of(name));
+        for (int before = 0; before < found.size(); ) {
+            before = found.size();
+            List.copyOf(found).forEach(each -> found.addAll(mayUse(each)));
+        }
+        return found.stream();
+    }
+
+    private static void findPackages(String name, Path folder) {
+        if (Files.isDirectory(folder)) {
+            if (!sourcesIn(folder).isEmpty()) {
+                assertThat(PACKAGES.put(name, folder))
+                        .as("another folder of %s", name)
+                        .isNull();
+            }
+            list(folder).forEach(each -> findPackages((name.isEmpty() ? "" : name + ".") + each.getFileName(), each));
+        }
+    }
+
+    private static String infoOf(String name) {
+        return read(requireNonNull(PACKAGES.get(name), name).resolve("package-info.java"));
+    }
+
+    private static List<Path> sourcesIn(Path folder) {
+        return list(folder).stream()
+                .filter(file -> file.toString().endsWith(".java"))
+                .toList();
+    }
+
+    private static List<Path> list(Path folder) {
+        try (Stream<Path> entries = Files.list(folder)) {
+            return entries.toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static String read(Path file) {
+        try {
+            return Files.readString(file);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 }

@@ -1,7 +1,9 @@
 /**
  * The client library; start at {@link braid.client.BraidClient}. Its public classes may be used from any thread. Behind
  * them are state machines that one {@link braid.host.Loop} owns, and that neither block nor read a system clock, so a
- * simulation can run them. Depends on the core packages, and on {@code braid.host.real} for its default loop.
+ * simulation can run them.
+ *
+ * <p>May use: core, host.real, host.tls.
  */
 @NullMarked
 package braid.client;

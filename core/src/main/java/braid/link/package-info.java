@@ -1,7 +1,8 @@
 /**
- * Conversations over connections, the same for clients and nodes: the greeting, requests and replies, noticing
- * silence, and the timing of batches. Owned by a loop. Depends on {@code braid.host}, {@code braid.model} and
- * {@code braid.wire}.
+ * Conversations over connections, the same for clients and nodes: the greeting, requests and replies, noticing silence,
+ * and the timing of batches. Owned by a loop.
+ *
+ * <p>May use: wire, host, model.
  */
 @NullMarked
 package braid.link;

@@ -1,6 +1,8 @@
 /**
  * The words that clients and nodes share: tables, changes, stamps, feeds, layouts, pages, cursors and errors. Values
- * and pure functions only. Depends on {@code braid.wire}.
+ * and pure functions only.
+ *
+ * <p>May use: wire.
  */
 @NullMarked
 package braid.model;

@@ -1,6 +1,7 @@
 /**
- * The messages between clients and nodes. A client may send any of them to any node. Depends on {@code braid.link},
- * {@code braid.model} and {@code braid.wire}.
+ * The messages between clients and nodes. A client may send any of them to any node.
+ *
+ * <p>May use: wire, model, link.
  */
 @NullMarked
 package braid.protocol;

@@ -1,6 +1,8 @@
 /**
  * Turns records into bytes and back, for sockets and for files. Reading never trusts its input: bad bytes throw
- * {@link braid.wire.MalformedException}. Depends on nothing else in Braid.
+ * {@link braid.wire.MalformedException}.
+ *
+ * <p>May use: nothing.
  */
 @NullMarked
 package braid.wire;

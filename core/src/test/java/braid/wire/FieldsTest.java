@@ -98,7 +98,8 @@ class FieldsTest {
         RecordComponent[] components = type.getRecordComponents();
         Object[] values = new Object[components.length];
         for (int i = 0; i < components.length; i++) {
-            boolean absent = components[i].getAnnotatedType().isAnnotationPresent(Nullable.class) && random.nextBoolean();
+            boolean absent =
+                    components[i].getAnnotatedType().isAnnotationPresent(Nullable.class) && random.nextBoolean();
             values[i] = absent ? null : sampleOf(components[i].getGenericType());
         }
         Constructor<?> canonical = type.getDeclaredConstructor(

@@ -1,4 +1,8 @@
-/** Programs to copy from. They use only the client library. */
+/**
+ * Programs to copy from, written as a user of the client library would.
+ *
+ * <p>May use: core, client.
+ */
 @NullMarked
 package braid.examples;
 

@@ -1,5 +1,7 @@
 /**
- * Changes and errors as JSON, the same on the command line and over HTTP. Depends on the client library and Jackson.
+ * Changes and errors as JSON, the same on the command line and over HTTP.
+ *
+ * <p>May use: core, client, server.
  */
 @NullMarked
 package braid.json;

@@ -3,7 +3,9 @@
  *
  * <p>A {@code Connection} hands requests to the {@code Apis}. A {@code Fetch} takes batches from the {@code Cache}, a
  * {@code Production} writes to a table, and the {@code Coordinator} runs consumer groups. The door keeps nothing that
- * matters, and one loop owns all but the sockets. Depends on the client library, and alone on kafka-clients.
+ * matters, and one loop owns all but the sockets. It alone uses kafka-clients.
+ *
+ * <p>May use: core, client, host.real, server.
  */
 @NullMarked
 package braid.kafka;

@@ -1,7 +1,8 @@
 /**
  * Decides who a client is and what it may ask. This is the only place where rights are enforced: the doors come here
- * with their callers' tokens. That a link which speaks as a node is one, the network has made sure before. Depends on
- * {@code braid.catalog} and {@code braid.control}.
+ * with their callers' tokens. That a link which speaks as a node is one, the network has made sure before.
+ *
+ * <p>May use: core, catalog, control, peer.
  */
 @NullMarked
 package braid.access;

@@ -1,4 +1,8 @@
-/** What a node is told when it starts. Depends on nothing else in Braid. */
+/**
+ * What a node is told when it starts.
+ *
+ * <p>May use: nothing.
+ */
 @NullMarked
 package braid.config;
 

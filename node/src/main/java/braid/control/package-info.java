@@ -7,7 +7,7 @@
  * {@code Definitions} keeps tables and feeds, the {@code Mover} changes layouts, and the {@code Steward} moves
  * replicas. The {@code Surveyor} and the {@code Rescuer} work without a leader.
  *
- * <p>Depends on {@code braid.catalog}, {@code braid.reshape}, {@code braid.shard}, {@code braid.peer} and replication.
+ * <p>May use: core, catalog, config, peer, raft, replication, reshape, shard.
  */
 @NullMarked
 package braid.control;

@@ -1,7 +1,8 @@
 /**
  * Gives the same pages to many subscribers. A client's node relays each stream from the node that merges it; on both,
- * subscribers who are near each other share one {@link braid.fanout.Flow}. Depends on {@code braid.merge},
- * {@code braid.gateway} and {@code braid.peer}.
+ * subscribers who are near each other share one {@link braid.fanout.Flow}.
+ *
+ * <p>May use: core, catalog, config, merge, peer.
  */
 @NullMarked
 package braid.fanout;

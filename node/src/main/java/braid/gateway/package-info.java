@@ -1,7 +1,9 @@
 /**
  * Takes the batches of many writers and passes them to the shards' leaders in one message a tick, and the answers back
  * likewise. A gateway keeps nothing that matters: after any doubt the writer sends again. It also says which nodes
- * clients had best use, for writing and for reading. Depends on {@code braid.shard} and {@code braid.peer}.
+ * clients had best use, for writing and for reading.
+ *
+ * <p>May use: core, catalog, peer, shard.
  */
 @NullMarked
 package braid.gateway;

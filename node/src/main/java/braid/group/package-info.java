@@ -1,7 +1,8 @@
 /**
  * Groups: who reads which stream, how far they have come, and who must wait at a hand-off. A group is one register of
  * the shard that its name picks, and its coordinator runs on that shard's leader. No change passes through here.
- * Depends on {@code braid.shard}, {@code braid.peer} and {@code braid.catalog}.
+ *
+ * <p>May use: core, catalog, peer, shard.
  */
 @NullMarked
 package braid.group;

@@ -1,7 +1,8 @@
 /**
  * Merges the changes of a stream's shards into pages, in the one order that every node computes alike. A merger keeps
- * no durable state, so any node can take over from any position. Depends on {@code braid.shard} and
- * {@code braid.peer}.
+ * no durable state, so any node can take over from any position.
+ *
+ * <p>May use: core, catalog, config, peer, shard.
  */
 @NullMarked
 package braid.merge;

@@ -1,4 +1,9 @@
-/** Puts the parts of a node together. Start reading at {@link braid.node.Node}. May use every package of a node. */
+/**
+ * Puts the parts of a node together. Start reading at {@link braid.node.Node}.
+ *
+ * <p>May use: core, access, catalog, config, control, fanout, gateway, group, merge, monitor, partition, peer, shard,
+ * topic, upkeep.
+ */
 @NullMarked
 package braid.node;
 

@@ -1,7 +1,8 @@
 /**
  * How a node reaches others: links by node id, the way to a shard's leader, and both ends of a subscription under
- * credit. A node reaches itself the same way, so no caller has a local and a remote path. Depends on
- * {@code braid.catalog}, {@code braid.config} and the core packages.
+ * credit. A node reaches itself the same way, so no caller has a local and a remote path.
+ *
+ * <p>May use: core, catalog, config.
  */
 @NullMarked
 package braid.peer;

@@ -1,7 +1,8 @@
 /**
- * What a shard's log means: entries become sequence numbers, partition logs and registers, the same on every replica.
- * A leader batches writes into entries; any trusted replica serves watches up to its closed stamp. Depends on
- * {@code braid.replication}, {@code braid.partition} and {@code braid.peer}.
+ * What a shard's log means: entries become sequence numbers, partition logs and registers, the same on every replica. A
+ * leader batches writes into entries; any trusted replica serves watches up to its closed stamp.
+ *
+ * <p>May use: core, catalog, config, partition, peer, raft, replication.
  */
 @NullMarked
 package braid.shard;

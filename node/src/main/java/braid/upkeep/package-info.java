@@ -1,6 +1,8 @@
 /**
  * Looks after history files: copies them for a replica that is far behind, repairs damaged ones, and trims old ones.
- * All of it is background work between the replicas of a shard. Depends on {@code braid.shard} and the storage module.
+ * All of it is background work between the replicas of a shard.
+ *
+ * <p>May use: core, config, history, partition, peer, raft, replication, shard.
  */
 @NullMarked
 package braid.upkeep;

@@ -1,7 +1,9 @@
 /**
  * A node's one log of records, in segment files that are written in advance and reused. After any crash or damage it
  * yields what it held at some earlier moment, and after a mere crash that includes all that was synced. It knows
- * nothing of what the records mean. Depends on {@code braid.host}, {@code braid.link}, {@code braid.model} and {@code braid.wire}.
+ * nothing of what the records mean.
+ *
+ * <p>May use: wire, host, model, link.
  */
 @NullMarked
 package braid.journal;

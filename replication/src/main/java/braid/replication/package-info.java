@@ -1,7 +1,9 @@
 /**
  * Runs all of a node's replicas on one loop and one journal, so that they share their messages, their syncs and their
  * knowledge of which nodes are alive. {@link braid.replication.Replicas} is the way in, and each replica drives a
- * {@link braid.replication.StateMachine}. Depends on {@code braid.raft}, {@code braid.journal} and the core.
+ * {@link braid.replication.StateMachine}.
+ *
+ * <p>May use: core, journal, raft.
  */
 @NullMarked
 package braid.replication;

@@ -1,6 +1,8 @@
 /**
- * One node as a process: reads its configuration file, hands the node a real host, and opens its doors. Depends on the
- * node, the real host and the client library; the doors depend on this package and are found as services.
+ * One node as a process: reads its configuration file, hands the node a real host, and opens its doors. The doors
+ * depend on this package, and are found as services.
+ *
+ * <p>May use: core, access, config, control, host.faults, host.real, host.tls, monitor, node, peer.
  */
 @NullMarked
 package braid.server;

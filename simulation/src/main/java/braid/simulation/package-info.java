@@ -1,7 +1,9 @@
 /**
  * Runs the real node and client code in a simulated world. A {@link braid.simulation.Simulation} is one seeded run: a
- * {@link braid.simulation.SimCluster}, clients that write and read, random faults, and then the check that all heals and
- * that every promise was kept. A {@link braid.simulation.Campaign} is many. May use every other module but the real host.
+ * {@link braid.simulation.SimCluster}, clients that write and read, random faults, and then the check that all heals
+ * and that every promise was kept. A {@link braid.simulation.Campaign} is many.
+ *
+ * <p>May use: core, catalog, client, config, control, node, peer, raft, replication, shard, simulation.check, testing.
  */
 @NullMarked
 package braid.simulation;

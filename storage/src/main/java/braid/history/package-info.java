@@ -4,7 +4,9 @@
  * Nothing is served unless its checksum holds.
  *
  * <p>{@link braid.history.History} and {@link braid.history.Copies} belong to the loop. They hand immutable values to
- * the classes that touch files, each of which belongs to one worker. Depends on {@code braid.readiness} and the core.
+ * the classes that touch files, each of which belongs to one worker.
+ *
+ * <p>May use: core, readiness.
  */
 @NullMarked
 package braid.history;

@@ -1,6 +1,8 @@
 /**
  * A shard's partition logs as one thing to append to and read from, whether the changes are in memory or on disk.
- * Depends on {@code braid.readiness} and {@code braid.history}. Everything here belongs to the loop.
+ * Everything here belongs to the loop.
+ *
+ * <p>May use: core, history, readiness.
  */
 @NullMarked
 package braid.partition;

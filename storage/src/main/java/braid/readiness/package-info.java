@@ -3,8 +3,10 @@
  * a partition that changed, and never visits one that did not. Start with {@link braid.readiness.ReadinessSet}, then
  * {@link braid.readiness.LiveLogs}.
  *
- * <p>Everything here is a function of the shard's log, so it is the same on every replica and cannot be stale. Depends
- * on {@code braid.model} and {@code braid.wire} only: no files, threads or clocks.
+ * <p>Everything here is a function of the shard's log, so it is the same on every replica and cannot be stale. It has
+ * no files, threads or clocks.
+ *
+ * <p>May use: wire, model.
  */
 @NullMarked
 package braid.readiness;

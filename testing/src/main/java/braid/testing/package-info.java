@@ -1,7 +1,8 @@
 /**
  * A simulated world for tests: machines with a loop, workers, a network and a disk, all on the calling thread and all
- * driven by one seed. The same seed and the same calls give the same run. Start at {@link braid.testing.World}. Depends
- * on {@code braid.host}, {@code braid.model} and {@code braid.wire}.
+ * driven by one seed. The same seed and the same calls give the same run. Start at {@link braid.testing.World}.
+ *
+ * <p>May use: wire, host, model.
  */
 @NullMarked
 package braid.testing;

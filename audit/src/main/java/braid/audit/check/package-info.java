@@ -1,5 +1,7 @@
 /**
- * Judges a record against the promises. Uses {@code braid.audit.record} only, so it cannot share a mistake with Braid.
+ * Judges a record against the promises. It cannot share a mistake with Braid.
+ *
+ * <p>May use: audit.record.
  */
 @NullMarked
 package braid.audit.check;

@@ -1,5 +1,7 @@
 /**
- * What clients sent and got back, as a file of JSON lines. Uses nothing of Braid.
+ * What clients sent and got back, as a file of JSON lines.
+ *
+ * <p>May use: nothing.
  */
 @NullMarked
 package braid.audit.record;

@@ -13,7 +13,9 @@
  * </ul>
  *
  * The numbers are not taken on trust: a system that gives false ones fails one of the three. Sums merge, so writers and
- * workers may be in any number of processes. Depends on {@code braid.bench.system} and {@code braid.bench.load}.
+ * workers may be in any number of processes.
+ *
+ * <p>May use: bench.load, bench.system.
  */
 @NullMarked
 package braid.bench.check;

@@ -1,6 +1,7 @@
 /**
  * Braid as the system under test, reached only through its public client library and, for faults, a local cluster.
- * Depends on {@code braid.bench.system}, {@code braid.client} and {@code braid.local}.
+ *
+ * <p>May use: core, bench.load, bench.system, bench.workload, client, host.faults, host.real, host.tls, local, server.
  */
 @NullMarked
 package braid.bench.cluster;

@@ -1,6 +1,7 @@
 /**
- * Measures waits and the use of processors, memory and disks, in forms that can be added up across processes. Depends
- * on {@code braid.bench.system}.
+ * Measures waits and the use of processors, memory and disks, in forms that can be added up across processes.
+ *
+ * <p>May use: bench.system.
  */
 @NullMarked
 package braid.bench.measure;

@@ -1,6 +1,7 @@
 /**
- * A workload file, read and validated: traffic and faults, with nothing about the system that will bear them. Depends
- * on no other part of the benchmark.
+ * A workload file, read and validated: traffic and faults, with nothing about the system that will bear them.
+ *
+ * <p>May use: model.
  */
 @NullMarked
 package braid.bench.workload;

@@ -1,6 +1,8 @@
 /**
  * Lets a benchmark cut a real node off the network, with no proxy in the way and no privileges. Off unless a node is
- * started for that. Depends on {@code braid.host} and {@code braid.link}.
+ * started for that.
+ *
+ * <p>May use: wire, host, link.
  */
 @NullMarked
 package braid.host.faults;

@@ -1,6 +1,8 @@
 /**
  * The real clock, network, disk and threads behind {@code braid.host}. The simulation replaces this package and nothing
- * else. Depends on the core module and Netty.
+ * else.
+ *
+ * <p>May use: core.
  */
 @NullMarked
 package braid.host.real;

@@ -1,6 +1,8 @@
 /**
  * TLS below a connection's frames, and the files from which nodes and clients know one another. A cluster has its own
- * certificate authority, and whoever holds a certificate from it is a node. Depends on {@code braid.host.real}.
+ * certificate authority, and whoever holds a certificate from it is a node.
+ *
+ * <p>May use: core, host.real.
  */
 @NullMarked
 package braid.host.tls;

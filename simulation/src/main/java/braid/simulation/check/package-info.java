@@ -1,7 +1,9 @@
 /**
- * Judges a run by what its clients saw, and knows nothing of nodes. Writers and readers report to a {@link
- * braid.simulation.check.History}, which throws an {@link java.lang.AssertionError} that names the broken promise.
- * Depends on {@code braid.model} and {@code braid.wire}.
+ * Judges a run by what its clients saw, and knows nothing of nodes. Writers and readers report to a
+ * {@link braid.simulation.check.History}, which throws an {@link java.lang.AssertionError} that names the broken
+ * promise.
+ *
+ * <p>May use: wire, model.
  */
 @NullMarked
 package braid.simulation.check;
