@@ -240,14 +240,16 @@ final class NativeSecurityTest extends SecuredFixture {
     @Test
     void aClientAtADoorsPortIsToldTheRightOne() {
         for (String door : List.of(cluster.nodes.httpAddress(0), cluster.nodes.kafkaAddress(0))) {
-            try (BraidClient lost = BraidClient.builder()
-                    .servers(door)
-                    .credentials(cluster.nodes.credentials())
-                    .build()) {
-                assertRefused(
-                        INVALID_ARGUMENT,
-                        cluster.nodes.address(0),
-                        () -> lost.describe("orders").join());
+            for (Credentials credentials : List.of(cluster.nodes.credentials(), Credentials.NONE)) {
+                try (BraidClient lost = BraidClient.builder()
+                        .servers(door)
+                        .credentials(credentials)
+                        .build()) {
+                    assertRefused(
+                            INVALID_ARGUMENT,
+                            cluster.nodes.address(0),
+                            () -> lost.describe("orders").join());
+                }
             }
         }
     }

@@ -68,10 +68,11 @@ public final class Protection {
 
     /** Prepares a connection that a door has accepted. {@code needsTls} is the answer to a caller without it. */
     public void accept(Channel channel, String needsTls) {
+        channel.pipeline().addLast(new Usher(Doorstep::isNative, wrongPort));
         if (tls != null) {
             tls.acceptAtDoor(channel, Bytes.utf8(needsTls));
+            channel.pipeline().addLast(new Usher(Doorstep::isNative, wrongPort));
         }
-        channel.pipeline().addLast(new Usher(Doorstep::isNative, wrongPort));
     }
 
     @Nullable
