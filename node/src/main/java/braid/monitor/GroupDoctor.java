@@ -8,7 +8,7 @@ import static braid.protocol.MonitorProtocol.Severity.WARNING;
 
 import braid.model.Stamps;
 import braid.model.Words;
-import braid.monitor.Progress.Stream;
+import braid.monitor.GroupProgress.Stream;
 import braid.protocol.GroupProtocol.Wait;
 import braid.protocol.MonitorProtocol.Ailment;
 import braid.protocol.MonitorProtocol.Finding;
@@ -31,16 +31,16 @@ final class GroupDoctor {
     /** A stream is near expiry in the last of this many parts of the time for which its changes are kept. */
     private static final int PARTS_OF_RETENTION = 4;
 
-    private final Progress progress;
+    private final GroupProgress progress;
     private final String name;
     private final List<Finding> findings = new ArrayList<>();
 
-    private GroupDoctor(Progress progress) {
+    private GroupDoctor(GroupProgress progress) {
         this.progress = progress;
         this.name = progress.group().name();
     }
 
-    static List<Finding> examine(Progress progress, long nowMillis) {
+    static List<Finding> examine(GroupProgress progress, long nowMillis) {
         GroupDoctor doctor = new GroupDoctor(progress);
         doctor.examineLag();
         doctor.examineHandOffs(nowMillis);

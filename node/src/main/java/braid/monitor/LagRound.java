@@ -33,7 +33,7 @@ final class LagRound {
     private final BatchedCounts counts;
     private final GroupProbe probe;
     private final List<String> names;
-    private final List<Progress> measured = new ArrayList<>();
+    private final List<GroupProgress> measured = new ArrayList<>();
     private final Map<StreamOf, Long> keptMillis = new HashMap<>();
 
     private LagRound(NodeContext context, Sighting sighting, BatchedCounts counts) {
@@ -45,11 +45,11 @@ final class LagRound {
     }
 
     /** Returns the groups by name. */
-    static CompletableFuture<List<Progress>> run(NodeContext context, Sighting sighting, BatchedCounts counts) {
+    static CompletableFuture<List<GroupProgress>> run(NodeContext context, Sighting sighting, BatchedCounts counts) {
         return new LagRound(context, sighting, counts).measureFrom(0);
     }
 
-    private CompletableFuture<List<Progress>> measureFrom(int first) {
+    private CompletableFuture<List<GroupProgress>> measureFrom(int first) {
         if (first == names.size()) {
             measured.sort(Comparator.comparing(progress -> progress.group().name()));
             return completedFuture(measured);
@@ -65,7 +65,7 @@ final class LagRound {
         CompletableFuture<GroupStatus> status = leader == null
                 ? CompletableFuture.failedFuture(BatchedCounts.noLeader(shard))
                 : probe.show(name, leader);
-        return status.thenAccept(group -> measured.add(new Progress(
+        return status.thenAccept(group -> measured.add(new GroupProgress(
                         group.group(),
                         group.streams().stream().map(this::withExpiry).toList(),
                         "")))
@@ -75,15 +75,16 @@ final class LagRound {
                     }
                     if (why.code() != ErrorCode.NOT_FOUND) { // A follower may still list one that was dropped.
                         GroupSummary unknown = new GroupSummary(name, Kind.CHECKPOINTS, List.of(), List.of(), "");
-                        measured.add(new Progress(unknown, List.of(), why.getMessage()));
+                        measured.add(new GroupProgress(unknown, List.of(), why.getMessage()));
                     }
                     return completedFuture(null);
                 });
     }
 
-    private Progress.Stream withExpiry(StreamStatus stream) {
+    private GroupProgress.Stream withExpiry(StreamStatus stream) {
         long kept = keptMillis.computeIfAbsent(new StreamOf(stream.feed(), stream.stream()), this::keptMillis);
-        return new Progress.Stream(stream, kept, counts.isExpiry(stream.lag().problem()));
+        return new GroupProgress.Stream(
+                stream, kept, counts.isExpiry(stream.lag().problem()));
     }
 
     private long keptMillis(StreamOf which) {

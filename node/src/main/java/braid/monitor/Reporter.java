@@ -42,7 +42,7 @@ final class Reporter {
     private final CatalogCopy catalog;
     private final Recent<ClusterStatus> status;
     private final Recent<Sighting> sighting;
-    private final Recent<List<Progress>> groups;
+    private final Recent<List<GroupProgress>> groups;
     private final Recent<Overview> overview;
     private @Nullable BatchedCounts counts;
     private long streamsMeasured;
@@ -81,7 +81,7 @@ final class Reporter {
     }
 
     CompletableFuture<Diagnosis> diagnose() {
-        CompletableFuture<Optional<List<Progress>>> measuring = groups.withinOrLast(0, DOCTOR_PATIENCE_MICROS);
+        CompletableFuture<Optional<List<GroupProgress>>> measuring = groups.withinOrLast(0, DOCTOR_PATIENCE_MICROS);
         CompletableFuture<Sighting> looking = sighting.within(0);
         return status.within(0)
                 .thenCompose(cluster -> looking.thenCombine(measuring, (seen, measured) -> {
@@ -99,7 +99,7 @@ final class Reporter {
 
     /** The map is live, so it does not wait for the slower parts. They show their last values meanwhile. */
     private CompletableFuture<Overview> gatherOverview() {
-        CompletableFuture<Optional<List<Progress>>> measuring =
+        CompletableFuture<Optional<List<GroupProgress>>> measuring =
                 groups.withinOrLast(lagAge(PAGE_AGE_MICROS), PAGE_PATIENCE_MICROS);
         return sighting.within(CALM_AGE_MICROS)
                 .thenCompose(earlier -> Traffic.take(context, catalog, earlier)
@@ -109,7 +109,7 @@ final class Reporter {
     }
 
     private CompletableFuture<Overview> overviewOf(
-            Traffic traffic, Sighting seen, CompletableFuture<Optional<List<Progress>>> measuring) {
+            Traffic traffic, Sighting seen, CompletableFuture<Optional<List<GroupProgress>>> measuring) {
         return statusGiven(seen, PAGE_AGE_MICROS)
                 .thenCombine(
                         measuring,
@@ -133,7 +133,7 @@ final class Reporter {
                         last.map(CompletableFuture::completedFuture).orElseGet(() -> status.within(maxAgeMicros)));
     }
 
-    private CompletableFuture<List<Progress>> measureGroups() {
+    private CompletableFuture<List<GroupProgress>> measureGroups() {
         return sighting.within(0)
                 .thenCompose(seen -> {
                     counts = new BatchedCounts(context, seen, counts);
@@ -151,7 +151,7 @@ final class Reporter {
         return Math.max(wantedMicros, streamsMeasured * LAG_AGE_MICROS_A_STREAM);
     }
 
-    private List<Finding> examine(ClusterStatus cluster, Sighting seen, List<Progress> measured) {
+    private List<Finding> examine(ClusterStatus cluster, Sighting seen, List<GroupProgress> measured) {
         List<Finding> findings = new ArrayList<>(
                 ClusterDoctor.examine(cluster, seen, context.config().policy().replaceAfter()));
         long nowMillis = context.loop().wallMicros() / 1000;
@@ -160,7 +160,7 @@ final class Reporter {
         return findings;
     }
 
-    private static Summary summaryOf(ClusterStatus cluster, Optional<List<Progress>> measured) {
+    private static Summary summaryOf(ClusterStatus cluster, Optional<List<GroupProgress>> measured) {
         return new Summary(
                 cluster.nodes().size(),
                 (int) cluster.nodes().stream().filter(node -> !node.up()).count(),
@@ -174,7 +174,8 @@ final class Reporter {
                 lagsOf(measured));
     }
 
-    private static @Nullable List<GroupLag> lagsOf(Optional<List<Progress>> measured) {
-        return measured.map(all -> all.stream().map(Progress::lag).toList()).orElse(null);
+    private static @Nullable List<GroupLag> lagsOf(Optional<List<GroupProgress>> measured) {
+        return measured.map(all -> all.stream().map(GroupProgress::lag).toList())
+                .orElse(null);
     }
 }

@@ -4,7 +4,7 @@ import braid.access.Security;
 import braid.host.real.Address;
 import braid.host.real.Doorstep;
 import braid.host.real.NetworkOptions;
-import braid.host.real.Usher;
+import braid.host.real.WrongProtocol;
 import braid.host.tls.NodeFolder;
 import braid.host.tls.NodeTls;
 import braid.host.tls.Secrets;
@@ -68,10 +68,10 @@ public final class Protection {
 
     /** Prepares a connection that a door has accepted. {@code needsTls} is the answer to a caller without it. */
     public void accept(Channel channel, String needsTls) {
-        channel.pipeline().addLast(new Usher(Doorstep::isNative, wrongPort));
+        channel.pipeline().addLast(new WrongProtocol(Doorstep::isNative, wrongPort));
         if (tls != null) {
             tls.acceptAtDoor(channel, Bytes.utf8(needsTls));
-            channel.pipeline().addLast(new Usher(Doorstep::isNative, wrongPort));
+            channel.pipeline().addLast(new WrongProtocol(Doorstep::isNative, wrongPort));
         }
     }
 

@@ -3,7 +3,7 @@ package braid.host.tls;
 import braid.host.real.Address;
 import braid.host.real.Doorstep;
 import braid.host.real.NetworkOptions;
-import braid.host.real.Usher;
+import braid.host.real.WrongProtocol;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.wire.Bytes;
@@ -66,7 +66,8 @@ public final class NodeTls {
     }
 
     private static void accept(Channel channel, SslContext context, Bytes refusal) {
-        Usher onlyTls = new Usher(first -> first.getByte(first.readerIndex()) != HANDSHAKE_RECORD, refusal);
+        WrongProtocol onlyTls =
+                new WrongProtocol(first -> first.getByte(first.readerIndex()) != HANDSHAKE_RECORD, refusal);
         channel.pipeline().addLast(onlyTls, context.newHandler(channel.alloc()));
     }
 

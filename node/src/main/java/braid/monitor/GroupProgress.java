@@ -6,7 +6,7 @@ import braid.protocol.MonitorProtocol.GroupLag;
 import java.util.List;
 
 /** How far one group has come. If it could not be asked at all, it has no streams and {@code problem} says why. */
-record Progress(GroupSummary group, List<Stream> streams, String problem) {
+record GroupProgress(GroupSummary group, List<Stream> streams, String problem) {
     /** One stream, and the age at which retention may remove a change of it. */
     record Stream(StreamStatus status, long keptMillis, boolean expired) {
         long lagMillis() {

@@ -13,12 +13,12 @@ import java.util.function.Predicate;
  * own timeout then closes.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // The caller is refused, whether or not it hears why.
-public final class Usher extends ChannelInboundHandlerAdapter {
+public final class WrongProtocol extends ChannelInboundHandlerAdapter {
     private final Predicate<ByteBuf> isMistaken;
     private final Bytes refusal;
     private boolean refused;
 
-    public Usher(Predicate<ByteBuf> isMistaken, Bytes refusal) {
+    public WrongProtocol(Predicate<ByteBuf> isMistaken, Bytes refusal) {
         this.isMistaken = isMistaken;
         this.refusal = refusal;
     }
