@@ -39,6 +39,7 @@ final class GroupRegister {
     private final Runnable onWritten;
     private final List<Queued> queue = new ArrayList<>();
     private @Nullable GroupRecord stored;
+    private int storedBytes;
     private long revision;
     private boolean writing;
     private boolean closed;
@@ -95,10 +96,18 @@ final class GroupRegister {
             return;
         }
         List<Runnable> answers = new ArrayList<>();
+        List<Queued> growing = new ArrayList<>();
         GroupRecord draft = stored;
+        int bytes = storedBytes;
         for (Queued queued : batch) {
             try {
-                draft = checkSize(queued.edit.apply(draft));
+                GroupRecord edited = queued.edit.apply(draft);
+                int before = bytes;
+                bytes = checkedSizeOf(edited);
+                draft = edited;
+                if (bytes > before) {
+                    growing.add(queued);
+                }
                 answers.add(() -> queued.result.complete(null));
             } catch (BraidException refusal) {
                 answers.add(() -> queued.result.completeExceptionally(refusal));
@@ -108,7 +117,20 @@ final class GroupRegister {
         List<Put> puts = Objects.equals(draft, stored)
                 ? List.of()
                 : List.of(new Put(key, revision, draft == null ? null : Records.encode(GroupRecord.class, draft)));
-        Futures.whenDone(loop, shard.update(puts), stamp -> onOutcome(answers), refusal -> onDoubt(batch));
+        Futures.whenDone(loop, shard.update(puts), stamp -> onOutcome(answers), refusal -> {
+            if (refusal.code() == ErrorCode.TOO_LARGE) {
+                onShardFull(batch, growing, refusal);
+            } else {
+                onDoubt(batch);
+            }
+        });
+    }
+
+    /** Only the edits that need room are refused for good. A running worker whose commit went with them tries again. */
+    private void onShardFull(List<Queued> batch, List<Queued> growing, BraidException full) {
+        BraidException later = new BraidException(ErrorCode.UNAVAILABLE, full.getMessage());
+        onOutcome(List.of(() ->
+                batch.forEach(queued -> queued.result.completeExceptionally(growing.contains(queued) ? full : later))));
     }
 
     private void onDoubt(List<Queued> batch) {
@@ -129,14 +151,18 @@ final class GroupRegister {
     private void load() {
         Register register = shard.registers().get(key);
         stored = decode(register);
+        storedBytes = register == null || register.value() == null
+                ? 0
+                : register.value().length();
         revision = register == null ? Put.ABSENT : register.stamp();
     }
 
-    private static @Nullable GroupRecord checkSize(@Nullable GroupRecord group) {
-        if (group != null && Records.encode(GroupRecord.class, group).length() > MAX_BYTES) {
+    private static int checkedSizeOf(@Nullable GroupRecord group) {
+        int bytes = group == null ? 0 : Records.encode(GroupRecord.class, group).length();
+        if (bytes > MAX_BYTES) {
             throw new BraidException(
                     ErrorCode.TOO_LARGE, "A group's members and checkpoints may take 1 MiB. Use several groups.");
         }
-        return group;
+        return bytes;
     }
 }

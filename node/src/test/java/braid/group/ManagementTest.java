@@ -18,6 +18,7 @@ import braid.protocol.GroupProtocol.WriteKafkaGroup;
 import braid.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ManagementTest {
@@ -131,6 +132,26 @@ class ManagementTest {
         rig.assertRefused(ErrorCode.CONFLICT, "Kafka", rig.client.joinAsync(GroupOptions.of("search", Rig.FEED)));
         assertThat(rig.lagOf(rig.show(team))).isEqualTo(170);
         assertThat(ageOf(rig.show(team))).isBetween(3000L, 3700L);
+    }
+
+    @Test
+    void aShardWithNoRoomForMoreGroupsSaysSoAndCanBeEmptied() {
+        int shards = rig.feed().shards();
+        List<String> neighbours = IntStream.iterate(0, i -> i + 1)
+                .mapToObj(i -> "group" + i)
+                .filter(name -> Groups.shardOf(name, shards) == Groups.shardOf(team.name, shards))
+                .limit(7)
+                .toList();
+        KafkaGroup large = new KafkaGroup(0, List.of(), List.of(), Bytes.of(new byte[1_000_000]));
+        neighbours.subList(0, 6).forEach(name -> rig.world.await(rig.client.call(new WriteKafkaGroup(name, large))));
+        WriteKafkaGroup oneTooMany = new WriteKafkaGroup(neighbours.get(6), large);
+
+        var innocent = rig.client.call(new ReadKafkaGroup(oneTooMany.group()));
+        rig.assertRefused(ErrorCode.TOO_LARGE, "Drop some", rig.client.call(oneTooMany));
+        assertThat(rig.world.await(innocent)).isEqualTo(KafkaGroup.NONE);
+
+        rig.world.await(groups.drop(neighbours.get(0)));
+        assertThat(rig.world.await(rig.client.call(oneTooMany)).revision()).isEqualTo(1);
     }
 
     @Test
