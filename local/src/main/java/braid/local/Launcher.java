@@ -3,9 +3,11 @@ package braid.local;
 import static java.util.Objects.requireNonNull;
 
 import braid.server.Server;
+import com.sun.management.OperatingSystemMXBean;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,8 +20,13 @@ import java.util.stream.Collectors;
 record Launcher(Path options, boolean detached) {
     static final String OPTIONS_FILE = "node.options";
 
-    /** The nodes share one machine, so none may take the share that it would have of its own. */
-    private static final String HEAP_LIMIT = "-Xmx1g";
+    /** The nodes share one machine, so each sizes its heap as on a smaller one, with this much memory for each core. */
+    private static final long BYTES_A_CORE = 4L << 30;
+
+    private static final long MOST_BYTES = 48L << 30;
+
+    /** With less than this each, nodes take their memory only as they need it. */
+    private static final long SCARCE_BYTES = 1L << 30;
 
     /** With less than two cores each, the nodes' optimising compilers would starve them for half a minute. */
     private static final String QUICK_COMPILER = "-XX:TieredStopAtLevel=1";
@@ -32,8 +39,14 @@ record Launcher(Path options, boolean detached) {
         try (InputStream usual = requireNonNull(Launcher.class.getResourceAsStream(OPTIONS_FILE))) {
             List<String> lines = new ArrayList<>();
             lines.add(new String(usual.readAllBytes(), StandardCharsets.UTF_8));
-            lines.add(HEAP_LIMIT);
             int cores = Runtime.getRuntime().availableProcessors();
+            long memory = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)
+                    .getTotalMemorySize();
+            long share = Math.min(memory / nodes, Math.min(cores / nodes * BYTES_A_CORE, MOST_BYTES));
+            lines.add("-XX:MaxRAM=" + Math.max(BYTES_A_CORE, share));
+            if (memory / nodes < SCARCE_BYTES) {
+                lines.add("-XX:-AlwaysPreTouch");
+            }
             lines.add("-XX:ActiveProcessorCount=" + Math.max(2, cores / nodes));
             if (cores < 2 * nodes) {
                 lines.add(QUICK_COMPILER);
