@@ -20,6 +20,9 @@ the current ones are in [docs/](../README.md#documentation). Options that were b
 | [overload](overload.md) | Coming back after many readers fall behind together |
 | [http](http.md) | An HTTP door with no state, and its safe retries |
 | [kafka-brokers](kafka-brokers.md) | Which nodes Kafka clients are sent to |
+| [kafka-reads](kafka-reads.md) | Serving 240 Kafka consumers, also when they are behind |
+| [kafka-offsets](kafka-offsets.md) | Offsets that stay safe through a forced recovery and a trim |
+| [cold-doors](cold-doors.md) | The first request through a door of a node that has just started |
 | [kafka-writes](kafka-writes.md) | Saving a Kafka producer's batches once |
 | [security](security.md) | Where rights are enforced, and what TLS runs on |
 | [watching](watching.md) | What the live page and the metrics cost |

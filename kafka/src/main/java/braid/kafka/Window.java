@@ -154,12 +154,12 @@ final class Window {
         while (!chunks.isEmpty() && chunks.firstKey() <= wanted) {
             Chunk oldest = chunks.firstEntry().getValue();
             boolean fits = encodedBytes - oldest.bytesBefore() <= budget;
-            if (now < oldest.encodedAtMicros() + (fits ? KEEP_MICROS : holdMicros(oldest))) {
-                if (fits || isNeeded(oldest)) {
-                    return !fits;
-                }
-            } else if (fits && isNeeded(oldest)) {
+            long age = now - oldest.encodedAtMicros();
+            if (fits && (age < KEEP_MICROS || isNeeded(oldest))) {
                 return false;
+            }
+            if (!fits && age < holdMicros(oldest) && isNeeded(oldest)) {
+                return true;
             }
             chunks.pollFirstEntry();
             start = oldest.end();
