@@ -80,6 +80,10 @@ public final class Usher {
                 mergers.size() == 1 ? List.copyOf(mergers) : List.of(),
                 relays);
         Set<Integer> order = new LinkedHashSet<>(List.of(chosen));
+        if (mergers.equals(order)) {
+            // These learn of the merger's loss as soon as the reader does. Any other relay would wait for it again.
+            order.addAll(context.catalog().replicasOf(homeOf(feed, streams.get(0))));
+        }
         relays.stream().filter(node -> !districts.shareZone(node, chosen)).forEach(order::add);
         order.addAll(relays);
         order.addAll(mergers);

@@ -84,6 +84,19 @@ class DistrictsTest extends Story {
     }
 
     @Test
+    void readersAtASilentMergerWaitForItOnlyOnce() {
+        start(24, 48, 1_000, 8);
+        List<SimReader> readers =
+                IntStream.range(0, 8).mapToObj(stream -> reader(stream).open()).toList();
+        save(200, i -> "key" + i);
+        pass(1);
+        network.isolate(leaderOf(6).name());
+
+        Write late = writer.write(orders, keyOfStream(1), "value");
+        assertThat(await(() -> readers.get(1).changes.contains(late))).isLessThan(Duration.ofMillis(1_300));
+    }
+
+    @Test
     void aDistrictTakesWritesWithAllItsGatewaysDead() {
         start(36, SHARDS, 5_000, 12);
         Map<String, Set<String>> passes = watch(WriteProtocol.Pass.class);
