@@ -19,6 +19,7 @@ import braid.client.BraidClient;
 import braid.client.GroupOptions;
 import braid.client.ReadOptions;
 import braid.client.Reader;
+import braid.client.Saved;
 import braid.client.Start;
 import braid.group.CoordinatorProtocol.ListInShard;
 import braid.host.real.NettyLoop;
@@ -152,6 +153,22 @@ final class NativeSecurityTest extends SecuredFixture {
         checkout.writer().put("orders", "order-2", "placed").join();
         assertRefused(FORBIDDEN, "read right on 'orders'", () -> keysIn(checkout, "orders"));
         assertThat(keysIn(cluster.admin, "wages")).containsExactly("june");
+    }
+
+    @Test
+    void aForbiddenWriteTakesNoOtherWithIt() {
+        BraidClient checkout = cluster.connect(
+                cluster.token("checkout", List.of(new Right(Level.WRITE, "orders"), new Right(Level.READ, "wages"))));
+        for (int round = 0; round < 3; round++) {
+            List<CompletableFuture<Saved>> allowed = new ArrayList<>();
+            List<CompletableFuture<Saved>> forbidden = new ArrayList<>();
+            for (int i = 0; i < 100; i++) {
+                allowed.add(checkout.writer().put("orders", "mixed-" + i, "placed"));
+                forbidden.add(checkout.writer().put("wages", "mixed-" + i, "doubled"));
+            }
+            allowed.forEach(write -> assertThat(write).succeedsWithin(PATIENCE));
+            forbidden.forEach(write -> assertRefused(FORBIDDEN, "write right on 'wages'", write::join));
+        }
     }
 
     @Test

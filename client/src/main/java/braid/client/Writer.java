@@ -157,7 +157,8 @@ public final class Writer {
         }
         Futures.whenDone(
                 nodes.loop,
-                nodes.call(new Describe(name)).thenCombine(fetchRoutes(), (found, routed) -> tableOf(found.feed())),
+                nodes.call(new Describe(name, true))
+                        .thenCombine(fetchRoutes(), (found, routed) -> tableOf(found.feed())),
                 table -> {
                     tables.put(name, table);
                     shards = table.shards();

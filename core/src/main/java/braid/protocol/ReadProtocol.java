@@ -24,9 +24,13 @@ import java.util.List;
  * may be empty and end at the subscriber's own position.
  */
 public final class ReadProtocol implements Vocabulary.Protocol {
-    /** Looks up a table or a feed. */
+    /** Looks up a table or a feed. With {@code toWrite}, a token that may not write it is refused. */
     @Tag(30)
-    public record Describe(String name) implements Request<Described> {}
+    public record Describe(String name, boolean toWrite) implements Request<Described> {
+        public Describe(String name) {
+            this(name, false);
+        }
+    }
 
     /** A feed, and how many forced recoveries the cluster has had. */
     @Tag(31)

@@ -59,7 +59,10 @@ final class Rights {
         onFeed(Level.READ, GroupProtocol.Advance.class, GroupProtocol.Advance::feed);
         onFeed(Level.ADMIN, AdminProtocol.DropFeed.class, AdminProtocol.DropFeed::feed);
 
-        byName(ReadProtocol.Describe.class, (token, asked) -> require(token, Level.SEE, asked.name()));
+        // A writer that is refused here never puts a forbidden change into a batch, which would be refused whole.
+        byName(
+                ReadProtocol.Describe.class,
+                (token, asked) -> require(token, asked.toWrite() ? Level.WRITE : Level.SEE, asked.name()));
         byName(AdminProtocol.Reshape.class, (token, asked) -> require(token, Level.ADMIN, asked.feed()));
         byName(AdminProtocol.CreateTable.class, (token, asked) -> require(token, Level.ADMIN, asked.name()));
         byName(AdminProtocol.CreateFeed.class, (token, asked) -> {
