@@ -22,16 +22,4 @@ partition moves only within its own, so that still holds.
 The price, in CPU profiles at 150,000 changes a second on three nodes, was 0.25 cores for encoding everything three times
 with Kafka's record builder. Writing to the consumers' sockets took 0.9.
 
-## What went wrong on the way
-
-These runs shared the machine with other work, at a load average of 30 to 60 on 32 cores.
-
-- **A 64 MiB cache held 1.4 seconds** of a whole feed. Consumers that fell out of it each needed a window of their own,
-  and a window's turn could end before its search had found the start. The cache now grows while consumers lag, and a
-  turn begins with the first batch.
-- **One thread for the cache and the sockets** delivered 8 to 9 million records a second from three nodes, and so never
-  worked off its first backlog: the median wait stayed at 3.7 s. The profile pointed at socket writes, so
-  sockets now have threads of their own. That is not confirmed: in the two runs since, at a load average above 100, the
-  load generator itself stalled for many seconds.
-
-Batches are not compressed: kafkajs reads only gzip, and every consumer would pay to expand them.
+[kafka-reads](kafka-reads.md) says how one node serves its share.

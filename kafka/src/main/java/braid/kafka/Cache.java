@@ -22,10 +22,10 @@ import java.util.function.Predicate;
 
 /**
  * The record batches that all consumers of this door share. Memory stays bounded however many are slow: the leading
- * windows divide one budget, and those that trail are small, limited in number, and take turns.
+ * flows divide one budget, and those that trail are small, limited in number, and take turns.
  *
- * <p>Reading history costs far more than sending it. So once few windows are left the cache is <em>crowded</em>, and
- * consumers that are behind travel together: see {@link Partition} and {@link Window}.
+ * <p>Reading history costs far more than sending it. So once few flows are left the cache is <em>crowded</em>, and
+ * consumers that are behind travel together: see {@link Partition} and {@link Flow}.
  */
 final class Cache {
     /** Outside the heap. It is taken only as far as consumers lag. */
@@ -76,8 +76,8 @@ final class Cache {
         due.add(fetch);
     }
 
-    long budgetOf(Partition partition, Window window) {
-        return window == partition.leading()
+    long budgetOf(Partition partition, Flow flow) {
+        return flow == partition.leading()
                 ? (BYTES - trailing * TRAILING_BYTES) / Math.max(1, partitions.size())
                 : TRAILING_BYTES;
     }
@@ -125,20 +125,20 @@ final class Cache {
         });
     }
 
-    /** Makes room for those who were turned away: first from windows that are left, then from those that had a turn. */
+    /** Makes room for those who were turned away: first from flows that are left, then from those that had a turn. */
     private void endTurns() {
         long now = loop.nowMicros();
-        closeTrailing(window -> window.usedAt() < now - UNUSED_MICROS);
-        closeTrailing(window -> window.servingSince() < now - TURN_MICROS);
+        closeTrailing(flow -> flow.usedAt() < now - UNUSED_MICROS);
+        closeTrailing(flow -> flow.servingSince() < now - TURN_MICROS);
         turnedAway = 0;
     }
 
-    private void closeTrailing(Predicate<Window> which) {
+    private void closeTrailing(Predicate<Flow> which) {
         for (Partition partition : partitions.values()) {
-            for (Window window : partition.trailing()) {
-                if (turnedAway > 0 && which.test(window)) {
+            for (Flow flow : partition.trailing()) {
+                if (turnedAway > 0 && which.test(flow)) {
                     turnedAway--;
-                    partition.close(window);
+                    partition.close(flow);
                 }
             }
         }

@@ -4,7 +4,9 @@ import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Limits;
 import java.util.Collection;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.apache.kafka.common.protocol.Errors;
 
 /** One request, and where it came from. */
 record Call<Q>(Broker broker, Connection connection, Head head, Q request) {
@@ -27,6 +29,17 @@ record Call<Q>(Broker broker, Connection connection, Head head, Q request) {
 
     Caller caller() {
         return connection.login.caller();
+    }
+
+    /** Answers with a consumer group, or with a refusal if this door cannot have it. */
+    <R> CompletableFuture<R> withGroup(
+            String name, Function<StoredGroup, CompletableFuture<R>> answer, Function<Errors, R> refuse) {
+        return Refusals.orElse(broker.coordinator.find(caller(), name).thenCompose(answer), why -> {
+            if (!why.isRetryable() && why.code() != ErrorCode.FENCED) {
+                complain("cannot use group '" + name + "': " + why.getMessage());
+            }
+            return refuse.apply(Refusals.ofGroup(why));
+        });
     }
 
     short version() {

@@ -88,20 +88,17 @@ final class Commits {
         }
         Function<Errors, OffsetDeleteResponseData> refuse =
                 error -> new OffsetDeleteResponseData().setErrorCode(error.code());
-        return call.broker()
-                .coordinator
-                .with(
-                        call,
-                        call.request().groupId(),
-                        stored -> {
-                            if (!stored.exists()) {
-                                return completedFuture(refuse.apply(Errors.GROUP_ID_NOT_FOUND));
-                            }
-                            return stored.group.phase() == Group.Phase.EMPTY
-                                    ? stored.delete(partitions).thenApply(done -> reply)
-                                    : completedFuture(refuse.apply(Errors.NON_EMPTY_GROUP));
-                        },
-                        refuse);
+        return call.withGroup(
+                call.request().groupId(),
+                stored -> {
+                    if (!stored.exists()) {
+                        return completedFuture(refuse.apply(Errors.GROUP_ID_NOT_FOUND));
+                    }
+                    return stored.group.phase() == Group.Phase.EMPTY
+                            ? stored.delete(partitions).thenApply(done -> reply)
+                            : completedFuture(refuse.apply(Errors.NON_EMPTY_GROUP));
+                },
+                refuse);
     }
 
     private static CompletableFuture<Optional<KafkaOffset>> check(
@@ -123,19 +120,16 @@ final class Commits {
 
     private static CompletableFuture<Errors> store(Call<OffsetCommitRequestData> call, List<KafkaOffset> offsets) {
         OffsetCommitRequestData request = call.request();
-        return call.broker()
-                .coordinator
-                .with(
-                        call,
-                        request.groupId(),
-                        stored -> {
-                            Errors error = stored.group.mayCommit(
-                                    request.memberId(), request.groupInstanceId(), request.generationIdOrMemberEpoch());
-                            return error != Errors.NONE || offsets.isEmpty()
-                                    ? completedFuture(error)
-                                    : stored.commit(offsets).thenApply(done -> Errors.NONE);
-                        },
-                        error -> error);
+        return call.withGroup(
+                request.groupId(),
+                stored -> {
+                    Errors error = stored.group.mayCommit(
+                            request.memberId(), request.groupInstanceId(), request.generationIdOrMemberEpoch());
+                    return error != Errors.NONE || offsets.isEmpty()
+                            ? completedFuture(error)
+                            : stored.commit(offsets).thenApply(done -> Errors.NONE);
+                },
+                error -> error);
     }
 
     private static CompletableFuture<OffsetFetchResponseData> answer(

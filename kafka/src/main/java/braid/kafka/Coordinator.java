@@ -7,8 +7,6 @@ import braid.protocol.GroupProtocol.ReadKafkaGroup;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
-import org.apache.kafka.common.protocol.Errors;
 
 /** The groups that this door coordinates. One is read when a request names it, and let go when it is empty or moves. */
 final class Coordinator {
@@ -24,17 +22,6 @@ final class Coordinator {
         this.directory = directory;
     }
 
-    /** Answers a request with a group, or with a refusal if this door cannot have it. */
-    <R> CompletableFuture<R> with(
-            Call<?> call, String name, Function<StoredGroup, CompletableFuture<R>> answer, Function<Errors, R> refuse) {
-        return Refusals.orElse(find(call.caller(), name).thenCompose(answer), why -> {
-            if (!why.isRetryable() && why.code() != ErrorCode.FENCED) {
-                call.complain("cannot use group '" + name + "': " + why.getMessage());
-            }
-            return refuse.apply(Refusals.ofGroup(why));
-        });
-    }
-
     void sweep() {
         new LinkedHashMap<>(groups).forEach((key, stored) -> {
             if (stored.hasFailed() || stored.isIdle() || !directory.coordinates(key.name)) {
@@ -46,7 +33,7 @@ final class Coordinator {
         });
     }
 
-    private CompletableFuture<StoredGroup> find(Caller caller, String name) {
+    CompletableFuture<StoredGroup> find(Caller caller, String name) {
         Key key = new Key(caller.owner, name);
         StoredGroup known = groups.get(key);
         if (known != null && !known.hasFailed() && !known.isIdle()) {

@@ -50,10 +50,7 @@ final class GroupAdmin {
 
     static CompletableFuture<DescribeGroupsResponseData> describe(Call<DescribeGroupsRequestData> call) {
         return Futures.all(call.request().groups().stream()
-                        .map(name -> call.broker()
-                                .coordinator
-                                .with(
-                                        call,
+                        .map(name -> call.withGroup(
                                         name,
                                         stored -> completedFuture(described(stored)),
                                         error -> new DescribedGroup().setErrorCode(error.code()))
@@ -64,9 +61,7 @@ final class GroupAdmin {
 
     static CompletableFuture<DeleteGroupsResponseData> delete(Call<DeleteGroupsRequestData> call) {
         return Futures.all(call.request().groupsNames().stream()
-                        .map(name -> call.broker()
-                                .coordinator
-                                .with(call, name, stored -> delete(call.caller(), name, stored), error -> error)
+                        .map(name -> call.withGroup(name, stored -> delete(call.caller(), name, stored), error -> error)
                                 .thenApply(error -> new DeletableGroupResult()
                                         .setGroupId(name)
                                         .setErrorCode(error.code())))

@@ -71,53 +71,41 @@ final class Membership {
                 request.protocols().stream()
                         .map(protocol -> new Protocol(protocol.name(), Bytes.of(protocol.metadata())))
                         .toList());
-        return call.broker()
-                .coordinator
-                .with(
-                        call,
-                        request.groupId(),
-                        stored -> stored.group.join(profile, request.protocolType(), isNew),
-                        error -> Member.joinRefusal(request.memberId(), error));
+        return call.withGroup(
+                request.groupId(),
+                stored -> stored.group.join(profile, request.protocolType(), isNew),
+                error -> Member.joinRefusal(request.memberId(), error));
     }
 
     static CompletableFuture<SyncGroupResponseData> sync(Call<SyncGroupRequestData> call) {
         SyncGroupRequestData request = call.request();
         Map<String, Bytes> assignments = new HashMap<>();
         request.assignments().forEach(each -> assignments.put(each.memberId(), Bytes.of(each.assignment())));
-        return call.broker()
-                .coordinator
-                .with(
-                        call,
-                        request.groupId(),
-                        stored -> stored.group.sync(
-                                request.memberId(), request.groupInstanceId(), request.generationId(), assignments),
-                        Member::syncRefusal);
+        return call.withGroup(
+                request.groupId(),
+                stored -> stored.group.sync(
+                        request.memberId(), request.groupInstanceId(), request.generationId(), assignments),
+                Member::syncRefusal);
     }
 
     static CompletableFuture<HeartbeatResponseData> heartbeat(Call<HeartbeatRequestData> call) {
         HeartbeatRequestData request = call.request();
         Function<Errors, HeartbeatResponseData> reply = error -> new HeartbeatResponseData().setErrorCode(error.code());
-        return call.broker()
-                .coordinator
-                .with(
-                        call,
-                        request.groupId(),
-                        stored -> completedFuture(reply.apply(stored.group.heartbeat(
-                                request.memberId(), request.groupInstanceId(), request.generationId()))),
-                        reply);
+        return call.withGroup(
+                request.groupId(),
+                stored -> completedFuture(reply.apply(
+                        stored.group.heartbeat(request.memberId(), request.groupInstanceId(), request.generationId()))),
+                reply);
     }
 
     static CompletableFuture<LeaveGroupResponseData> leave(Call<LeaveGroupRequestData> call) {
-        return call.broker()
-                .coordinator
-                .with(
-                        call,
-                        call.request().groupId(),
-                        stored -> {
-                            LeaveGroupResponseData reply = leave(call.request(), stored.group);
-                            return stored.settle().thenApply(done -> reply);
-                        },
-                        error -> new LeaveGroupResponseData().setErrorCode(error.code()));
+        return call.withGroup(
+                call.request().groupId(),
+                stored -> {
+                    LeaveGroupResponseData reply = leave(call.request(), stored.group);
+                    return stored.settle().thenApply(done -> reply);
+                },
+                error -> new LeaveGroupResponseData().setErrorCode(error.code()));
     }
 
     /** Early versions name one member, and later ones a list. */

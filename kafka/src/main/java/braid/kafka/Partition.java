@@ -15,17 +15,17 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One partition of a topic, as far as this door has it: its windows, its end, where its consumers are, and the fetches
+ * One partition of a topic, as far as this door has it: its flows, its end, where its consumers are, and the fetches
  * that wait for it. All but {@link #has} count in positions; see {@link Numbering}.
  */
 final class Partition {
     private static final long IDLE_MICROS = 5_000_000;
     private static final long BEHIND_MILLIS = 2_000;
 
-    /** A consumer that is no further ahead of a window than this waits for it, rather than opening another. */
+    /** A consumer that is no further ahead of a flow than this waits for it, rather than opening another. */
     private static final int NEAR_CHANGES = 2_000;
 
-    /** The same in a crowded cache, where a new window also goes back this far to fetch others. */
+    /** The same in a crowded cache, where a new flow also goes back this far to fetch others. */
     private static final int CONVOY_CHANGES = 50_000;
 
     private record Place(long position, long atMicros) {}
@@ -36,7 +36,7 @@ final class Partition {
 
     private final Cache cache;
     private final Set<Fetch> waiting = new LinkedHashSet<>();
-    private final List<Window> windows = new ArrayList<>();
+    private final List<Flow> flows = new ArrayList<>();
     private final Map<Connection, Place> places = new LinkedHashMap<>();
     private int hurried;
     private long end;
@@ -85,7 +85,7 @@ final class Partition {
     void onAnswered(Fetch fetch, Connection consumer, long position) {
         hurried -= waiting.remove(fetch) && !fetch.isPatient() ? 1 : 0;
         places.put(consumer, new Place(position, cache.loop.nowMicros()));
-        windows.forEach(Window::resumeSoon);
+        flows.forEach(Flow::resumeSoon);
     }
 
     /** Returns whether a fetch wants changes as soon as they come. */
@@ -94,7 +94,7 @@ final class Partition {
     }
 
     void pullDeferred() {
-        windows.forEach(Window::pullDeferred);
+        flows.forEach(Flow::pullDeferred);
     }
 
     void wake() {
@@ -103,10 +103,10 @@ final class Partition {
 
     /** Adds what is at hand from a position that exists, and sees to it that more comes. */
     void read(long position, Chunks into, int maxBytes, boolean firstAnyway) {
-        Window best = windowFor(position);
+        Flow best = flowFor(position);
         if (best != null) {
             best.read(position, into, maxBytes, firstAnyway);
-        } else if (windows.isEmpty() || position == end) {
+        } else if (flows.isEmpty() || position == end) {
             open(position, position);
         } else if (cache.hasRoomToTrail()) {
             open(cache.isCrowded() ? rearOfConvoy(position) : position, position);
@@ -122,54 +122,54 @@ final class Partition {
         return rear;
     }
 
-    /** Returns the window that is furthest on, which live consumers share. */
+    /** Returns the flow that is furthest on, which live consumers share. */
     @Nullable
-    Window leading() {
-        Window leading = null;
-        for (Window window : windows) {
-            leading = leading == null || window.end() > leading.end() ? window : leading;
+    Flow leading() {
+        Flow leading = null;
+        for (Flow flow : flows) {
+            leading = leading == null || flow.end() > leading.end() ? flow : leading;
         }
         return leading;
     }
 
-    List<Window> trailing() {
-        List<Window> trailing = new ArrayList<>(windows);
+    List<Flow> trailing() {
+        List<Flow> trailing = new ArrayList<>(flows);
         trailing.remove(leading());
         return trailing;
     }
 
-    void close(Window window) {
-        windows.remove(window);
-        window.close();
-        cache.onTrailing(windows.isEmpty() ? 0 : -1);
+    void close(Flow flow) {
+        flows.remove(flow);
+        flow.close();
+        cache.onTrailing(flows.isEmpty() ? 0 : -1);
     }
 
     /** Returns whether anything is left. */
     boolean sweep() {
         long usedSince = cache.loop.nowMicros() - IDLE_MICROS;
         places.entrySet().removeIf(each -> !each.getKey().isOpen() || each.getValue().atMicros < usedSince);
-        for (Window window : List.copyOf(windows)) {
-            window.trim();
-            window.resumeSoon();
-            if (window.usedAt() < usedSince || (window.hasFailed() && window.usedAt() < usedSince + IDLE_MICROS / 2)) {
-                close(window);
+        for (Flow flow : List.copyOf(flows)) {
+            flow.trim();
+            flow.resumeSoon();
+            if (flow.usedAt() < usedSince || (flow.hasFailed() && flow.usedAt() < usedSince + IDLE_MICROS / 2)) {
+                close(flow);
             }
         }
-        Window leading = leading();
+        Flow leading = leading();
         if (extended && leading != null && leading.completeMillis() < cache.loop.wallMicros() / 1000 - BEHIND_MILLIS) {
             askForEnd();
         }
         extended = false;
         wake();
-        return !windows.isEmpty() || !waiting.isEmpty();
+        return !flows.isEmpty() || !waiting.isEmpty();
     }
 
-    private @Nullable Window windowFor(long position) {
+    private @Nullable Flow flowFor(long position) {
         int reach = cache.isCrowded() && position < end ? CONVOY_CHANGES : NEAR_CHANGES;
-        Window best = null;
-        for (Window window : windows) {
-            if (window.covers(position, reach) && (best == null || window.end() > best.end())) {
-                best = window;
+        Flow best = null;
+        for (Flow flow : flows) {
+            if (flow.covers(position, reach) && (best == null || flow.end() > best.end())) {
+                best = flow;
             }
         }
         return best;
@@ -178,18 +178,18 @@ final class Partition {
     private long rearOfConvoy(long position) {
         return places.values().stream()
                 .mapToLong(Place::position)
-                .filter(other -> other >= position - CONVOY_CHANGES && windowFor(other) == null)
+                .filter(other -> other >= position - CONVOY_CHANGES && flowFor(other) == null)
                 .reduce(position, Math::min);
     }
 
     private void open(long start, long wanted) {
-        cache.onTrailing(windows.isEmpty() ? 0 : 1);
-        Window window = new Window(cache, this, start, wanted);
-        windows.add(window);
-        window.open();
+        cache.onTrailing(flows.isEmpty() ? 0 : 1);
+        Flow flow = new Flow(cache, this, start, wanted);
+        flows.add(flow);
+        flow.open();
     }
 
-    /** With no live window, this is what keeps the lag true that consumers report. */
+    /** With no live flow, this is what keeps the lag true that consumers report. */
     private void askForEnd() {
         if (!askingForEnd) {
             askingForEnd = true;

@@ -45,31 +45,39 @@ final class Seeks {
     private static CompletableFuture<ListOffsetsPartitionResponse> seek(
             Call<?> call, String topic, ListOffsetsPartition asked) {
         int stream = asked.partitionIndex();
-        var answer = new ListOffsetsPartitionResponse().setPartitionIndex(stream);
         long time = asked.timestamp();
-        if (time < EARLIEST_TIMESTAMP) {
-            return completedFuture(answer.setErrorCode(Errors.UNSUPPORTED_VERSION.code()));
-        }
-        Goal goal = time >= 0 ? Goal.TIME : time == LATEST_TIMESTAMP ? Goal.LATEST : Goal.EARLIEST;
-        Caller caller = call.caller();
-        return Refusals.orElse(
-                caller.topic(topic, stream)
-                        .thenCompose(feed -> caller.offset(feed, stream, goal, time)
-                                .thenCompose(found -> {
-                                    if (found.changes() == Offset.NONE) {
-                                        return completedFuture(answer);
-                                    }
-                                    if (goal != Goal.TIME) {
-                                        return completedFuture(answer.setOffset(
-                                                Numbering.of(found).offsetAt(found.changes())));
-                                    }
-                                    answer.setOffset(Numbering.of(found).offsetAfter(found.changes()));
-                                    return timeOfNext(call.broker(), feed, stream, found)
-                                            .thenApply(answer::setTimestamp);
-                                })),
-                why -> new ListOffsetsPartitionResponse()
-                        .setPartitionIndex(stream)
-                        .setErrorCode(Refusals.ofReading(why).code()));
+        CompletableFuture<ListOffsetsPartitionResponse> answer = time < EARLIEST_TIMESTAMP
+                ? completedFuture(refusal(Errors.UNSUPPORTED_VERSION))
+                : call.caller()
+                        .topic(topic, stream)
+                        .thenCompose(feed ->
+                                time >= 0 ? atTime(call, feed, stream, time) : atEdge(call, feed, stream, time));
+        return Refusals.orElse(answer, why -> refusal(Refusals.ofReading(why)))
+                .thenApply(found -> found.setPartitionIndex(stream));
+    }
+
+    private static CompletableFuture<ListOffsetsPartitionResponse> atEdge(
+            Call<?> call, Feed feed, int stream, long which) {
+        return call.caller()
+                .offset(feed, stream, which == LATEST_TIMESTAMP ? Goal.LATEST : Goal.EARLIEST, 0)
+                .thenApply(edge -> new ListOffsetsPartitionResponse()
+                        .setOffset(Numbering.of(edge).offsetAt(edge.changes())));
+    }
+
+    private static CompletableFuture<ListOffsetsPartitionResponse> atTime(
+            Call<?> call, Feed feed, int stream, long millis) {
+        ListOffsetsPartitionResponse answer = new ListOffsetsPartitionResponse();
+        return call.caller().offset(feed, stream, Goal.TIME, millis).thenCompose(point -> {
+            if (point.changes() == Offset.NONE) {
+                return completedFuture(answer);
+            }
+            answer.setOffset(Numbering.of(point).offsetAfter(point.changes()));
+            return timeOfNext(call.broker(), feed, stream, point).thenApply(answer::setTimestamp);
+        });
+    }
+
+    private static ListOffsetsPartitionResponse refusal(Errors error) {
+        return new ListOffsetsPartitionResponse().setErrorCode(error.code());
     }
 
     /** Reads the change that follows a point, which must not be the end. */

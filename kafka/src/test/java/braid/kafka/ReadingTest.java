@@ -160,7 +160,7 @@ class ReadingTest {
     }
 
     @Test
-    void moreReadersOfHistoryThanWindowsAllGetTheirTurn() throws Exception {
+    void moreReadersOfHistoryThanFlowsAllGetTheirTurn() throws Exception {
         cluster.createTable("crowded", 1);
         cluster.write("crowded", 0, 1000);
         try (Wire wire = new Wire(cluster.nodes.kafkaAddress(0))) {

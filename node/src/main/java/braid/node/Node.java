@@ -29,7 +29,7 @@ import braid.peer.Peers;
 import braid.protocol.StatsProtocol.GetStats;
 import braid.protocol.StatsProtocol.Stats;
 import braid.shard.Shards;
-import braid.topic.Topics;
+import braid.topic.TopicService;
 import braid.upkeep.Upkeep;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
@@ -66,7 +66,7 @@ public final class Node {
         shards = new Shards(context, storage, upkeep, outlets);
         Gateway gateway = new Gateway(context, districts, shards);
         gateway.start();
-        Topics.start(context, shards, gateway);
+        TopicService.start(context, shards, gateway);
         new Subscriptions(context, outlets, inlets, new Mergers(context, inlets)).start();
         Usher.start(context, districts);
         upkeep.start(shards);

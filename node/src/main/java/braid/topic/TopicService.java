@@ -25,7 +25,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /** Answers {@link KafkaProtocol}, and runs the {@link Intake} of each shard that this node leads and that has one. */
-public final class Topics implements Shards.Observer {
+public final class TopicService implements Shards.Observer {
     /** Each entry of this shard has a stamp of its own, which makes a producer's id. */
     private static final int ID_SHARD = 0;
 
@@ -33,13 +33,13 @@ public final class Topics implements Shards.Observer {
     private final Gateway gateway;
     private final Map<Integer, Intake> intakes = new TreeMap<>();
 
-    private Topics(NodeContext context, Gateway gateway) {
+    private TopicService(NodeContext context, Gateway gateway) {
         this.context = context;
         this.gateway = gateway;
     }
 
     public static void start(NodeContext context, Shards shards, Gateway gateway) {
-        Topics topics = new Topics(context, gateway);
+        TopicService topics = new TopicService(context, gateway);
         shards.observe(topics);
         shards.serve(Submit.class, (shard, submit) -> topics.intakeOf(shard).submit(submit.batches()));
         gateway.onOwnAnswer(topics::onAnswer);

@@ -16,13 +16,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A run of a partition's changes, encoded, with the reader that extends it. Live and historical reading differ only in
- * where their window is.
+ * where their flow is.
  *
  * <p>It moves at the pace of the fastest consumer within it. In a crowded cache it also waits for the slowest, which
- * would otherwise need a window of its own, but only so long that it still gains on the present. A live window
+ * would otherwise need a flow of its own, but only so long that it still gains on the present. A live flow
  * therefore waits for nobody.
  */
-final class Window {
+final class Flow {
     /** How long a batch stays that no known consumer needs. */
     private static final long KEEP_MICROS = 1_000_000;
 
@@ -62,7 +62,7 @@ final class Window {
     private boolean paused;
     private boolean closed;
 
-    Window(Cache cache, Partition partition, long start, long openedFor) {
+    Flow(Cache cache, Partition partition, long start, long openedFor) {
         this.cache = cache;
         this.partition = partition;
         this.start = start;
@@ -89,7 +89,7 @@ final class Window {
         return servingSince;
     }
 
-    /** Returns the time up to which the window is complete. */
+    /** Returns the time up to which the flow is complete. */
     long completeMillis() {
         return completeMillis;
     }
@@ -103,7 +103,7 @@ final class Window {
         return position >= start && position <= (failure == null ? Math.max(wanted, end + reach) : end);
     }
 
-    /** Adds the chunks from the one that follows a position, or throws if the window has failed there. */
+    /** Adds the chunks from the one that follows a position, or throws if the flow has failed there. */
     void read(long position, Chunks into, int maxBytes, boolean firstAnyway) {
         if (failure != null && position >= end) {
             throw failure;
@@ -181,7 +181,7 @@ final class Window {
         return partition.rearFrom(start) < oldest.end();
     }
 
-    /** Less than the time in which the window's changes were written. */
+    /** Less than the time in which the flow's changes were written. */
     private long holdMicros(Chunk oldest) {
         long spanMicros = (completeMillis - oldest.savedMillis()) * 1000;
         return cache.isCrowded() ? Math.min(MAX_HOLD_MICROS, spanMicros / 4 * 3) : 0;
