@@ -1,42 +1,16 @@
 package braid.group;
 
-import braid.catalog.Catalog;
-import braid.group.CoordinatorProtocol.Forward;
-import braid.group.CoordinatorProtocol.ListInShard;
 import braid.host.Loop;
-import braid.model.Feed;
 import braid.peer.NodeContext;
-import braid.protocol.GroupProtocol.Advance;
-import braid.protocol.GroupProtocol.Checkpoints;
-import braid.protocol.GroupProtocol.DropGroup;
-import braid.protocol.GroupProtocol.GroupList;
-import braid.protocol.GroupProtocol.GroupStatus;
-import braid.protocol.GroupProtocol.Join;
-import braid.protocol.GroupProtocol.KafkaGroup;
-import braid.protocol.GroupProtocol.Kind;
-import braid.protocol.GroupProtocol.ReadKafkaGroup;
-import braid.protocol.GroupProtocol.SeekGroup;
-import braid.protocol.GroupProtocol.Sync;
-import braid.protocol.GroupProtocol.ToGroup;
-import braid.protocol.GroupProtocol.WriteKafkaGroup;
-import braid.shard.Registers.Register;
 import braid.shard.Shard;
 import braid.shard.Shards;
-import braid.wire.Message;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The coordinators on this node: one for each group that has workers or a request, in the shards that it leads. */
 final class Coordinators implements Shards.Observer {
-    /** How long a status waits for the workers to report. */
-    private static final long REPORT_MICROS = 100_000;
-
     private final NodeContext context;
     private final Shards shards;
     private final Map<String, Coordinator> byGroup = new TreeMap<>();
@@ -49,8 +23,6 @@ final class Coordinators implements Shards.Observer {
 
     void start() {
         shards.observe(this);
-        shards.serve(Forward.class, (shard, forward) -> answer(shard, forward).thenApply(Message.class::cast));
-        shards.serve(ListInShard.class, (shard, list) -> shard.close(0).thenApply(current -> list(shard)));
         context.catalog().onChange(() -> byGroup.values().forEach(Coordinator::onCatalogChanged));
     }
 
@@ -64,140 +36,14 @@ final class Coordinators implements Shards.Observer {
         }
         if (leading) {
             // Workers that died with the last coordinator must time out, though nobody asks.
-            shard.registers().under(GroupRegister.PREFIX).forEach(register -> of(shard, nameOf(register)));
+            GroupRegister.allIn(shard).forEach(register -> of(shard, GroupRegister.nameOf(register)));
         }
     }
 
-    private CompletableFuture<? extends Message> answer(Shard shard, Forward forward) {
-        ToGroup request = forward.request();
-        String name = request.group();
-        if (request instanceof Join join) {
-            return context.catalog()
-                    .requireFeed(join.feed())
-                    .thenCompose(feed -> of(shards.led(shard.id()), name).join(join, feed, forward.caller()));
-        }
-        if (request instanceof Advance advance) {
-            return feedOf(advance)
-                    .thenCompose(feed -> advance(of(shards.led(shard.id()), name), advance, feed, forward.caller()));
-        }
-        Coordinator coordinator = of(shard, name);
-        String caller = forward.caller();
-        Edits.checkOwner(coordinator.register.stored(), name, caller);
-        if (request instanceof Sync sync) {
-            return coordinator.sync(sync);
-        } else if (request instanceof SeekGroup seek) {
-            return manage(
-                    coordinator,
-                    caller,
-                    group -> Edits.seek(group, seek),
-                    (before, after) -> seek.preview() ? before : after);
-        } else if (request instanceof DropGroup drop) {
-            return manage(
-                    coordinator,
-                    caller,
-                    group -> Edits.inactive(group, name),
-                    (before, after) -> drop.preview() ? before : null);
-        } else if (request instanceof ReadKafkaGroup) {
-            return read(coordinator, caller, group -> kafkaOf(group, name));
-        } else if (request instanceof WriteKafkaGroup write) {
-            return coordinator
-                    .register
-                    .edit(group -> Edits.writeKafka(group, name, write.value(), caller))
-                    .thenApply(written -> write.value().at(write.value().revision() + 1));
-        }
-        return show(coordinator, caller);
-    }
-
-    /** A consumer can see a resize before this node's copy of the catalog does. */
-    private CompletableFuture<Feed> feedOf(Advance advance) {
-        Catalog catalog = context.catalog();
-        return catalog.requireFeed(advance.feed())
-                .thenCompose(feed -> advance.done().stream()
-                                .allMatch(done -> done.stream() < feed.homes().size())
-                        ? CompletableFuture.completedFuture(feed)
-                        : catalog.refresh().thenCompose(fresh -> catalog.requireFeed(advance.feed())));
-    }
-
-    private static CompletableFuture<Checkpoints> advance(
-            Coordinator coordinator, Advance advance, Feed feed, String caller) {
-        return coordinator
-                .register
-                .edit(group -> Edits.advance(group, advance, feed, caller))
-                .thenApply(written -> {
-                    GroupRecord group = Edits.existing(coordinator.register.stored(), advance.group());
-                    return new Checkpoints(IntStream.range(0, group.seats().size())
-                            .mapToObj(group::checkpoint)
-                            .toList());
-                });
-    }
-
-    private interface Outcome {
-        @Nullable
-        GroupRecord keep(@Nullable GroupRecord before, GroupRecord shown);
-    }
-
-    /** Answers with the group as {@code shown} gives it, and stores what {@code outcome} picks. */
-    private CompletableFuture<GroupStatus> manage(
-            Coordinator coordinator,
-            String caller,
-            Function<@Nullable GroupRecord, GroupRecord> shown,
-            Outcome outcome) {
-        List<GroupStatus> status = new ArrayList<>();
-        return coordinator
-                .register
-                .edit(group -> {
-                    Edits.checkManager(group, coordinator.name, caller);
-                    GroupRecord result = shown.apply(group);
-                    status.add(statusOf(coordinator, result));
-                    return outcome.keep(group, result);
-                })
-                .thenApply(written -> status.get(0));
-    }
-
-    private CompletableFuture<GroupStatus> show(Coordinator coordinator, String caller) {
-        CompletableFuture<Void> reported = new CompletableFuture<>();
-        coordinator.askForReports();
-        context.loop().schedule(coordinator.isIdle() ? 0 : REPORT_MICROS, () -> reported.complete(null));
-        return reported.thenCompose(done -> {
-            Coordinator present = of(shards.led(coordinator.shard.id()), coordinator.name);
-            return read(present, caller, group -> statusOf(present, Edits.existing(group, present.name)));
-        });
-    }
-
-    private static <T> CompletableFuture<T> read(
-            Coordinator coordinator, String caller, Function<@Nullable GroupRecord, T> reader) {
-        return coordinator.register.edit(group -> group).thenApply(current -> {
-            Edits.checkOwner(coordinator.register.stored(), coordinator.name, caller);
-            return reader.apply(coordinator.register.stored());
-        });
-    }
-
-    private GroupStatus statusOf(Coordinator coordinator, GroupRecord group) {
-        return Statuses.of(coordinator.name, group, coordinator.reports, context.catalog());
-    }
-
-    private static KafkaGroup kafkaOf(@Nullable GroupRecord group, String name) {
-        if (group == null) {
-            return KafkaGroup.NONE;
-        }
-        Edits.checkKind(group, name, Kind.KAFKA);
-        return group.kafka();
-    }
-
-    private static GroupList list(Shard shard) {
-        return new GroupList(shard.registers().under(GroupRegister.PREFIX).stream()
-                .map(register -> Edits.existing(GroupRegister.decode(register), nameOf(register))
-                        .summary(nameOf(register)))
-                .toList());
-    }
-
-    private static String nameOf(Register register) {
-        return register.key().substring(GroupRegister.PREFIX.length());
-    }
-
-    private Coordinator of(Shard shard, String group) {
+    /** Returns the coordinator of a group in a shard that this node leads, starting it if need be. */
+    Coordinator of(Shard shard, String group) {
         if (ticker == null) {
-            ticker = context.loop().every(Coordinator.TICK_MILLIS * 1000L, this::tick);
+            ticker = context.loop().every(Sessions.TICK_MILLIS * 1000L, this::tick);
         }
         return byGroup.computeIfAbsent(group, name -> new Coordinator(context, shard, name));
     }

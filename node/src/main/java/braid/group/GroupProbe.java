@@ -23,9 +23,7 @@ public final class GroupProbe {
 
     /** Returns the groups that a replica has heard of. */
     public static List<String> namesIn(Shard shard) {
-        return shard.registers().under(GroupRegister.PREFIX).stream()
-                .map(register -> register.key().substring(GroupRegister.PREFIX.length()))
-                .toList();
+        return GroupRegister.allIn(shard).stream().map(GroupRegister::nameOf).toList();
     }
 
     /** Asks the node that leads a group's shard for the group, and measures its lag. */

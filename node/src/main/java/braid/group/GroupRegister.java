@@ -20,8 +20,7 @@ import org.jspecify.annotations.Nullable;
  * refused edit waits for a write, so that no answer rests on what a deposed leader believes.
  */
 final class GroupRegister {
-    static final String PREFIX = "group/";
-
+    private static final String PREFIX = "group/";
     private static final int MAX_BYTES = 1 << 20;
 
     /** Changes a group, or throws a refusal. Null stands for no group. */
@@ -52,6 +51,14 @@ final class GroupRegister {
         this.tidy = tidy;
         this.onWritten = onWritten;
         load();
+    }
+
+    static List<Register> allIn(Shard shard) {
+        return shard.registers().under(PREFIX);
+    }
+
+    static String nameOf(Register register) {
+        return register.key().substring(PREFIX.length());
     }
 
     static @Nullable GroupRecord decode(@Nullable Register register) {

@@ -43,7 +43,9 @@ public final class Groups {
 
     /** Starts; {@code owners} gives the caller of each request, as {@link Forward} has it. */
     public static void start(NodeContext context, Shards shards, BiFunction<Link, ToGroup, String> owners) {
-        new Coordinators(context, shards).start();
+        Coordinators coordinators = new Coordinators(context, shards);
+        coordinators.start();
+        new Requests(context, shards, coordinators).start();
         Groups groups = new Groups(context, owners);
         groups.pass(Join.class);
         groups.pass(Sync.class);

@@ -73,6 +73,12 @@ final class Reports {
                 .toList();
     }
 
+    /** Returns the stamp of the hand-off at which a stream waits, once all its givers have arrived; otherwise 0. */
+    long mayPass(GroupRecord stored, int stream) {
+        HandOff handOff = waitingAt(stored, stream);
+        return handOff != null && missingAt(stored, handOff).isEmpty() ? handOff.stamp() : 0;
+    }
+
     /** Returns whether a release, or a stream that waits, needs the reports to be made durable now. */
     boolean areUrgent(GroupRecord stored) {
         GroupRecord reported = applyTo(stored);

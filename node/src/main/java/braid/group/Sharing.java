@@ -2,6 +2,8 @@ package braid.group;
 
 import static braid.group.GroupRecord.NOBODY;
 
+import braid.group.GroupRecord.Seat;
+import braid.model.Feed;
 import braid.protocol.GroupProtocol.Member;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -14,6 +16,17 @@ import java.util.Map;
  */
 final class Sharing {
     private Sharing() {}
+
+    /** Returns the group with a seat for each of the feed's streams, the heirs named, and the free seats granted. */
+    static GroupRecord apply(GroupRecord group, Feed feed, long epoch) {
+        List<Seat> seats = group.seatsFor(feed);
+        long[] heirs =
+                heirs(group.members(), seats.stream().mapToLong(Seat::heir).toArray(), feed.streams());
+        for (int stream = 0; stream < heirs.length; stream++) {
+            seats.set(stream, seats.get(stream).leftTo(heirs[stream], epoch));
+        }
+        return group.withSeats(seats);
+    }
 
     /** Returns each stream's heir, given those so far. Streams from {@code active} on are retired. */
     static long[] heirs(List<Member> members, long[] before, int active) {

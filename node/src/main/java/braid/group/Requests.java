@@ -1,0 +1,177 @@
+package braid.group;
+
+import braid.catalog.Catalog;
+import braid.group.CoordinatorProtocol.Forward;
+import braid.group.CoordinatorProtocol.ListInShard;
+import braid.model.Feed;
+import braid.model.Stamps;
+import braid.peer.NodeContext;
+import braid.protocol.GroupProtocol.Advance;
+import braid.protocol.GroupProtocol.Checkpoints;
+import braid.protocol.GroupProtocol.DropGroup;
+import braid.protocol.GroupProtocol.GroupList;
+import braid.protocol.GroupProtocol.GroupStatus;
+import braid.protocol.GroupProtocol.Join;
+import braid.protocol.GroupProtocol.KafkaGroup;
+import braid.protocol.GroupProtocol.Kind;
+import braid.protocol.GroupProtocol.ReadKafkaGroup;
+import braid.protocol.GroupProtocol.SeekGroup;
+import braid.protocol.GroupProtocol.Sync;
+import braid.protocol.GroupProtocol.ToGroup;
+import braid.protocol.GroupProtocol.WriteKafkaGroup;
+import braid.shard.Shard;
+import braid.shard.Shards;
+import braid.wire.Message;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Answers the requests about groups that {@link Groups} passes to this node, as the leader of their shards. */
+final class Requests {
+    /** How long a status waits for the workers to report. */
+    private static final long REPORT_MICROS = 100_000;
+
+    private final NodeContext context;
+    private final Shards shards;
+    private final Coordinators coordinators;
+
+    Requests(NodeContext context, Shards shards, Coordinators coordinators) {
+        this.context = context;
+        this.shards = shards;
+        this.coordinators = coordinators;
+    }
+
+    void start() {
+        shards.serve(Forward.class, (shard, forward) -> answer(shard, forward).thenApply(Message.class::cast));
+        shards.serve(
+                ListInShard.class, (shard, list) -> shard.close(Stamps.NONE).thenApply(current -> list(shard)));
+    }
+
+    private CompletableFuture<? extends Message> answer(Shard shard, Forward forward) {
+        ToGroup request = forward.request();
+        String name = request.group();
+        if (request instanceof Join join) {
+            return context.catalog()
+                    .requireFeed(join.feed())
+                    .thenCompose(feed ->
+                            coordinators.of(shards.led(shard.id()), name).join(join, feed, forward.caller()));
+        }
+        if (request instanceof Advance advance) {
+            return feedOf(advance)
+                    .thenCompose(feed ->
+                            advance(coordinators.of(shards.led(shard.id()), name), advance, feed, forward.caller()));
+        }
+        Coordinator coordinator = coordinators.of(shard, name);
+        String caller = forward.caller();
+        Edits.checkOwner(coordinator.register.stored(), name, caller);
+        if (request instanceof Sync sync) {
+            return coordinator.sync(sync);
+        } else if (request instanceof SeekGroup seek) {
+            return manage(
+                    coordinator,
+                    caller,
+                    group -> Edits.seek(group, seek),
+                    (before, after) -> seek.preview() ? before : after);
+        } else if (request instanceof DropGroup drop) {
+            return manage(
+                    coordinator,
+                    caller,
+                    group -> Edits.inactive(group, name),
+                    (before, after) -> drop.preview() ? before : null);
+        } else if (request instanceof ReadKafkaGroup) {
+            return read(coordinator, caller, group -> kafkaOf(group, name));
+        } else if (request instanceof WriteKafkaGroup write) {
+            return coordinator
+                    .register
+                    .edit(group -> Edits.writeKafka(group, name, write.value(), caller))
+                    .thenApply(written -> write.value().at(write.value().revision() + 1));
+        }
+        return show(coordinator, caller);
+    }
+
+    /** A consumer can see a resize before this node's copy of the catalog does. */
+    private CompletableFuture<Feed> feedOf(Advance advance) {
+        Catalog catalog = context.catalog();
+        return catalog.requireFeed(advance.feed())
+                .thenCompose(feed -> advance.done().stream()
+                                .allMatch(done -> done.stream() < feed.homes().size())
+                        ? CompletableFuture.completedFuture(feed)
+                        : catalog.refresh().thenCompose(fresh -> catalog.requireFeed(advance.feed())));
+    }
+
+    private static CompletableFuture<Checkpoints> advance(
+            Coordinator coordinator, Advance advance, Feed feed, String caller) {
+        return coordinator
+                .register
+                .edit(group -> Edits.advance(group, advance, feed, caller))
+                .thenApply(written -> {
+                    GroupRecord group = Edits.existing(coordinator.register.stored(), advance.group());
+                    return new Checkpoints(IntStream.range(0, group.seats().size())
+                            .mapToObj(group::checkpoint)
+                            .toList());
+                });
+    }
+
+    private interface Outcome {
+        @Nullable
+        GroupRecord keep(@Nullable GroupRecord before, GroupRecord shown);
+    }
+
+    /** Answers with the group as {@code shown} gives it, and stores what {@code outcome} picks. */
+    private CompletableFuture<GroupStatus> manage(
+            Coordinator coordinator,
+            String caller,
+            Function<@Nullable GroupRecord, GroupRecord> shown,
+            Outcome outcome) {
+        List<GroupStatus> status = new ArrayList<>();
+        return coordinator
+                .register
+                .edit(group -> {
+                    Edits.checkManager(group, coordinator.name, caller);
+                    GroupRecord result = shown.apply(group);
+                    status.add(statusOf(coordinator, result));
+                    return outcome.keep(group, result);
+                })
+                .thenApply(written -> status.get(0));
+    }
+
+    private CompletableFuture<GroupStatus> show(Coordinator coordinator, String caller) {
+        CompletableFuture<Void> reported = new CompletableFuture<>();
+        coordinator.askForReports();
+        context.loop().schedule(coordinator.isIdle() ? 0 : REPORT_MICROS, () -> reported.complete(null));
+        return reported.thenCompose(done -> {
+            Coordinator present = coordinators.of(shards.led(coordinator.shard.id()), coordinator.name);
+            return read(present, caller, group -> statusOf(present, Edits.existing(group, present.name)));
+        });
+    }
+
+    private static <T> CompletableFuture<T> read(
+            Coordinator coordinator, String caller, Function<@Nullable GroupRecord, T> reader) {
+        return coordinator.register.edit(group -> group).thenApply(current -> {
+            Edits.checkOwner(coordinator.register.stored(), coordinator.name, caller);
+            return reader.apply(coordinator.register.stored());
+        });
+    }
+
+    private GroupStatus statusOf(Coordinator coordinator, GroupRecord group) {
+        return Statuses.of(coordinator.name, group, coordinator.reports, context.catalog());
+    }
+
+    private static KafkaGroup kafkaOf(@Nullable GroupRecord group, String name) {
+        if (group == null) {
+            return KafkaGroup.NONE;
+        }
+        Edits.checkKind(group, name, Kind.KAFKA);
+        return group.kafka();
+    }
+
+    private static GroupList list(Shard shard) {
+        return new GroupList(GroupRegister.allIn(shard).stream()
+                .map(register -> Edits.existing(GroupRegister.decode(register), GroupRegister.nameOf(register))
+                        .summary(GroupRegister.nameOf(register)))
+                .toList());
+    }
+}

@@ -1,0 +1,169 @@
+package braid.group;
+
+import static java.util.Objects.requireNonNull;
+
+import braid.group.GroupRecord.Seat;
+import braid.model.BraidException;
+import braid.protocol.GroupProtocol.Kind;
+import braid.protocol.GroupProtocol.Member;
+import braid.protocol.GroupProtocol.Sync;
+import braid.protocol.GroupProtocol.Synced;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a coordinator knows of its members' liveness, and the request that each keeps open. Time is counted in ticks, so
+ * a paused coordinator blames nobody.
+ */
+final class Sessions {
+    static final int TICK_MILLIS = 500;
+
+    private static final int MAX_PARKED_TICKS = 5;
+    /** A worker that chooses its streams usually replaces a dead one, so it waits only briefly for a release. */
+    private static final int TAKEOVER_TICKS = 3;
+
+    /** A request that is answered when there is news. */
+    private record Parked(Sync sync, CompletableFuture<Synced> reply) {}
+
+    private final Map<Long, Session> byMember = new LinkedHashMap<>();
+    private final LongFunction<Synced> replyTo;
+
+    Sessions(LongFunction<Synced> replyTo) {
+        this.replyTo = replyTo;
+    }
+
+    boolean isEmpty() {
+        return byMember.isEmpty();
+    }
+
+    boolean has(long member) {
+        return byMember.containsKey(member);
+    }
+
+    /** Starts a session for each new member, and ends those of the members that have gone. */
+    void match(@Nullable GroupRecord group, Supplier<BraidException> expelled) {
+        for (long member : List.copyOf(byMember.keySet())) {
+            if (group == null || group.member(member) == null) {
+                requireNonNull(byMember.remove(member)).refuse(expelled.get());
+            }
+        }
+        if (group != null) {
+            group.members().forEach(member -> byMember.putIfAbsent(member.id(), new Session(member.sessionMillis())));
+        }
+    }
+
+    /** Notes a member's request, which ends the one that it had open. */
+    void onHeard(long member) {
+        Session session = requireNonNull(byMember.get(member));
+        session.silentTicks = 0;
+        session.answer();
+    }
+
+    CompletableFuture<Synced> park(Sync sync) {
+        Parked parked = new Parked(sync, new CompletableFuture<>());
+        requireNonNull(byMember.get(sync.member())).parked = parked;
+        return parked.reply;
+    }
+
+    void answerParked(Predicate<Sync> isDue) {
+        for (Session session : byMember.values()) {
+            if (session.parked != null && isDue.test(session.parked.sync)) {
+                session.answer();
+            }
+        }
+    }
+
+    void refuseParked(BraidException why) {
+        byMember.values().forEach(session -> session.refuse(why));
+    }
+
+    /** Counts a tick. An answer makes a worker ask again, so answering the quiet ones is the heartbeat. */
+    void tick(GroupRecord group) {
+        byMember.forEach((member, session) -> {
+            boolean contested =
+                    group.seats().stream().anyMatch(seat -> seat.holder() == member && isContested(group, seat));
+            session.contestedTicks = contested ? session.contestedTicks + 1 : 0;
+            if (++session.silentTicks >= Math.min(MAX_PARKED_TICKS, session.allowedTicks / 4)) {
+                session.answer();
+            }
+        });
+    }
+
+    /** Returns whether a member has been silent for too long, or has sat for too long on a stream that another chose. */
+    boolean isAnyOverdue() {
+        return byMember.values().stream().anyMatch(session -> session.isExpired() || session.hasOverstayed());
+    }
+
+    GroupRecord removeExpired(GroupRecord group) {
+        GroupRecord left = group;
+        for (Map.Entry<Long, Session> each : byMember.entrySet()) {
+            if (each.getValue().isExpired()) {
+                left = Edits.remove(left, each.getKey());
+            }
+        }
+        return left;
+    }
+
+    GroupRecord vacateOverstayed(GroupRecord group) {
+        return group.withSeats(group.seats().stream()
+                .map(seat -> isOverstayed(group, seat) ? seat.vacated() : seat)
+                .toList());
+    }
+
+    /** With own cursors there is nothing to wait for: the workers' database fences the old holder. */
+    private boolean isOverstayed(GroupRecord group, Seat seat) {
+        Session holder = byMember.get(seat.holder());
+        return isContested(group, seat)
+                && (group.kind() == Kind.OWN_CURSORS || (holder != null && holder.hasOverstayed()));
+    }
+
+    /** Returns whether a stream is still held although another member has chosen it. */
+    private static boolean isContested(GroupRecord group, Seat seat) {
+        Member heir = seat.isRevoked() ? group.member(seat.heir()) : null;
+        return heir != null && !heir.choice().isAutomatic();
+    }
+
+    private final class Session {
+        final int allowedTicks;
+        int silentTicks;
+        int contestedTicks;
+
+        @Nullable
+        Parked parked;
+
+        Session(int sessionMillis) {
+            // The first tick may come at once, and the worker counts on having the whole time.
+            allowedTicks = (sessionMillis + TICK_MILLIS - 1) / TICK_MILLIS + 1;
+        }
+
+        boolean isExpired() {
+            return silentTicks >= allowedTicks;
+        }
+
+        boolean hasOverstayed() {
+            return contestedTicks >= TAKEOVER_TICKS;
+        }
+
+        void answer() {
+            Parked open = parked;
+            parked = null;
+            if (open != null) {
+                open.reply.complete(replyTo.apply(open.sync.member()));
+            }
+        }
+
+        void refuse(BraidException why) {
+            Parked open = parked;
+            parked = null;
+            if (open != null) {
+                open.reply.completeExceptionally(why);
+            }
+        }
+    }
+}
