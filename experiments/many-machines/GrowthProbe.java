@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 
 /** Counts messages, bytes and links under the load of workload.py, but with uniform keys and tiny values. */
 class GrowthProbe {
-    private static final Set<String> ONLY_AT_THE_START = Set.of("OpenLane", "LaneOpened", "Closed", "Stamped");
+    private static final Set<String> ONLY_AT_THE_START = Set.of("OpenLane", "LaneOpened", "ReadClosedStamp", "Stamped");
 
     @Test
     void count() {

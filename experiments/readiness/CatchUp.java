@@ -1,6 +1,7 @@
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 
+import braid.history.Archive;
 import braid.model.PartitionIds;
 import braid.model.PartitionSet;
 import braid.model.Position;
@@ -94,7 +95,7 @@ public final class CatchUp {
         }
 
         public Result read(PartitionSet set) {
-            machine.storage = new Storage(machine.host);
+            machine.storage = new Storage(machine.host, Archive.MAX_WINDOWS_PER_FILE);
             PartitionLogs logs = machine.open(0, state);
             long changes = machine.await(() -> Machine.drain(logs, set, Position.START, 64 << 10, 0));
             return new Result(changes, machine.storage.bytesRead());

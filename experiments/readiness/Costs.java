@@ -1,3 +1,4 @@
+import braid.history.Archive;
 import braid.link.Futures;
 import braid.model.PartitionSet;
 import braid.model.Position;
@@ -52,7 +53,7 @@ public final class Costs {
         List<PartitionLogs> all = new ArrayList<>();
         for (int round = 0; round < 8; round++) {
             int maxBytes = round >= 5 ? 512 << 10 : 64 << 10;
-            machine.storage = new Storage(machine.host);
+            machine.storage = new Storage(machine.host, Archive.MAX_WINDOWS_PER_FILE);
             all.clear();
             for (int shard = 0; shard < shards; shard++) {
                 all.add(machine.open(shard, states[shard]));

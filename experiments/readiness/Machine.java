@@ -1,3 +1,4 @@
+import braid.history.Archive;
 import braid.host.real.RealHost;
 import braid.model.PartitionSet;
 import braid.model.Position;
@@ -21,7 +22,7 @@ final class Machine implements AutoCloseable {
             failure.printStackTrace();
             System.exit(1);
         });
-        storage = new Storage(host);
+        storage = new Storage(host, Archive.MAX_WINDOWS_PER_FILE);
     }
 
     <T> T await(Supplier<CompletableFuture<T>> work) {

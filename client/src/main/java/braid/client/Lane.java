@@ -65,7 +65,7 @@ final class Lane {
     private final Runnable wantsToSend;
     private final ArrayDeque<PendingWrite> waiting = new ArrayDeque<>();
     private final ArrayDeque<InFlight> inFlight = new ArrayDeque<>();
-    private final Window window = new Window();
+    private final SendWindow window = new SendWindow();
     private long bytesWaiting;
     private @Nullable LaneOpened opened;
     private long id;
@@ -260,10 +260,10 @@ final class Lane {
 
     private boolean isBatchDue(long now) {
         return !waiting.isEmpty()
-                && Window.takesBatch(inFlight.size())
+                && SendWindow.takesBatch(inFlight.size())
                 && (inFlight.isEmpty()
                         || bytesWaiting >= window.batchBytes()
-                        || Window.isSmallBatchDue(
+                        || SendWindow.isSmallBatchDue(
                                 inFlight.size(), now - inFlight.getFirst().sentAt, now - inFlight.getLast().sentAt));
     }
 
@@ -280,7 +280,7 @@ final class Lane {
         }
         bytesWaiting -= size;
         long acknowledged = lastNumber - inFlight.size();
-        return new InFlight(new Batch(shard, id, since, ++lastNumber, acknowledged, changes.view()), writes);
+        return new InFlight(new Batch(shard, id, since, ++lastNumber, acknowledged, changes.view(), false), writes);
     }
 
     private void onProgress() {

@@ -115,16 +115,7 @@ final class Lanes {
     }
 
     private static void send(Link gateway, List<Batch> batches) {
-        int from = 0;
-        int bytes = 0;
-        for (int to = 1; to <= batches.size(); to++) {
-            bytes += batches.get(to - 1).changes().length();
-            if (bytes >= MESSAGE_BYTES || to == batches.size()) {
-                gateway.send(new Write(batches.subList(from, to)));
-                from = to;
-                bytes = 0;
-            }
-        }
+        Batch.inMessages(batches, MESSAGE_BYTES, part -> gateway.send(new Write(part)));
     }
 
     private void onWritten(Link from, Written written) {

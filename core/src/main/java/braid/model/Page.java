@@ -26,18 +26,6 @@ public record Page(
         long firstStamp) {
     private static final int OVERHEAD_BYTES = 128;
 
-    /** Makes a page whose wait is not measured. */
-    public Page(
-            Position from,
-            Position to,
-            @Nullable HandOff handOff,
-            int recoveries,
-            int changes,
-            int rawBytes,
-            Bytes body) {
-        this(from, to, handOff, recoveries, changes, rawBytes, body, Stamps.NONE);
-    }
-
     /** Makes a page of runs that are in stream order. */
     public static Page of(Position from, Position to, int recoveries, List<Run> runs) {
         int size = 0;
@@ -70,7 +58,8 @@ public record Page(
 
     public static Page of(HandOff handOff, int recoveries) {
         long stamp = handOff.stamp();
-        return new Page(Position.endOf(stamp), Position.passed(stamp), handOff, recoveries, 0, 0, Bytes.EMPTY);
+        return new Page(
+                Position.endOf(stamp), Position.passed(stamp), handOff, recoveries, 0, 0, Bytes.EMPTY, Stamps.NONE);
     }
 
     /** Returns what the page costs in credit and in buffers. */

@@ -12,6 +12,7 @@ import braid.wire.Records;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,6 +62,8 @@ public final class WriteProtocol implements Vocabulary.Protocol {
      */
     public record Batch(
             int shard, long lane, long since, long number, long acknowledged, Bytes changes, boolean sparse) {
+        private static final int OVERHEAD_BYTES = 64;
+
         static final Fields<Batch> FIELDS = new Fields<>() {
             @Override
             public void write(ByteWriter out, Batch batch) {
@@ -86,8 +89,18 @@ public final class WriteProtocol implements Vocabulary.Protocol {
             }
         };
 
-        public Batch(int shard, long lane, long since, long number, long acknowledged, Bytes changes) {
-            this(shard, lane, since, number, acknowledged, changes, false);
+        /** Hands over batches in order, in lists that end with the batch that reaches {@code messageBytes}. */
+        public static void inMessages(List<Batch> batches, int messageBytes, Consumer<List<Batch>> send) {
+            int first = 0;
+            int bytes = 0;
+            for (int i = 0; i < batches.size(); i++) {
+                bytes += batches.get(i).changes.length() + OVERHEAD_BYTES;
+                if (bytes >= messageBytes || i == batches.size() - 1) {
+                    send.accept(batches.subList(first, i + 1));
+                    first = i + 1;
+                    bytes = 0;
+                }
+            }
         }
 
         /** Returns one of the few lanes that belong to nodes, which shards never forget. */

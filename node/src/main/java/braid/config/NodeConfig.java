@@ -53,10 +53,6 @@ public record NodeConfig(
             long ringBytes,
             long historyBytesPerSecond,
             int readersTogether) {
-        public static final Tuning DEFAULT = new Tuning(0, 1 << 20, 64, 256 << 10, 96 << 20);
-
-        public Tuning(long tickMicros, int windowBytes, int windowsPerFile, int pageBytes, long ringBytes) {
-            this(tickMicros, windowBytes, windowsPerFile, pageBytes, ringBytes, 400 << 20, 16);
-        }
+        public static final Tuning DEFAULT = new Tuning(0, 1 << 20, 64, 256 << 10, 96 << 20, 400 << 20, 16);
     }
 }

@@ -20,7 +20,7 @@ import braid.protocol.WriteProtocol.Pass;
 import braid.protocol.WriteProtocol.Resend;
 import braid.protocol.WriteProtocol.Write;
 import braid.protocol.WriteProtocol.Written;
-import braid.shard.ShardProtocol.Closed;
+import braid.shard.ShardProtocol.ReadClosedStamp;
 import braid.shard.Shards;
 import java.util.HashMap;
 import java.util.List;
@@ -72,7 +72,7 @@ public final class Gateway {
             if (link.node() == LinkProtocol.CLIENT) {
                 accept(link, write.batches());
             } else {
-                shards.write(link, write.batches());
+                shards.write(link, write.batches()); // From a gateway, which takes this node for the leader.
             }
         });
         dispatcher.on(Pass.class, (entrance, pass) -> accept(entrance, pass.batches()));
@@ -98,7 +98,9 @@ public final class Gateway {
         int shard = open.shard();
         int gateway = isFar(sender, shard) ? districts.gatewayTo(shard) : Leaders.UNKNOWN;
         if (gateway == Leaders.UNKNOWN) {
-            return context.leaders().callOnce(new Closed(shard)).thenApply(closed -> new LaneOpened(closed.stamp()));
+            return context.leaders()
+                    .callOnce(new ReadClosedStamp(shard))
+                    .thenApply(closed -> new LaneOpened(closed.stamp()));
         }
         LaneOpened recent = recentOpenings.get(shard);
         if (recent != null) {

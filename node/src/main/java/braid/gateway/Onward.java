@@ -22,7 +22,6 @@ import org.agrona.collections.Int2ObjectHashMap;
 /** Batches that wait to go on to their next stop, in one message for each node. */
 final class Onward {
     private static final int MESSAGE_BYTES = 2 << 20;
-    private static final int BATCH_OVERHEAD_BYTES = 64;
 
     private final NodeContext context;
     private final int span;
@@ -92,20 +91,7 @@ final class Onward {
             BraidException slow = new BraidException(ErrorCode.OVERLOADED, "Node " + node + " is slow to take writes.");
             batches.forEach(batch -> refusals.accept(Ack.refusing(batch, slow)));
         } else {
-            sendInParts(link, batches);
-        }
-    }
-
-    private void sendInParts(Link link, List<Batch> batches) {
-        int first = 0;
-        int bytes = 0;
-        for (int i = 0; i < batches.size(); i++) {
-            bytes += batches.get(i).changes().length() + BATCH_OVERHEAD_BYTES;
-            if (bytes >= MESSAGE_BYTES || i == batches.size() - 1) {
-                link.send(envelope.apply(batches.subList(first, i + 1)));
-                first = i + 1;
-                bytes = 0;
-            }
+            Batch.inMessages(batches, MESSAGE_BYTES, part -> link.send(envelope.apply(part)));
         }
     }
 }

@@ -10,7 +10,7 @@ import braid.peer.NodeContext;
 import braid.protocol.MonitorProtocol.Readiness;
 import braid.replication.Replica;
 import braid.shard.Shard;
-import braid.shard.ShardProtocol.Closed;
+import braid.shard.ShardProtocol.ReadClosedStamp;
 import braid.shard.Shards;
 import java.util.ArrayList;
 import java.util.List;
@@ -79,7 +79,7 @@ final class ReadinessCheck {
         CompletableFuture<String> trouble = new CompletableFuture<>();
         Futures.whenDone(
                 context.loop(),
-                context.leaders().callOnce(new Closed(id)),
+                context.leaders().callOnce(new ReadClosedStamp(id)),
                 closed -> context.loop()
                         .schedule(
                                 replica.lastStamp() >= closed.stamp() ? 0 : GRACE_MICROS,

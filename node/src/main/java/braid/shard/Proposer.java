@@ -51,10 +51,12 @@ final class Proposer {
         if (bytes >= ENTRY_BYTES) {
             flush();
         }
+        leading.flushAfterGateways(this, sender);
     }
 
-    /** Asks that the next flush makes an entry, even an empty one, at or above a stamp. Returns that entry's stamp. */
+    /** Asks for an entry soon, even an empty one, at or above a stamp. Returns that entry's stamp. */
     CompletableFuture<Long> wantEntry(long stamp) {
+        leading.flushSoon(this);
         entryWanted = true;
         lowestStamp = Math.max(lowestStamp, stamp);
         return nextEntry;

@@ -1,6 +1,6 @@
 package braid.shard;
 
-import braid.shard.Lanes.Receipt;
+import braid.shard.KnownLanes.Receipt;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

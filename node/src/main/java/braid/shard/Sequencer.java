@@ -33,7 +33,7 @@ final class Sequencer {
      *
      * @return the answer to a batch, by its place in the list; valid until the next call
      */
-    IntFunction<Ack> apply(long stamp, List<Batch> batches, Lanes lanes, PartitionLogs logs) {
+    IntFunction<Ack> apply(long stamp, List<Batch> batches, KnownLanes lanes, PartitionLogs logs) {
         Ack[] unsaved = new Ack[batches.size()];
         Receipts[] receipts = new Receipts[batches.size()];
         int[] starts = new int[batches.size() + 1];

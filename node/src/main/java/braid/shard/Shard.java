@@ -36,7 +36,7 @@ public final class Shard implements StateMachine {
     private static final long BACKLOG_BYTES = 4 << 20;
 
     /** The state in a checkpoint. */
-    private record Saved(Bytes logs, Lanes.Saved lanes, List<Registers.Register> registers) {}
+    private record Saved(Bytes logs, KnownLanes.Saved lanes, List<Registers.Register> registers) {}
 
     private final Shards shards;
     private final NodeContext context;
@@ -44,7 +44,7 @@ public final class Shard implements StateMachine {
     private final PartitionLogs logs;
     private final Proposer proposer;
     private final Watches watches;
-    private Lanes lanes = new Lanes(new Lanes.Saved(Stamps.NONE, List.of()));
+    private KnownLanes lanes = new KnownLanes(new KnownLanes.Saved(Stamps.NONE, List.of()));
     private Registers registers = new Registers(List.of());
     private long closedStamp = Stamps.NONE;
     private long windowBytes;
@@ -101,7 +101,6 @@ public final class Shard implements StateMachine {
      * committed before the call, so this is also the way to read the present.
      */
     public CompletableFuture<Long> close(long stamp) {
-        shards.leading.flushSoon(proposer);
         return proposer.wantEntry(stamp);
     }
 
@@ -138,7 +137,6 @@ public final class Shard implements StateMachine {
 
     void write(Link gateway, Batch batch) {
         proposer.add(gateway, batch);
-        shards.leading.flushAfterGateways(proposer, gateway);
     }
 
     Watches watches() {
@@ -231,7 +229,7 @@ public final class Shard implements StateMachine {
     private void seal(Entry last, boolean endFile) {
         windowBytes = 0;
         int sealedIn = generation;
-        Lanes.Saved savedLanes = lanes.save();
+        KnownLanes.Saved savedLanes = lanes.toCheckpoint();
         List<Registers.Register> savedRegisters = registers.under("");
         Futures.whenDone(
                 context.loop(),
@@ -260,7 +258,7 @@ public final class Shard implements StateMachine {
     /** Takes over a checkpoint's state, and returns the part that belongs to the partition logs. */
     private Bytes load(Checkpoint checkpoint) {
         Saved saved = Records.decode(Saved.class, checkpoint.state());
-        lanes = new Lanes(saved.lanes);
+        lanes = new KnownLanes(saved.lanes);
         registers = new Registers(saved.registers);
         closedStamp = checkpoint.stamp();
         windowBytes = 0;

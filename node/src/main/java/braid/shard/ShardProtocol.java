@@ -58,7 +58,7 @@ public final class ShardProtocol implements Vocabulary.Protocol {
 
     /** Asks for a stamp that the shard has closed already. */
     @Tag(72)
-    public record Closed(int shard) implements ToShard<Stamped> {}
+    public record ReadClosedStamp(int shard) implements ToShard<Stamped> {}
 
     @Tag(64)
     public record Stamped(long stamp) implements Message {}

@@ -18,12 +18,12 @@ import braid.replication.Replica;
 import braid.replication.Replicas;
 import braid.replication.ReplicationProtocol.PeerMessage;
 import braid.shard.ShardProtocol.Close;
-import braid.shard.ShardProtocol.Closed;
 import braid.shard.ShardProtocol.Count;
 import braid.shard.ShardProtocol.Counted;
 import braid.shard.ShardProtocol.Fence;
 import braid.shard.ShardProtocol.OpenWatch;
 import braid.shard.ShardProtocol.Raise;
+import braid.shard.ShardProtocol.ReadClosedStamp;
 import braid.shard.ShardProtocol.ReadRegisters;
 import braid.shard.ShardProtocol.RegistersRead;
 import braid.shard.ShardProtocol.Stamped;
@@ -174,7 +174,9 @@ public final class Shards {
         dispatcher.on(OpenWatch.class, this::openWatch);
         dispatcher.on(Raise.class, this::raise);
         serve(Close.class, (shard, close) -> shard.close(close.stamp()).thenApply(Stamped::new));
-        serve(Closed.class, (shard, closed) -> CompletableFuture.completedFuture(new Stamped(shard.closedStamp())));
+        serve(
+                ReadClosedStamp.class,
+                (shard, read) -> CompletableFuture.completedFuture(new Stamped(shard.closedStamp())));
         serve(Fence.class, Fences::place);
         serve(
                 UpdateRegisters.class,

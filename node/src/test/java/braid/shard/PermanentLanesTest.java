@@ -13,7 +13,7 @@ class PermanentLanesTest {
 
     @Test
     void repeatOnAPermanentLaneIsKnownHoweverLongItIdledAmongOthers() {
-        Lanes lanes = new Lanes(new Lanes.Saved(Stamps.NONE, List.of()));
+        KnownLanes lanes = new KnownLanes(new KnownLanes.Saved(Stamps.NONE, List.of()));
         lanes.save(batch(Batch.permanentLane(3)), 10, CHECKSUM, 1);
         lanes.save(batch(0), 11, CHECKSUM, 1);
         for (int lane = 1; lane < 300; lane++) {

@@ -16,7 +16,7 @@ import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 
 class SequencerTest {
-    private final Lanes lanes = new Lanes(new Lanes.Saved(0, List.of()));
+    private final KnownLanes lanes = new KnownLanes(new KnownLanes.Saved(0, List.of()));
     private final PartitionLogs logs = new Storage(new World(1).host("db"), 4).open(0, null);
     private final Sequencer sequencer = new Sequencer();
 
@@ -49,6 +49,6 @@ class SequencerTest {
             changes.writeVarint(partition);
             ChangeFormat.write(changes, Bytes.utf8("key"), Bytes.utf8("value"), List.of());
         }
-        return new Batch(0, lane, 0, number, 0, changes.view());
+        return new Batch(0, lane, 0, number, 0, changes.view(), false);
     }
 }

@@ -56,7 +56,14 @@ final class Cell {
             host(node).restart();
         }
         String address = ADDRESSES.get(node);
-        Tuning tuning = new Tuning(0, 4 << 10, 4, 16 << 10, 1 << 20);
+        Tuning tuning = new Tuning(
+                0,
+                4 << 10,
+                4,
+                16 << 10,
+                1 << 20,
+                Tuning.DEFAULT.historyBytesPerSecond(),
+                Tuning.DEFAULT.readersTogether());
         try {
             nodes[node] = Node.start(
                     host(node),

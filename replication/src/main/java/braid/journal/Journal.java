@@ -26,8 +26,6 @@ import org.jspecify.annotations.Nullable;
  * still needs from the segments below that number, syncs, and calls {@link #releaseBefore}.
  */
 public final class Journal {
-    public static final int SEGMENT_BYTES = 4 << 20;
-
     private static final int FEWEST_KEPT_SEGMENTS = 2;
     private static final int SEGMENTS_BETWEEN_RELEASES = 3;
     private static final long FULL_RETRY_MICROS = 100_000;
@@ -38,14 +36,6 @@ public final class Journal {
     private record Commit(List<Write> writes, List<CompletableFuture<Void>> waiters) {
         Commit() {
             this(new ArrayList<>(), new ArrayList<>());
-        }
-
-        long bytes() {
-            long sum = 0;
-            for (Write write : writes) {
-                sum += write.bytes.size();
-            }
-            return sum;
         }
     }
 
@@ -79,10 +69,6 @@ public final class Journal {
         this.floor = floor;
         this.releaseWanted = floor;
         this.segmentToAskAt = floor + keptSegments + SEGMENTS_BETWEEN_RELEASES;
-    }
-
-    public static Journal open(Host host, ObjLongConsumer<Bytes> replay) throws IOException {
-        return open(host, SEGMENT_BYTES, replay);
     }
 
     /** Blocks to hand over each surviving record with its segment's number, in order. All of them are durable. */
@@ -167,11 +153,6 @@ public final class Journal {
     /** Returns whether the disk lacks room, so that new writes should be refused. Appending is still allowed. */
     public boolean isFull() {
         return writeRefused || spares.isFull();
-    }
-
-    /** Returns how much has been appended and is not durable yet. The owner keeps this bounded. */
-    public long unsyncedBytes() {
-        return next.bytes() + (saving == null ? 0 : saving.bytes());
     }
 
     private void place(Frame frame) {

@@ -23,7 +23,7 @@ final class Leadership {
     private final List<Progress> followers = new ArrayList<>();
     private final long firstIndex;
     private List<Integer> wantedVoters;
-    private @Nullable Handover handover;
+    private @Nullable Transfer transfer;
     private int stuckDiskPause;
     private int ticksWithoutCommit;
 
@@ -45,13 +45,28 @@ final class Leadership {
         return firstIndex;
     }
 
-    List<Progress> followers() {
-        return followers;
+    List<FollowerView> followers() {
+        return followers.stream()
+                .map(each -> new FollowerView(each.node, each.saved(), each.isTrusted()))
+                .toList();
+    }
+
+    boolean owesCommitNotice() {
+        for (Progress follower : followers) {
+            if (follower.isOwedCommit()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    void onNoticeTimer() {
+        followers.forEach(Progress::onNoticeTimer);
     }
 
     /** Returns the node that is about to lead, during which time there are no proposals, or else this node. */
     int proposer() {
-        return handover != null && handover.isDraining() ? handover.successor.node : self.node;
+        return transfer != null && transfer.isDraining() ? transfer.successor.node : self.node;
     }
 
     boolean isInTouch() {
@@ -68,13 +83,13 @@ final class Leadership {
         wantedVoters = voters;
     }
 
-    void handOverTo(int node) {
+    void transferTo(int node) {
         Progress successor = follower(node);
-        if (handover == null
+        if (transfer == null
                 && successor != null
                 && successor.isUsable()
                 && self.members().isVoter(node)) {
-            handover = new Handover(self, successor);
+            transfer = new Transfer(self, successor);
         }
     }
 
@@ -122,24 +137,24 @@ final class Leadership {
     void tick() {
         followers.forEach(Progress::tick);
         ticksWithoutCommit = self.commit() < self.log.lastIndex() ? ticksWithoutCommit + 1 : 0;
-        if (handover != null && !handover.tick()) {
-            handover = null;
+        if (transfer != null && !transfer.tick()) {
+            transfer = null;
         }
         stuckDiskPause = Math.max(0, stuckDiskPause - 1);
         if (stuckDiskPause == 0 && self.environment.isDiskStuck()) {
             stuckDiskPause = STUCK_DISK_RETRY_TICKS;
-            handOverToBestOf(self.members().voters());
+            transferToBestOf(self.members().voters());
         } else if (!self.members().isVoter(self.node)) {
-            handOverToBestOf(self.members().voters());
+            transferToBestOf(self.members().voters());
         } else if (!wantedVoters.isEmpty() && isLastToLeave()) {
-            handOverToBestOf(wantedVoters);
+            transferToBestOf(wantedVoters);
         }
     }
 
     void flush() {
         advanceCommit();
         if (!wantedVoters.isEmpty()
-                && handover == null
+                && transfer == null
                 && isSettled()
                 && self.members().isVoter(self.node)) {
             stepMembers();
@@ -149,8 +164,8 @@ final class Leadership {
         for (Progress follower : followers) {
             follower.flush(inTouch, follower.equals(spare));
         }
-        if (handover != null) {
-            handover.flush(wantedVoters);
+        if (transfer != null) {
+            transfer.flush(wantedVoters);
         }
     }
 
@@ -177,7 +192,7 @@ final class Leadership {
 
     /** Returns the last of three voters, if the other two make a majority that is in good health. */
     private @Nullable Progress spare() {
-        boolean steady = followers.size() == 2 && self.members().voters().size() == 3 && handover == null;
+        boolean steady = followers.size() == 2 && self.members().voters().size() == 3 && transfer == null;
         return steady
                         && isSettled()
                         && self.members().isVoter(self.node)
@@ -247,11 +262,11 @@ final class Leadership {
                 && voters.containsAll(wantedVoters);
     }
 
-    private void handOverToBestOf(List<Integer> nodes) {
+    private void transferToBestOf(List<Integer> nodes) {
         nodes.stream()
                 .filter(node -> node != self.node && isUsable(node))
                 .max(Comparator.comparingLong(this::counted))
-                .ifPresent(this::handOverTo);
+                .ifPresent(this::transferTo);
     }
 
     private long appendOwn(@Nullable Members members) {
@@ -263,7 +278,7 @@ final class Leadership {
                 followers.add(new Progress(self, node));
             }
         }
-        return append(self.log.entry(self.log.lastIndex()).stamp() + 1, Bytes.EMPTY, members);
+        return append(self.log.lastEntry().stamp() + 1, Bytes.EMPTY, members);
     }
 
     private void dismiss(Progress follower) {

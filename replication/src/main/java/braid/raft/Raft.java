@@ -37,13 +37,6 @@ public final class Raft {
     public static final int NO_LEADER = -1;
     public static final long TICK_MICROS = 50_000;
 
-    /**
-     * A member as its leader sees it.
-     *
-     * @param savedIndex how much of the log it has made durable
-     */
-    public record FollowerView(int node, long savedIndex, boolean trusted) {}
-
     private final Self self;
     private final RaftLog log;
     private @Nullable TermInquiry inquiry;
@@ -173,28 +166,18 @@ public final class Raft {
 
     /** Returns whether some follower has yet to hear of a commit, so that {@link #onNoticeTimer} should be called. */
     public boolean owesCommitNotice() {
-        if (leadership != null) {
-            for (Progress follower : leadership.followers()) {
-                if (follower.isOwedCommit()) {
-                    return true;
-                }
-            }
-        }
-        return false;
+        return leadership != null && leadership.owesCommitNotice();
     }
 
     /** Releases the commit notices for followers that have been sent nothing since the last call. */
     public void onNoticeTimer() {
         if (leadership != null) {
-            leadership.followers().forEach(Progress::onNoticeTimer);
+            leadership.onNoticeTimer();
         }
     }
 
     public void onFetched(Checkpoint checkpoint) {
-        self.fetching = false;
-        log.replaceBy(checkpoint, self.commit());
-        self.commitThrough(checkpoint.index());
-        self.environment.writeCheckpoint(checkpoint, true);
+        self.install(checkpoint);
     }
 
     public void onFetchFailed() {
@@ -215,10 +198,7 @@ public final class Raft {
 
     /** Records the state after a committed entry, unless a later checkpoint has been installed. */
     public void checkpoint(long index, Bytes state) {
-        check(index <= self.commit(), "A checkpoint is ahead of the commit index", self.shard, index);
-        if (index > 0 && index >= log.checkpointIndex()) {
-            self.environment.writeCheckpoint(log.takeCheckpoint(index, state), false);
-        }
+        self.checkpoint(index, state);
     }
 
     public void wantPromptCommits(boolean wanted) {
@@ -230,7 +210,7 @@ public final class Raft {
 
     public void transferLeadership(int node) {
         if (leadership != null) {
-            leadership.handOverTo(node);
+            leadership.transferTo(node);
         }
     }
 
@@ -252,8 +232,7 @@ public final class Raft {
     /** Ends this replica for good. */
     public Tombstone remove() {
         stepDown();
-        Answer last = self.answer();
-        return new Tombstone(term(), new Answer(last.members(), last.last(), last.commit(), false));
+        return self.tombstone();
     }
 
     // Questions
@@ -296,34 +275,13 @@ public final class Raft {
         return self.commit();
     }
 
-    /** Returns the last entry. If only a checkpoint is left of it, it has no payload. */
-    public Entry lastEntry() {
-        return log.entry(log.lastIndex());
-    }
-
-    public Entry entry(long index) {
-        return log.entry(index);
-    }
-
-    /** Returns the entries after an index: as many as fit, and at least one if there is any. */
-    public List<Entry> entriesAfter(long index, long maxBytes) {
-        return log.after(index, maxBytes);
-    }
-
-    public long payloadBytesAfter(long index) {
-        return log.payloadBytesAfter(index);
-    }
-
-    public @Nullable Checkpoint lastCheckpoint() {
-        return log.checkpoint();
+    /** Returns the log, to read. */
+    public RaftLog log() {
+        return log;
     }
 
     public List<FollowerView> followers() {
-        return leadership == null
-                ? List.of()
-                : leadership.followers().stream()
-                        .map(each -> new FollowerView(each.node, each.saved(), each.isTrusted()))
-                        .toList();
+        return leadership == null ? List.of() : leadership.followers();
     }
 
     /** Returns the voters that keep this replica, or the whole shard, from going on. */

@@ -11,7 +11,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The part of a log that is in memory: all after its base, which is at or before the last checkpoint. */
-final class RaftLog {
+public final class RaftLog {
     /** About what an entry takes in memory besides its payload, so that empty entries are bounded too. */
     private static final int ENTRY_OVERHEAD_BYTES = 128;
 
@@ -41,8 +41,13 @@ final class RaftLog {
         return base.entry.index();
     }
 
-    long lastIndex() {
+    public long lastIndex() {
         return baseIndex() + slots.size();
+    }
+
+    /** Returns the last entry. If only a checkpoint is left of it, it has no payload. */
+    public Entry lastEntry() {
+        return entry(lastIndex());
     }
 
     LogPosition last() {
@@ -53,7 +58,7 @@ final class RaftLog {
         return new LogPosition(entry(index).term(), index);
     }
 
-    Entry entry(long index) {
+    public Entry entry(long index) {
         return slot(index).entry;
     }
 
@@ -71,7 +76,7 @@ final class RaftLog {
     }
 
     /** Returns the entries after an index: as many as fit, and at least one if there is any. */
-    List<Entry> after(long index, long maxBytes) {
+    public List<Entry> after(long index, long maxBytes) {
         List<Entry> entries = new ArrayList<>();
         for (long next = index + 1; next <= lastIndex(); next++) {
             if (!entries.isEmpty() && bytesBetween(index, next) > maxBytes) {
@@ -82,7 +87,7 @@ final class RaftLog {
         return entries;
     }
 
-    long payloadBytesAfter(long index) {
+    public long payloadBytesAfter(long index) {
         return slot(lastIndex()).payloadEnd - slot(Math.max(index, baseIndex())).payloadEnd;
     }
 
@@ -126,8 +131,7 @@ final class RaftLog {
         }
     }
 
-    @Nullable
-    Checkpoint checkpoint() {
+    public @Nullable Checkpoint checkpoint() {
         return checkpoint;
     }
 

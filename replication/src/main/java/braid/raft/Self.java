@@ -4,6 +4,7 @@ import static braid.model.Invariants.check;
 
 import braid.raft.Parcel.Answer;
 import braid.raft.Parcel.Body;
+import braid.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -103,6 +104,11 @@ final class Self {
                 : new Answer(members(), log.last(), commit, trusted);
     }
 
+    Tombstone tombstone() {
+        Answer last = answer();
+        return new Tombstone(term(), new Answer(last.members(), last.last(), last.commit(), false));
+    }
+
     /**
      * Returns the third voter, if the last change left only two and is not known to be committed. It and one of the two
      * may have gone on without the change, and if that one then lost its disk, only the third would know.
@@ -124,6 +130,21 @@ final class Self {
         check(entries.get(0).index() > commit, "A committed entry would be replaced", shard, entries.get(0), commit);
         log.append(entries);
         environment.writeEntries(entries);
+    }
+
+    void checkpoint(long index, Bytes machineState) {
+        check(index <= commit, "A checkpoint is ahead of the commit index", shard, index);
+        if (index > 0 && index >= log.checkpointIndex()) {
+            environment.writeCheckpoint(log.takeCheckpoint(index, machineState), false);
+        }
+    }
+
+    /** Takes a fetched checkpoint in place of the log. */
+    void install(Checkpoint checkpoint) {
+        fetching = false;
+        log.replaceBy(checkpoint, commit);
+        commitThrough(checkpoint.index());
+        environment.writeCheckpoint(checkpoint, true);
     }
 
     void send(int to, long toIncarnation, Body body) {

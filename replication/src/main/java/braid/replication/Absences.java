@@ -89,6 +89,6 @@ final class Absences {
     }
 
     private void reply(int to, Parcel request, long term, Parcel.Body body) {
-        node.peers().send(to, new Parcel(request.shard(), term, incarnation, request.from(), body));
+        node.contacts().send(to, new Parcel(request.shard(), term, incarnation, request.from(), body));
     }
 }

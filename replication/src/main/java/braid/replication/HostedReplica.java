@@ -96,7 +96,7 @@ final class HostedReplica implements Replica {
      * that it was told of may be long gone, and it would wait for them for ever.
      */
     boolean hasOutlivedItsInvitation(Members now) {
-        return raft.lastEntry().index() == 0
+        return raft.log().lastIndex() == 0
                 && !isInstalling()
                 && !members().isVoter(node.self())
                 && now.isVoter(node.self());
@@ -170,13 +170,13 @@ final class HostedReplica implements Replica {
     }
 
     ReplicaStatus status() {
-        Entry last = raft.lastEntry();
+        Entry last = raft.log().lastEntry();
         List<ReplicaStatus.Follower> followers = raft.followers().stream()
                 .map(each -> new ReplicaStatus.Follower(
                         each.node(),
                         each.savedIndex(),
                         each.trusted(),
-                        node.peers().isReachable(each.node())))
+                        node.contacts().isReachable(each.node())))
                 .toList();
         return new ReplicaStatus(
                 shard,
@@ -231,12 +231,12 @@ final class HostedReplica implements Replica {
 
     @Override
     public long lastStamp() {
-        return raft.lastEntry().stamp();
+        return raft.log().lastEntry().stamp();
     }
 
     @Override
     public long unappliedBytes() {
-        return raft.payloadBytesAfter(applied);
+        return raft.log().payloadBytesAfter(applied);
     }
 
     @Override
@@ -278,7 +278,7 @@ final class HostedReplica implements Replica {
     private void apply() {
         long bytes = 0;
         while (applied < raft.commitIndex() && bytes < APPLY_BYTES && !removed) {
-            Entry entry = raft.entry(applied + 1);
+            Entry entry = raft.log().entry(applied + 1);
             machine.apply(entry);
             applied++;
             bytes += entry.payload().length();

@@ -36,15 +36,15 @@ final class ReplicaIo implements Environment {
     /** Writes again what the replica still needs from the segments before this one. */
     void copyForward(Raft raft, long segment) {
         writeState(raft.hardState());
-        Checkpoint checkpoint = raft.lastCheckpoint();
+        Checkpoint checkpoint = raft.log().checkpoint();
         if (checkpoint != null && footprint.hasCheckpointBefore(segment)) {
             writeCheckpoint(checkpoint, false);
         }
-        long through = Math.min(
-                footprint.releaseEntriesBefore(segment), raft.lastEntry().index());
+        long through =
+                Math.min(footprint.releaseEntriesBefore(segment), raft.log().lastIndex());
         long copied = checkpoint == null ? 0 : checkpoint.index();
         while (copied < through) {
-            List<Entry> entries = raft.entriesAfter(copied, budgets().appendBytes());
+            List<Entry> entries = raft.log().after(copied, budgets().appendBytes());
             write(new Stored.Entries(shard, entries, true));
             copied += entries.size();
         }
@@ -52,22 +52,22 @@ final class ReplicaIo implements Environment {
 
     @Override
     public void send(int to, Parcel parcel) {
-        node.peers().send(to, parcel);
+        node.contacts().send(to, parcel);
     }
 
     @Override
     public void sendAtLeisure(int to, Parcel parcel) {
-        node.peers().get(to).sendAtLeisure(parcel, node.loop().nowMicros());
+        node.contacts().get(to).sendAtLeisure(parcel, node.loop().nowMicros());
     }
 
     @Override
     public boolean isReachable(int other) {
-        return node.peers().isReachable(other);
+        return node.contacts().isReachable(other);
     }
 
     @Override
     public boolean isWritable(int other) {
-        return node.peers().isWritable(other);
+        return node.contacts().isWritable(other);
     }
 
     @Override

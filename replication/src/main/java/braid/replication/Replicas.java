@@ -43,7 +43,7 @@ public final class Replicas {
 
     private final Loop loop;
     private final StateMachine.Factory factory;
-    private final Peers peers;
+    private final Contacts contacts;
     private final GroupCommit commits;
     private final Surroundings surroundings;
     private final Absences absences;
@@ -60,9 +60,9 @@ public final class Replicas {
             Loop loop, int self, Transport transport, StateMachine.Factory factory, Journal journal, Budgets budgets) {
         this.loop = loop;
         this.factory = factory;
-        peers = new Peers(self, loop.random().nextLong() | 1, transport, new PeerEvents());
+        contacts = new Contacts(self, loop.random().nextLong() | 1, transport, new ContactEvents());
         commits = new GroupCommit(loop, journal, new SyncEvents());
-        surroundings = new Surroundings(self, loop, peers, commits, budgets, this::wake, () -> electionsWon++);
+        surroundings = new Surroundings(self, loop, contacts, commits, budgets, this::wake, () -> electionsWon++);
         absences = new Absences(surroundings, this::create);
     }
 
@@ -97,13 +97,13 @@ public final class Replicas {
         if (fromNode < 0 || fromNode == surroundings.self() || !(message instanceof PeerMessage parcels)) {
             throw new BraidException(ErrorCode.FORBIDDEN, "Only the cluster's other nodes take part in replication.");
         }
-        peers.get(fromNode).receive(parcels);
+        contacts.get(fromNode).receive(parcels);
         wake();
     }
 
     /** The connection to a node was reset or has fallen silent. Its shards look for new leaders at once. */
     public void onPeerLost(int node) {
-        peers.lose(node);
+        contacts.lose(node);
     }
 
     /**
@@ -227,7 +227,7 @@ public final class Replicas {
     }
 
     private void tick() {
-        peers.tick();
+        contacts.tick();
         commits.tick();
         all.forEach(replica -> replica.touch().tick());
         watchContacts();
@@ -235,8 +235,8 @@ public final class Replicas {
     }
 
     private void watchContacts() {
-        all.forEach(replica -> replica.raft().forEachContact(peers::need));
-        peers.watchNeeded();
+        all.forEach(replica -> replica.raft().forEachContact(contacts::need));
+        contacts.watchNeeded();
     }
 
     private void wake() {
@@ -250,14 +250,14 @@ public final class Replicas {
     private void flush() {
         flushDue = false;
         all.forEach(HostedReplica::flushLog);
-        peers.flush();
+        contacts.flush();
         commits.flush();
         all.forEach(HostedReplica::flushMachine);
         if (!noticeTimerSet && any(Raft::owesCommitNotice)) {
             noticeTimerSet = true;
             loop.schedule(NOTICE_MICROS, this::onNoticeTimer);
         }
-        boolean hedged = peers.isHolding() && any(Raft::awaitsCommit);
+        boolean hedged = contacts.isHolding() && any(Raft::awaitsCommit);
         if (hedged && hedge == null) {
             hedge = loop.schedule(HEDGE_MICROS, this::onSlowCommit);
         } else if (!hedged && hedge != null) {
@@ -277,7 +277,7 @@ public final class Replicas {
 
     private void onSlowCommit() {
         hedge = null;
-        peers.hurry();
+        contacts.hurry();
         wake();
     }
 
@@ -286,7 +286,7 @@ public final class Replicas {
         all.forEach(replica -> replica.touch().onNoticeTimer());
     }
 
-    private final class PeerEvents implements Peer.Listener {
+    private final class ContactEvents implements Contact.Listener {
         @Override
         public void onRestarted(int node) {
             all.forEach(replica -> replica.touch().onPeerRestarted(node));
@@ -316,7 +316,7 @@ public final class Replicas {
                 if (parcel.body() instanceof Parcel.Append append
                         && !append.entries().isEmpty()) {
                     commits.onEntriesFrom(node);
-                    peers.get(node).onEntries(loop.nowMicros());
+                    contacts.get(node).onEntries(loop.nowMicros());
                 }
                 replica.touch().receive(node, parcel);
             }

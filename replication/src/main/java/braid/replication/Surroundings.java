@@ -9,4 +9,10 @@ import braid.raft.Budgets;
  * @param wake asks for a flush later in this turn of the loop
  */
 record Surroundings(
-        int self, Loop loop, Peers peers, GroupCommit commits, Budgets budgets, Runnable wake, Runnable onElected) {}
+        int self,
+        Loop loop,
+        Contacts contacts,
+        GroupCommit commits,
+        Budgets budgets,
+        Runnable wake,
+        Runnable onElected) {}

@@ -168,7 +168,14 @@ public final class Simulation {
     }
 
     static Tuning tuning(int windowBytes, int windowsPerFile, int pageBytes, long ringBytes) {
-        return new Tuning(0, windowBytes, windowsPerFile, pageBytes, ringBytes);
+        return new Tuning(
+                0,
+                windowBytes,
+                windowsPerFile,
+                pageBytes,
+                ringBytes,
+                Tuning.DEFAULT.historyBytesPerSecond(),
+                Tuning.DEFAULT.readersTogether());
     }
 
     private int pick(int... choices) {

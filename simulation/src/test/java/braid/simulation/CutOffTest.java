@@ -3,7 +3,7 @@ package braid.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.model.ErrorCode;
-import braid.shard.ShardProtocol.Closed;
+import braid.shard.ShardProtocol.ReadClosedStamp;
 import braid.simulation.check.Write;
 import org.junit.jupiter.api.Test;
 
@@ -18,7 +18,7 @@ final class CutOffTest extends Story {
         long askedAt = world.nowMicros();
         assertRefused(
                 ErrorCode.UNAVAILABLE,
-                () -> world.await(cutOff.node().context().leaders().call(new Closed(0))));
+                () -> world.await(cutOff.node().context().leaders().call(new ReadClosedStamp(0))));
         assertThat(world.nowMicros() - askedAt).isLessThan(10_000);
 
         network.heal();

@@ -73,7 +73,7 @@ class ParserFuzzTest {
             Bytes body = round % 2 == 0
                     ? nonsense.damage(page.body())
                     : Compression.compress(nonsense.damage(Bytes.of(raw)));
-            Page damaged = new Page(page.from(), page.to(), null, 0, 2, raw.length, body);
+            Page damaged = new Page(page.from(), page.to(), null, 0, 2, raw.length, body, 0);
             refused += isRefused(() -> readAll(damaged)) ? 1 : 0;
         }
         assertThat(refused).isBetween(ROUNDS / 10, ROUNDS - 1);

@@ -14,11 +14,7 @@ public final class Storage {
     private final Visits visits = new Visits();
     private final Archive archive;
 
-    public Storage(Host host) {
-        this(host, Archive.MAX_WINDOWS_PER_FILE);
-    }
-
-    /** Makes storage with shorter files, for tests. All the nodes of a cluster must use the same number, from 1 to 64. */
+    /** All the nodes of a cluster must use the same number of windows for each file, from 1 to 64. */
     public Storage(Host host, int windowsPerFile) {
         archive = new Archive(host, visits, windowsPerFile, READ_AHEAD_BYTES);
     }

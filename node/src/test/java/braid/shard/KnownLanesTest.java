@@ -14,16 +14,17 @@ import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
-class LanesTest {
+class KnownLanesTest {
     private static final long HOUR = Stamps.ofMillis(3_600_000);
 
-    private Lanes lanes = new Lanes(new Lanes.Saved(0, List.of()));
+    private KnownLanes lanes = new KnownLanes(new KnownLanes.Saved(0, List.of()));
 
     @Test
     void aRepeatGetsTheFirstAnswerAlsoAfterACheckpoint() {
         offer(batch(1, 0, 1), 10);
         offer(batch(1, 0, 2), 11);
-        lanes = new Lanes(Records.decode(Lanes.Saved.class, Records.encode(Lanes.Saved.class, lanes.save())));
+        lanes = new KnownLanes(
+                Records.decode(KnownLanes.Saved.class, Records.encode(KnownLanes.Saved.class, lanes.toCheckpoint())));
         Ack again = offer(batch(1, 0, 1), 12);
         assertThat(again.stamp()).isEqualTo(10);
         assertThat(again.sequences()).containsExactly(10);
@@ -69,7 +70,7 @@ class LanesTest {
             acknowledged = Math.min(number - 1, acknowledged + (random.nextInt(4) == 0 ? random.nextInt(9) : 0));
             long[] sequences = random.longs(1 + random.nextInt(random.nextInt(20) == 0 ? 500 : 3))
                     .toArray();
-            save(new Batch(0, 1, 0, number, acknowledged, Bytes.utf8("changes " + number)), number, sequences);
+            save(new Batch(0, 1, 0, number, acknowledged, Bytes.utf8("changes " + number), false), number, sequences);
             owed.put(number, sequences);
             for (long repeat = acknowledged + 1; repeat <= number; repeat++) {
                 assertThat(offer(batch(1, 0, repeat), 0).sequences()).isEqualTo(owed.get(repeat));
@@ -97,7 +98,8 @@ class LanesTest {
         for (int lane = 1; lane <= 100; lane++) {
             save(batch(lane, 0, 1), lane, new long[100_000]);
         }
-        assertThat(Records.encode(Lanes.Saved.class, lanes.save()).length()).isLessThan(2 << 20);
+        assertThat(Records.encode(KnownLanes.Saved.class, lanes.toCheckpoint()).length())
+                .isLessThan(2 << 20);
         assertThat(offer(batch(1, 0, 1), 200).failure().code()).isEqualTo(ErrorCode.WRITER_FORGOTTEN);
         assertThat(offer(batch(1, 0, 2), 201).stamp()).isEqualTo(201);
         assertThat(offer(batch(100, 0, 1), 202).stamp()).isEqualTo(100);
@@ -116,6 +118,6 @@ class LanesTest {
     }
 
     private static Batch batch(long lane, long since, long number) {
-        return new Batch(0, lane, since, number, 0, Bytes.utf8("changes " + number));
+        return new Batch(0, lane, since, number, 0, Bytes.utf8("changes " + number), false);
     }
 }

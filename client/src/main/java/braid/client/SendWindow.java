@@ -6,7 +6,7 @@ import braid.model.Limits;
  * How much a lane may have on its way to a shard. It grows while answers are quick and shrinks while they are slow, so
  * a backlog waits in its writer, where it costs nothing, and is not refused by a shard and sent again.
  */
-final class Window {
+final class SendWindow {
     private static final int MIN_BYTES = 16 << 10;
     private static final int MAX_BYTES = 4 << 20;
 

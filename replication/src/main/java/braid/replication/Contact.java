@@ -12,7 +12,7 @@ import java.util.List;
  *
  * <p>Silence is counted in this node's own ticks, so a node that was itself paused blames nobody.
  */
-final class Peer {
+final class Contact {
     private static final int HEARTBEAT_TICKS = 4;
     private static final int SILENT_TICKS = 14;
     private static final long MESSAGE_BYTES = 2 << 20;
@@ -22,7 +22,7 @@ final class Peer {
 
     private static final long LEISURE_BYTES = 256 << 10;
 
-    /** Hears what becomes of a peer. */
+    /** Hears what becomes of the other node. */
     interface Listener {
         void onRestarted(int node);
 
@@ -57,7 +57,7 @@ final class Peer {
     private boolean reachable;
     private int ticksSinceHeard;
 
-    Peer(int node, long ownIncarnation, Transport transport, Listener listener) {
+    Contact(int node, long ownIncarnation, Transport transport, Listener listener) {
         this.node = node;
         this.ownIncarnation = ownIncarnation;
         this.transport = transport;

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * What a shard remembers of writers, so that it saves each batch once and in order, and answers a repeat as it answered
  * the first. Replicated state: it depends on the log alone.
  */
-final class Lanes {
+final class KnownLanes {
     /** Up to this many lanes are remembered however long they idle. */
     private static final int FEW_LANES = 256;
 
@@ -56,7 +56,7 @@ final class Lanes {
     /** No forgotten lane had a batch saved above this stamp. */
     private long forgottenThrough;
 
-    Lanes(Saved saved) {
+    KnownLanes(Saved saved) {
         forgottenThrough = saved.forgottenThrough;
         for (SavedLane lane : saved.lanes) {
             Receipts receipts = open(lane.id).receipts;
@@ -68,7 +68,7 @@ final class Lanes {
     }
 
     /** Returns the state for a checkpoint. Called at the same entries on every replica, as it may drop receipts. */
-    Saved save() {
+    Saved toCheckpoint() {
         List<Lane> lanes = new ArrayList<>(byId.values());
         lanes.sort(Comparator.comparingLong(lane -> lane.lastUse));
         long numbers = lanes.stream().mapToLong(lane -> lane.receipts.numbers()).sum();

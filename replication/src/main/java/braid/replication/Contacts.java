@@ -6,36 +6,36 @@ import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntHashSet;
 
 /** The nodes that this one has had to do with. One that no shard needs any more costs no message. */
-final class Peers {
+final class Contacts {
     private final int self;
     private final long incarnation;
     private final Transport transport;
-    private final Peer.Listener listener;
-    private final Int2ObjectHashMap<Peer> byNode = new Int2ObjectHashMap<>();
+    private final Contact.Listener listener;
+    private final Int2ObjectHashMap<Contact> byNode = new Int2ObjectHashMap<>();
     private final IntHashSet needed = new IntHashSet();
-    /** A copy to go through, since a peer's news may bring up another peer. */
-    private List<Peer> all = List.of();
+    /** A copy to go through, since one contact's news may bring up another. */
+    private List<Contact> all = List.of();
 
-    Peers(int self, long incarnation, Transport transport, Peer.Listener listener) {
+    Contacts(int self, long incarnation, Transport transport, Contact.Listener listener) {
         this.self = self;
         this.incarnation = incarnation;
         this.transport = transport;
         this.listener = listener;
     }
 
-    Peer get(int node) {
-        Peer peer = byNode.get(node);
-        if (peer == null) {
-            peer = new Peer(node, incarnation, transport, listener);
-            byNode.put(node, peer);
+    Contact get(int node) {
+        Contact contact = byNode.get(node);
+        if (contact == null) {
+            contact = new Contact(node, incarnation, transport, listener);
+            byNode.put(node, contact);
             all = List.copyOf(byNode.values());
         }
-        return peer;
+        return contact;
     }
 
     boolean isReachable(int node) {
-        Peer peer = byNode.get(node);
-        return peer != null && peer.isReachable();
+        Contact contact = byNode.get(node);
+        return contact != null && contact.isReachable();
     }
 
     boolean isWritable(int node) {
@@ -47,9 +47,9 @@ final class Peers {
     }
 
     void lose(int node) {
-        Peer peer = byNode.get(node);
-        if (peer != null) {
-            peer.lose();
+        Contact contact = byNode.get(node);
+        if (contact != null) {
+            contact.lose();
         }
     }
 
@@ -63,17 +63,17 @@ final class Peers {
     /** Exchanges heartbeats with the nodes named since the last call, and with any that want them. */
     void watchNeeded() {
         needed.forEachInt(this::get);
-        all.forEach(peer -> peer.want(needed.contains(peer.node)));
+        all.forEach(contact -> contact.want(needed.contains(contact.node)));
         needed.clear();
     }
 
     void tick() {
-        all.forEach(Peer::tick);
+        all.forEach(Contact::tick);
     }
 
     boolean isHolding() {
-        for (Peer peer : all) {
-            if (peer.isHolding()) {
+        for (Contact contact : all) {
+            if (contact.isHolding()) {
                 return true;
             }
         }
@@ -81,10 +81,10 @@ final class Peers {
     }
 
     void hurry() {
-        all.forEach(Peer::hurry);
+        all.forEach(Contact::hurry);
     }
 
     void flush() {
-        all.forEach(Peer::flush);
+        all.forEach(Contact::flush);
     }
 }

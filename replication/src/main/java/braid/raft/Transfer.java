@@ -7,7 +7,7 @@ import java.util.List;
  * One attempt to pass leadership on. Proposals go on until the successor has shown that it keeps up, and stop only for
  * the last entries to commit, so a slow successor costs nothing and a sound one a few syncs.
  */
-final class Handover {
+final class Transfer {
     private static final int CATCH_UP_TICKS = 20;
     private static final int DRAIN_TICKS = 6;
 
@@ -18,7 +18,7 @@ final class Handover {
     private boolean draining;
     private boolean told;
 
-    Handover(Self self, Progress successor) {
+    Transfer(Self self, Progress successor) {
         this.self = self;
         this.successor = successor;
         this.catchUpIndex = self.log.lastIndex();
