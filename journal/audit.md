@@ -9,6 +9,16 @@ The audit could have computed each stream from the layouts, as the nodes do, but
 every stream once after the run instead, checks those reads against what the writers sent and were told, and checks every
 other read against them by index. The checking code imports nothing of Braid.
 
+Prefix feeds and partitions have no reference read. The checker picks their changes from the whole feed's by table, key and
+partition, so a node that filters wrongly cannot agree with itself. A flood would add 2.4 million lines to the record, so
+its writers and readers each record one checksum, which depends on the order within a key.
+
+## Faults that aim
+
+A leader feeds its third voter about every 90 ms, so an acknowledged write is often on only two disks. A random victim seldom
+tests that. Two faults kill a shard's leader and its first follower together, and bring one of them back empty, to tempt it
+into a majority with the third.
+
 ## What it found
 
 | Seed | What clients saw | Cause |

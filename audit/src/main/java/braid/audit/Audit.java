@@ -23,13 +23,21 @@ import picocli.CommandLine.Option;
         showDefaultValues = true)
 public final class Audit implements Callable<Integer> {
     /** Only the audit's own settings and faults are sure to put these to the test. */
-    private static final Set<Promise> NEED_OWN_CLUSTER = Set.of(Promise.EXPIRY, Promise.RETRY_HINT);
+    private static final Set<Promise> NEED_OWN_CLUSTER =
+            Set.of(Promise.EXPIRY, Promise.RETRY_HINT, Promise.FLOOD, Promise.RECOVERY, Promise.ACCESS);
 
     @Option(names = "--seed", description = "Picks the faults, the moves and the writes.")
     long seed = 1;
 
     @Option(names = "--nodes", description = "The size of the local cluster.")
     int nodes = 6;
+
+    @Option(names = "--shards", description = "Its number of shards, if not two for each node.")
+    @Nullable
+    Integer shards;
+
+    @Option(names = "--secure", description = "Give the local cluster TLS and tokens.")
+    boolean secure;
 
     @Option(names = "--server", description = "Use this running cluster, HOST:PORT,..., and cause no faults.")
     @Nullable
@@ -66,7 +74,7 @@ public final class Audit implements Callable<Integer> {
             Run.onServers(record, seed, servers, Duration.ofSeconds(seconds));
             return judge(record, NEED_OWN_CLUSTER) ? 0 : 1;
         }
-        Run.onLocalCluster(record, seed, folder, nodes);
+        Run.onLocalCluster(record, seed, folder, new Run.Size(nodes, shards == null ? 2 * nodes : shards), secure);
         if (!judge(record, Set.of())) {
             System.out.println("The nodes' logs and disks are kept in " + folder);
             return 1;

@@ -1,9 +1,12 @@
 package braid.audit.check;
 
 import braid.audit.record.Event;
-import braid.audit.record.Event.AfterRetention;
 import braid.audit.record.Event.Counters;
+import braid.audit.record.Event.Flooded;
+import braid.audit.record.Event.Probed;
+import braid.audit.record.Event.Probed.Subject;
 import braid.audit.record.Event.Refused;
+import braid.audit.record.Event.Tallied;
 import braid.audit.record.Event.Trouble;
 import java.util.HashMap;
 import java.util.List;
@@ -20,6 +23,7 @@ public final class Checker {
         new ReadCheck(history, verdict).run();
         new FreshnessCheck(history, verdict).run();
         checkIdleness(history, verdict);
+        checkFloods(history, verdict);
         checkErrors(history, verdict);
         return verdict;
     }
@@ -38,13 +42,31 @@ public final class Checker {
         }
     }
 
+    private static void checkFloods(History history, Verdict verdict) {
+        List<Flooded> floods = history.all(Flooded.class);
+        for (Tallied got : history.all(Tallied.class)) {
+            verdict.expect(
+                    Promise.FLOOD,
+                    floods.contains(new Flooded(got.table(), got.changes(), got.digest())),
+                    () -> got + " is none of " + floods);
+        }
+    }
+
+    private static Promise promiseOn(Subject subject) {
+        return switch (subject) {
+            case EXPIRY -> Promise.EXPIRY;
+            case RECOVERY -> Promise.RECOVERY;
+            case ACCESS -> Promise.ACCESS;
+        };
+    }
+
     private static void checkErrors(History history, Verdict verdict) {
         for (Refused refusal : history.all(Refused.class)) {
             verdict.expect(
                     Promise.RETRY_HINT, refusal.retryable() && refusal.retryAfterMillis() > 0, refusal::toString);
         }
-        for (AfterRetention read : history.all(AfterRetention.class)) {
-            verdict.expect(Promise.EXPIRY, read.outcome().equals(read.expected()), read::toString);
+        for (Probed read : history.all(Probed.class)) {
+            verdict.expect(promiseOn(read.subject()), read.outcome().equals(read.expected()), read::toString);
         }
         history.all(Trouble.class).forEach(trouble -> verdict.expect(Promise.NO_TROUBLE, false, trouble::toString));
         history.sent.forEach((id, write) -> verdict.expect(

@@ -7,13 +7,16 @@ import braid.audit.record.Event.Acknowledged;
 import braid.audit.record.Event.Got;
 import braid.audit.record.Event.Opened;
 import braid.audit.record.Event.Role;
+import braid.audit.record.Event.Selection;
 import braid.audit.record.Event.Sent;
 import braid.audit.record.Event.Stream;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** A record, indexed by write, reader and stream. */
 final class History {
@@ -22,6 +25,11 @@ final class History {
         final List<Got> changes = new ArrayList<>();
         private final Map<Integer, Integer> indexes = new HashMap<>();
 
+        private void add(Got got) {
+            indexes.putIfAbsent(got.content().id(), size());
+            changes.add(got);
+        }
+
         /** Returns -1 for a change that the stream lacks. */
         int indexOf(int id) {
             return indexes.getOrDefault(id, -1);
@@ -29,6 +37,10 @@ final class History {
 
         int idAt(int index) {
             return changes.get(index).content().id();
+        }
+
+        int countSavedBefore(long time) {
+            return (int) changes.stream().takeWhile(got -> got.time() < time).count();
         }
 
         int size() {
@@ -41,6 +53,8 @@ final class History {
     final Map<Integer, Acknowledged> acknowledged = new LinkedHashMap<>();
     final Map<String, Opened> readers = new LinkedHashMap<>();
     final Map<Stream, Log> logs = new LinkedHashMap<>();
+    /** The streams whose logs are picked from the whole feed's, so that no answer of the nodes defines them. */
+    final Set<Stream> selections = new HashSet<>();
 
     History(List<Event> events) {
         this.events = events;
@@ -49,11 +63,24 @@ final class History {
         all(Opened.class).forEach(opened -> readers.put(opened.reader(), opened));
         for (Got got : all(Got.class)) {
             if (opened(got.reader()).role() == Role.REFERENCE) {
-                Log log = logs.computeIfAbsent(got.stream(), unused -> new Log());
-                log.indexes.putIfAbsent(got.content().id(), log.size());
-                log.changes.add(got);
+                logs.computeIfAbsent(got.stream(), unused -> new Log()).add(got);
             }
         }
+        for (Selection selection : all(Selection.class)) {
+            Log log = new Log();
+            log(Stream.WHOLE).changes.stream()
+                    .filter(got -> selects(selection, got))
+                    .forEach(log::add);
+            logs.put(selection.stream(), log);
+            selections.add(selection.stream());
+        }
+    }
+
+    private static boolean selects(Selection selection, Got got) {
+        int partition = selection.stream().number();
+        return got.content().table().equals(selection.table())
+                && (partition == Event.UNKNOWN || got.partition() == partition)
+                && selection.prefixes().stream().anyMatch(got.content().key()::startsWith);
     }
 
     <E extends Event> List<E> all(Class<E> type) {

@@ -10,10 +10,15 @@ public enum Promise {
     OFFSETS("Kafka offsets are dense and never change"),
     LATEST("Latest misses no write sent after opening"),
     UNTIL_NOW("Until-now has every write acknowledged before opening"),
+    BY_TIME("A start by time gives exactly the changes saved then or later"),
+    SELECTION("A prefix feed or a partition has exactly its own changes"),
+    FLOOD("A flood is saved once and in order, and late readers get all of it"),
     FRESH("When healthy, a change is readable within 1 s"),
     RETRY_HINT("A refusal carries a retry hint"),
     IDLE("An idle partition is never read"),
     EXPIRY("A cursor fails before a trimmed change, and resumes after it"),
+    RECOVERY("After a forced recovery, a cursor past the loss fails and one before it resumes"),
+    ACCESS("Only a live token with the right can read"),
     CURSORS("A cursor has 48 URL-safe characters, and sorts in stream order"),
     NO_TROUBLE("No final error, endless wait or crashed node");
 

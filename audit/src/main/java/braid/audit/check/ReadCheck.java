@@ -57,7 +57,7 @@ final class ReadCheck {
 
     private void onGot(Got got) {
         Opened opened = history.opened(got.reader());
-        Promise promise = opened.role() == Role.RESUMED ? Promise.RESUME : Promise.NO_GAP;
+        Promise promise = promiseTo(opened.role(), got.stream());
         int index = history.log(got.stream()).indexOf(got.content().id());
         int place = whole.indexOf(got.content().id());
         if (!verdict.expect(
@@ -86,8 +86,18 @@ final class ReadCheck {
         checkKeyOrder(got, place);
     }
 
+    private Promise promiseTo(Role role, Stream stream) {
+        if (role == Role.RESUMED || role == Role.TIMED) {
+            return role == Role.RESUMED ? Promise.RESUME : Promise.BY_TIME;
+        }
+        return history.selections.contains(stream) ? Promise.SELECTION : Promise.NO_GAP;
+    }
+
     private static boolean isSame(Got a, Got b) {
-        return a.content().equals(b.content()) && a.partition() == b.partition() && a.sequence() == b.sequence();
+        return a.content().equals(b.content())
+                && a.partition() == b.partition()
+                && a.sequence() == b.sequence()
+                && a.time() == b.time();
     }
 
     private int nextIndex(String reader, Stream stream) {
@@ -96,11 +106,14 @@ final class ReadCheck {
             return next;
         }
         Opened opened = history.opened(reader);
+        if (opened.role() == Role.TIMED) {
+            return history.log(stream).countSavedBefore(Long.parseLong(opened.from()));
+        }
         if (opened.role() != Role.RESUMED) {
             return opened.role() == Role.LATEST ? NOT_STARTED : 0;
         }
         // A cursor has no index only if the delivery that it came with has been reported already.
-        return stream.topic()
+        return stream.kind() == Stream.Kind.TOPIC
                 ? Integer.parseInt(opened.from())
                 : cursorsOf(stream).getOrDefault(opened.from(), NOT_STARTED);
     }
@@ -154,10 +167,15 @@ final class ReadCheck {
     private void checkComplete(Opened opened) {
         if (opened.role().getsEverything() && opened.role() != Role.REFERENCE) {
             int count = seen.getOrDefault(opened.reader(), new BitSet()).cardinality();
+            Stream owed = history.selections.stream()
+                    .filter(stream -> nextIndexes.containsKey(new Walk(opened.reader(), stream)))
+                    .findAny()
+                    .orElse(Stream.WHOLE);
+            int size = history.log(owed).size();
             verdict.expect(
-                    Promise.NO_GAP,
-                    count == whole.size(),
-                    () -> opened.reader() + " got " + count + " of " + whole.size() + " changes");
+                    promiseTo(opened.role(), owed),
+                    count == size,
+                    () -> opened.reader() + " got " + count + " of " + size + " changes");
         }
     }
 

@@ -27,8 +27,8 @@ final class WriteCheck {
         history.acknowledged.values().forEach(this::checkSaved);
         checkNothingElseIsSaved();
         checkCommitOrder();
-        checkOneStream(false);
-        checkOneStream(true);
+        checkOneStream(Stream.Kind.STREAM);
+        checkOneStream(Stream.Kind.TOPIC);
         verdict.note("%,d writes sent, %,d acknowledged, %,d saved"
                 .formatted(history.sent.size(), history.acknowledged.size(), whole.size()));
     }
@@ -88,10 +88,10 @@ final class WriteCheck {
         }
     }
 
-    private void checkOneStream(boolean topic) {
+    private void checkOneStream(Stream.Kind kind) {
         Map<Integer, Integer> copies = new HashMap<>();
         history.logs.forEach((stream, log) -> {
-            if (stream.topic() == topic && !stream.equals(Stream.WHOLE)) {
+            if (stream.kind() == kind) {
                 log.changes.forEach(got -> copies.merge(got.content().id(), 1, Integer::sum));
             }
         });
@@ -100,7 +100,7 @@ final class WriteCheck {
             verdict.expect(
                     Promise.ONE_STREAM,
                     count == 1,
-                    () -> got.content() + " is " + count + " times in the " + (topic ? "topic" : "streams"));
+                    () -> got.content() + " is " + count + " times in the streams of kind " + kind);
         }
     }
 }

@@ -1,6 +1,7 @@
 package braid.audit.drive;
 
 import braid.audit.drive.Scene.Bookmark;
+import braid.audit.drive.Scene.Origin;
 import braid.audit.drive.Scene.Write;
 import braid.audit.record.Event;
 import braid.audit.record.Event.Finished;
@@ -12,11 +13,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
-import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -33,13 +34,11 @@ final class HttpClients {
     private static final Duration PATIENT = Duration.ofSeconds(12);
 
     private final Scene scene;
-    private final HttpClient http = HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .connectTimeout(Duration.ofSeconds(1))
-            .build();
+    private final HttpClient http;
 
     HttpClients(Scene scene) {
         this.scene = scene;
+        this.http = scene.login.httpClient();
     }
 
     void write(String name, String table, Random random) throws IOException, InterruptedException {
@@ -82,7 +81,7 @@ final class HttpClients {
     /** Reads a stream for a group. Every page is committed before the next is asked for, so none may come twice. */
     void work(String name, int number, Random random) throws IOException, InterruptedException {
         Scene.await(Duration.ofDays(1), () -> scene.streamsEver.get() > number);
-        Stream stream = new Stream(false, number);
+        Stream stream = Stream.ofFeed(number);
         String group = scene.feed + "-" + name;
         while (scene.reading) {
             JsonNode page = call(random, changes(stream) + "wait=1s&limit=10000&group=" + group, null);
@@ -93,17 +92,22 @@ final class HttpClients {
         }
     }
 
-    /** Reads a little: from some reader's cursor until now, or from latest. */
+    /** Reads a little: from a cursor or a time until now, or from latest. */
     void sample(Random random) throws IOException, InterruptedException {
         while (scene.writing) {
             Bookmark mark = scene.anyBookmark(random);
-            boolean latest = random.nextInt(3) == 0;
+            Origin origin = scene.anyOrigin(random, mark.cursor());
+            String from = switch (origin.role()) {
+                case LATEST -> "latest";
+                case TIMED -> origin.time().toString();
+                default -> origin.from();
+            };
             String path = changes(mark.stream()) + "limit=500&";
             String node = scene.anyNode(random).http();
             long askedAt = scene.now();
-            JsonNode page = attempt(node, path + "wait=0s&from=" + (latest ? "latest" : mark.cursor()), null, PATIENT);
+            JsonNode page = attempt(node, path + "wait=0s&from=" + from, null, PATIENT);
             if (page != null) {
-                String name = scene.openShort("http@" + node, askedAt, latest ? null : mark.cursor());
+                String name = scene.openShort("http@" + node, askedAt, origin);
                 String cursor = record(name, mark.stream(), page);
                 if (page.required("finished").asBoolean()) {
                     scene.recorder.add(new Finished(name, mark.stream()));
@@ -116,31 +120,38 @@ final class HttpClients {
     }
 
     private String changes(Stream stream) {
-        String path = "/v1/feeds/" + scene.feed + "/changes?";
-        return stream.equals(Stream.WHOLE) ? path : path + "stream=" + stream.number() + "&";
+        return switch (stream.kind()) {
+            case WHOLE -> "/v1/feeds/" + scene.feed + "/changes?";
+            case STREAM -> changes(Stream.WHOLE) + "stream=" + stream.number() + "&";
+            case PREFIX_FEED -> "/v1/feeds/" + scene.prefixFeed() + "/changes?";
+            case PARTITION -> "/v1/tables/" + scene.tables.get(0) + "/changes?partition=" + stream.number() + "&";
+            case TOPIC -> throw new IllegalArgumentException("HTTP cannot read " + stream);
+        };
     }
 
     /** Returns the page's cursor. */
     private String record(String reader, Stream stream, JsonNode page) {
-        long at = scene.now();
-        for (JsonNode change : page.required("changes")) {
-            scene.got(new Got(
-                    at,
-                    reader,
-                    stream,
-                    Scene.content(
-                            change.required("headers").required(Scene.ID_HEADER).asText(),
-                            change.required("table").asText(),
-                            change.required("key").asText(),
-                            change.required("value").textValue()),
-                    change.required("partition").asInt(),
-                    change.required("sequence").asLong(),
-                    change.required("cursor").asText(),
-                    Event.UNKNOWN));
-        }
+        page.required("changes").forEach(change -> recordChange(scene, reader, stream, change));
         String cursor = page.required("cursor").asText();
         scene.reached(reader, stream, cursor);
         return cursor;
+    }
+
+    static void recordChange(Scene scene, String reader, Stream stream, JsonNode change) {
+        scene.got(new Got(
+                scene.now(),
+                reader,
+                stream,
+                Scene.content(
+                        change.required("headers").required(Scene.ID_HEADER).asText(),
+                        change.required("table").asText(),
+                        change.required("key").asText(),
+                        change.required("value").textValue()),
+                change.required("partition").asInt(),
+                change.required("sequence").asLong(),
+                Instant.parse(change.required("time").asText()).toEpochMilli(),
+                change.required("cursor").asText(),
+                Event.UNKNOWN));
     }
 
     /** Repeats a request, which is a POST if it has a body, until some node accepts it. */
@@ -157,7 +168,7 @@ final class HttpClients {
     /** Returns null if another attempt may succeed. */
     private @Nullable JsonNode attempt(String node, String path, @Nullable String body, Duration limit)
             throws IOException, InterruptedException {
-        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create("http://" + node + path));
+        HttpRequest.Builder request = scene.login.request(node, path);
         if (body != null) {
             request.POST(HttpRequest.BodyPublishers.ofString(body));
         }
@@ -173,18 +184,27 @@ final class HttpClients {
         if (response.statusCode() / 100 == 2) {
             return answer;
         }
+        boolean hasHeader = response.headers().firstValue("Retry-After").isPresent();
+        recordRefusal(
+                scene,
+                node + path,
+                answer,
+                hasHeader && (response.statusCode() == 503 || response.statusCode() == 429));
+        return null;
+    }
+
+    /** Throws if the refusal is final. */
+    static void recordRefusal(Scene scene, String request, JsonNode answer, boolean wellFormed) {
         JsonNode error = answer.required("error");
         if (!error.path("retryable").asBoolean()) {
-            throw new IOException(node + path + " gave " + response.statusCode() + " " + error);
+            throw new IllegalStateException(request + " gave " + error);
         }
-        boolean hasHeader = response.headers().firstValue("Retry-After").isPresent();
         scene.recorder.add(new Refused(
                 scene.now(),
-                node + path,
+                request,
                 error.path("code").asText(),
-                hasHeader && (response.statusCode() == 503 || response.statusCode() == 429),
+                wellFormed,
                 error.path("retry_after_ms").asLong(),
                 error.path("message").asText()));
-        return null;
     }
 }

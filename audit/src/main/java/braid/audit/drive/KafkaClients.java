@@ -3,6 +3,7 @@ package braid.audit.drive;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import braid.audit.drive.Scene.Origin;
 import braid.audit.drive.Scene.Write;
 import braid.audit.record.Event;
 import braid.audit.record.Event.Got;
@@ -36,7 +37,7 @@ final class KafkaClients {
     }
 
     void write(String name, Random random) {
-        Map<String, Object> settings = settings(scene.kafkaServers(), name);
+        Map<String, Object> settings = settings(scene.login, scene.kafkaServers(), name);
         settings.put("delivery.timeout.ms", Integer.MAX_VALUE);
         settings.put("max.block.ms", Integer.MAX_VALUE);
         try (var producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
@@ -61,7 +62,7 @@ final class KafkaClients {
 
     void follow() {
         String name = scene.open("kafka", Role.FOLLOWER);
-        try (var consumer = consumer(settings(scene.kafkaServers(), name))) {
+        try (var consumer = consumer(settings(scene.login, scene.kafkaServers(), name))) {
             List<TopicPartition> all = IntStream.range(0, Scene.FIRST_STREAMS)
                     .mapToObj(number -> new TopicPartition(scene.feed, number))
                     .toList();
@@ -79,7 +80,7 @@ final class KafkaClients {
     /** Runs one member of a group after another. */
     void work(String name, Random random) {
         while (scene.reading) {
-            Map<String, Object> settings = settings(scene.kafkaServers(), name + random.nextInt(1000));
+            Map<String, Object> settings = settings(scene.login, scene.kafkaServers(), name + random.nextInt(1000));
             settings.put("group.id", scene.feed + "-" + name);
             settings.put("auto.offset.reset", "earliest");
             settings.put("auto.commit.interval.ms", 500);
@@ -95,24 +96,22 @@ final class KafkaClients {
         }
     }
 
-    /** Reads a little, from an earlier offset or from the end. A new client id leads to another node. */
+    /** Reads a little, from an earlier offset, a time or the end. A new client id leads to another node. */
     void sample(Random random) {
         while (scene.writing) {
             TopicPartition partition = new TopicPartition(scene.feed, random.nextInt(Scene.FIRST_STREAMS));
-            var consumer = consumer(settings(scene.anyNode(random).kafka(), "sample" + random.nextInt(1000)));
+            var consumer =
+                    consumer(settings(scene.login, scene.anyNode(random).kafka(), "sample" + random.nextInt(1000)));
             consumer.assign(List.of(partition));
-            boolean latest = random.nextInt(3) == 0;
+            long end = ends.get(partition.partition());
+            Origin origin =
+                    scene.anyOrigin(random, Long.toString(random.nextBoolean() ? end : random.nextLong(end + 1)));
             long askedAt = scene.now();
             try {
-                if (latest) {
-                    consumer.seekToEnd(List.of(partition));
-                } else {
-                    long end = ends.get(partition.partition());
-                    consumer.seek(partition, random.nextBoolean() ? end : random.nextLong(end + 1));
+                if (seek(consumer, partition, origin)) {
+                    String name = scene.openShort("kafka", askedAt, origin);
+                    consumer.poll(Duration.ofSeconds(1)).forEach(record -> record(name, record));
                 }
-                long from = consumer.position(partition, Scene.TIMEOUT);
-                String name = scene.openShort("kafka", askedAt, latest ? null : Long.toString(from));
-                consumer.poll(Duration.ofSeconds(1)).forEach(record -> record(name, record));
             } catch (TimeoutException unreachable) {
                 // Waiting is an allowed answer in a failure.
             } finally {
@@ -122,15 +121,34 @@ final class KafkaClients {
         }
     }
 
+    /** Fixes the consumer's position, unless it asks for a time after the last change. */
+    private static boolean seek(KafkaConsumer<?, ?> consumer, TopicPartition partition, Origin origin) {
+        if (origin.role() == Role.LATEST) {
+            consumer.seekToEnd(List.of(partition));
+        } else if (origin.role() == Role.RESUMED) {
+            consumer.seek(partition, Long.parseLong(origin.from()));
+        } else {
+            var found = consumer.offsetsForTimes(Map.of(partition, origin.time().toEpochMilli()), Scene.TIMEOUT)
+                    .get(partition);
+            if (found == null) {
+                return false;
+            }
+            consumer.seek(partition, found.offset());
+        }
+        consumer.position(partition, Scene.TIMEOUT);
+        return true;
+    }
+
     private void record(String reader, ConsumerRecord<String, String> record) {
         scene.got(new Got(
                 scene.now(),
                 reader,
-                new Stream(true, record.partition()),
+                Stream.ofTopic(record.partition()),
                 Scene.content(
                         header(record, Scene.ID_HEADER), header(record, "braid.table"), record.key(), record.value()),
                 Integer.parseInt(header(record, "braid.partition")),
                 Long.parseLong(header(record, "braid.sequence")),
+                record.timestamp(),
                 "",
                 record.offset()));
     }
@@ -144,13 +162,15 @@ final class KafkaClients {
         return new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer());
     }
 
-    static Map<String, Object> settings(String servers, String id) {
+    static Map<String, Object> settings(Login login, String servers, String id) {
         int timeout = (int) Scene.TIMEOUT.toMillis();
-        return new HashMap<>(Map.of(
+        Map<String, Object> settings = new HashMap<>(Map.of(
                 "bootstrap.servers", servers,
                 "client.id", id,
                 "request.timeout.ms", timeout,
                 "socket.connection.setup.timeout.ms", timeout,
                 "socket.connection.setup.timeout.max.ms", timeout));
+        settings.putAll(login.kafkaSettings());
+        return settings;
     }
 }

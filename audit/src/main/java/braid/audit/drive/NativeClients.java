@@ -1,11 +1,13 @@
 package braid.audit.drive;
 
 import braid.audit.drive.Scene.Bookmark;
+import braid.audit.drive.Scene.Origin;
 import braid.audit.drive.Scene.Write;
 import braid.audit.record.Event;
 import braid.audit.record.Event.Finished;
 import braid.audit.record.Event.Got;
 import braid.audit.record.Event.Role;
+import braid.audit.record.Event.Selection;
 import braid.audit.record.Event.Stream;
 import braid.client.Batch;
 import braid.client.BraidClient;
@@ -28,6 +30,9 @@ import java.util.stream.IntStream;
 /** Writers and readers of the client library. */
 final class NativeClients {
     static final Duration POLL = Duration.ofMillis(100);
+    /** Two whole partitions, of which one is hot, and one of the two keys of a third. */
+    static final List<String> PREFIXES = List.of("clé-1/", "clé-2/0", "clé-40/");
+
     private static final int SHORT_READ_CHANGES = 500;
     private static final long REFERENCE_MILLIS = 60_000;
 
@@ -59,14 +64,39 @@ final class NativeClients {
     }
 
     void followWholeFeed(Random random) {
-        String name = scene.open("native-whole", Role.FOLLOWER);
+        follow(scene.open("native-whole", Role.FOLLOWER), Stream.WHOLE, random);
+    }
+
+    void followPrefixFeed(Random random) {
+        follow(
+                scene.openPart("native-prefixes", new Selection(Stream.PREFIX_FEED, scene.tables.get(1), PREFIXES)),
+                Stream.PREFIX_FEED,
+                random);
+    }
+
+    /** Follows the partition that gets the first table's first change. */
+    void followPartition(Random random) {
+        String table = scene.tables.get(0);
+        Stream stream;
         try (BraidClient client = scene.connect();
-                Reader reader = scene.retrying(name, () -> client.reader(feed()))) {
+                Reader reader = scene.retrying(table, () -> client.reader(ReadOptions.feed(table)))) {
+            Batch batch = null;
+            while (batch == null || batch.isEmpty()) {
+                batch = reader.poll(POLL);
+            }
+            stream = new Stream(Stream.Kind.PARTITION, batch.changes().get(0).partition());
+        }
+        follow(scene.openPart("native-partition", new Selection(stream, table, List.of(""))), stream, random);
+    }
+
+    private void follow(String name, Stream stream, Random random) {
+        try (BraidClient client = scene.connect();
+                Reader reader = scene.retrying(name, () -> client.reader(of(stream)))) {
             while (scene.reading) {
                 Batch batch = reader.poll(POLL);
                 if (batch != null) {
-                    record(name, Stream.WHOLE, batch);
-                    keep(Stream.WHOLE, batch, random);
+                    record(name, stream, batch);
+                    keep(stream, batch, random);
                 }
             }
         }
@@ -86,7 +116,7 @@ final class NativeClients {
                 if (batch == null) {
                     continue;
                 }
-                Stream stream = new Stream(false, batch.stream());
+                Stream stream = Stream.ofFeed(batch.stream());
                 record(name, stream, batch);
                 keep(stream, batch, random);
                 HandOff handOff = batch.handOff();
@@ -115,21 +145,21 @@ final class NativeClients {
         }
     }
 
-    /** Reads a little through one node after another: from some reader's cursor until now, or from latest. */
+    /** Reads a little through one node after another: from a cursor or a time until now, or from latest. */
     void sample(Random random) {
         try (BraidClient client = scene.connect()) {
             while (scene.writing) {
                 Bookmark mark = scene.anyBookmark(random);
-                boolean latest = random.nextInt(3) == 0;
+                Origin origin = scene.anyOrigin(random, mark.cursor());
+                boolean latest = origin.role() == Role.LATEST;
                 String node = scene.anyNode(random).address();
                 ReadOptions options = of(mark.stream()).via(node);
                 long askedAt = scene.now();
                 try (Reader reader = client.reader(
                         latest
                                 ? options.from(Start.latest())
-                                : options.from(Start.after(Cursor.parse(mark.cursor())))
-                                        .untilNow())) {
-                    String name = scene.openShort("native@" + node, askedAt, latest ? null : mark.cursor());
+                                : options.from(startOf(origin)).untilNow())) {
+                    String name = scene.openShort("native@" + node, askedAt, origin);
                     drain(reader, name, mark.stream(), SHORT_READ_CHANGES, latest ? 200 : 2_000);
                 } catch (BraidException refusal) {
                     scene.refused("native@" + node, refusal);
@@ -181,10 +211,17 @@ final class NativeClients {
     }
 
     private ReadOptions of(Stream stream) {
-        if (stream.equals(Stream.WHOLE)) {
-            return feed();
-        }
-        return stream.topic() ? feed().streams(stream.number()).firstLayout() : feed().streams(stream.number());
+        return switch (stream.kind()) {
+            case WHOLE -> feed();
+            case STREAM -> feed().streams(stream.number());
+            case TOPIC -> feed().streams(stream.number()).firstLayout();
+            case PREFIX_FEED -> ReadOptions.feed(scene.prefixFeed());
+            case PARTITION -> ReadOptions.feed(scene.tables.get(0)).partition(stream.number());
+        };
+    }
+
+    private static Start startOf(Origin origin) {
+        return origin.role() == Role.TIMED ? Start.at(origin.time()) : Start.after(Cursor.parse(origin.from()));
     }
 
     private int record(String reader, Stream stream, Batch batch) {
@@ -205,6 +242,7 @@ final class NativeClients {
                     Scene.content(id, change.table(), change.keyText(), change.valueText()),
                     change.partition(),
                     change.sequence(),
+                    change.time().toEpochMilli(),
                     change.cursor().toString(),
                     Event.UNKNOWN));
         }

@@ -66,7 +66,7 @@ final class NativeGroup implements CursorStore {
         if (ownCursors && epochs.getOrDefault(batch.stream(), 0L) != batch.epoch()) {
             return false;
         }
-        NativeClients.recordChanges(scene, name, new Stream(false, batch.stream()), batch);
+        NativeClients.recordChanges(scene, name, Stream.ofFeed(batch.stream()), batch);
         cursors.put(batch.stream(), batch.cursor());
         return true;
     }

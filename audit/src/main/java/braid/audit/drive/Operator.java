@@ -42,8 +42,7 @@ final class Operator {
     }
 
     void watchCounters(String node) {
-        try (BraidClient client =
-                BraidClient.builder().servers(node).timeout(Scene.TIMEOUT).build()) {
+        try (BraidClient client = scene.login.connect(node, Scene.TIMEOUT)) {
             while (scene.reading) {
                 boolean wasQuiet = quiet;
                 try {

@@ -13,15 +13,19 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 
 /** One run: load while healthy, through faults and healthy again, then a quiet spell and the reference reads. */
 public final class Run {
     private static final String MAIN = "main";
     private static final String RETENTION = "retention";
+    private static final String RECOVERY = "recovery";
     private static final long HEALTHY_MILLIS = 13_000;
     private static final long QUIET_MILLIS = 3_000;
     private static final Duration PATIENCE = Duration.ofSeconds(60);
     private static final int IDLE_PARTITIONS = 1_000_000;
+
+    public record Size(int nodes, int shards) {}
 
     private final Scene scene;
     private final BraidClient client;
@@ -30,45 +34,56 @@ public final class Run {
     /** The threads that end when writing does. */
     private final List<Thread> active = new ArrayList<>();
 
-    private Run(Recorder recorder, long seed, BraidClient client) {
+    private Run(Recorder recorder, long seed, Login login, BraidClient client) {
         this.client = client;
         this.scene = new Scene(
-                recorder, seed, client.await(client.admin().awaitReady()).nodes());
+                recorder, seed, login, client.await(client.admin().awaitReady()).nodes());
         this.operator = new Operator(scene);
         this.natives = new NativeClients(scene);
     }
 
-    /** Records a cluster of its own through every fault, and a second with a short retention. Both stay in the folder. */
-    public static void onLocalCluster(Path record, long seed, Path folder, int nodes) throws IOException {
-        ClusterPlan plan = ClusterPlan.of(nodes).withSettings(Map.of("testing.fault.switch", "true"));
+    /** Records a cluster of its own through every fault, and small ones for the probes. All stay in the folder. */
+    public static void onLocalCluster(Path record, long seed, Path folder, Size size, boolean secure)
+            throws IOException {
+        ClusterPlan plan = ClusterPlan.of(size.nodes)
+                .withSecurity(secure)
+                .withSettings(Map.of("testing.fault.switch", "true", "cluster.shards", Integer.toString(size.shards)));
         try (LocalCluster cluster = LocalCluster.up(folder.resolve(MAIN), plan);
-                BraidClient client = connect(cluster.servers());
+                BraidClient client = Login.to(cluster).connect(cluster.servers(), PATIENCE);
                 Recorder recorder = new Recorder(record)) {
-            Run run = new Run(recorder, seed, client);
+            Run run = new Run(recorder, seed, Login.to(cluster), client);
             run.start();
             Scene.sleep(HEALTHY_MILLIS);
-            Thread retention = run.scene.spawn("retention", random -> {
-                ClusterPlan brief = ClusterPlan.of(3).withSettings(Retention.SETTINGS);
-                try (LocalCluster second = LocalCluster.up(folder.resolve(RETENTION), brief)) {
-                    new Retention(recorder, second).run();
-                }
-            });
+            Thread probes = run.scene.spawn("probes", random -> probe(recorder, folder, random));
             run.awaitEnd(run.scene.spawn("faults", random -> new Faults(run.scene, cluster, random).run()), 10);
-            run.awaitEnd(retention, 1);
+            run.awaitEnd(probes, 2);
             run.finish();
         }
     }
 
+    private static void probe(Recorder recorder, Path folder, Random random) throws IOException, InterruptedException {
+        ClusterPlan three = ClusterPlan.of(3);
+        try (LocalCluster cluster =
+                LocalCluster.up(folder.resolve(RETENTION), three.withSettings(Retention.SETTINGS))) {
+            new Retention(recorder, cluster).run();
+        }
+        try (LocalCluster cluster = LocalCluster.up(folder.resolve(RECOVERY), three.withSecurity(true))) {
+            new Access(recorder, cluster).run(random);
+            new Recovery(recorder, cluster).run(random);
+        }
+    }
+
     public static void deleteClusters(Path folder) {
-        LocalCluster.in(folder.resolve(MAIN)).delete();
-        LocalCluster.in(folder.resolve(RETENTION)).delete();
+        List.of(MAIN, RETENTION, RECOVERY)
+                .forEach(name -> LocalCluster.in(folder.resolve(name)).delete());
     }
 
     /** Records a running cluster, whose faults come from outside and must end within the given time. */
     public static void onServers(Path record, long seed, String servers, Duration faults) throws IOException {
-        try (BraidClient client = connect(servers);
+        Login login = Login.from(System.getenv());
+        try (BraidClient client = login.connect(servers, PATIENCE);
                 Recorder recorder = new Recorder(record)) {
-            Run run = new Run(recorder, seed, client);
+            Run run = new Run(recorder, seed, login, client);
             run.start();
             Scene.sleep(HEALTHY_MILLIS);
             run.scene.step("ready for " + faults.toSeconds() + " s of faults");
@@ -77,14 +92,12 @@ public final class Run {
         }
     }
 
-    private static BraidClient connect(String servers) {
-        return BraidClient.builder().servers(servers).timeout(PATIENCE).build();
-    }
-
     private void start() {
         Admin admin = client.admin();
         List<String> tables = new ArrayList<>(scene.tables);
-        tables.forEach(table -> client.await(admin.createTable(table, Scene.PARTITIONS)));
+        client.await(admin.createTable(tables.get(0), Scene.PARTITIONS));
+        client.await(admin.createTable(tables.get(1), Scene.PARTITIONS, Scene.DELIMITER, Admin.DEFAULT_STREAMS));
+        client.await(admin.createFeed(scene.prefixFeed(), List.of(tables.get(1)), NativeClients.PREFIXES, 2));
         tables.add(client.await(admin.createTable(scene.feed + "-idle", IDLE_PARTITIONS))
                 .name());
         client.await(admin.createFeed(scene.feed, tables, Scene.FIRST_STREAMS));
@@ -115,7 +128,12 @@ public final class Run {
         active.add(scene.spawn("reshape", operator::reshape));
         scene.spawn("native-whole", natives::followWholeFeed);
         scene.spawn("native-streams", natives::followStreams);
+        scene.spawn("native-prefixes", natives::followPrefixFeed);
+        scene.spawn("native-partition", natives::followPartition);
         scene.spawn("http-whole", http::follow);
+        for (HttpTail.Format format : HttpTail.Format.values()) {
+            scene.spawn("http-" + format, new HttpTail(scene, format)::follow);
+        }
         scene.spawn("kafka", random -> kafka.follow());
         scene.spawn("health", random -> operator.watchHealth());
         scene.nodes.forEach(node -> scene.spawn("counters", random -> operator.watchCounters(node.address())));
@@ -143,10 +161,10 @@ public final class Run {
     private void readReferences() {
         natives.readReference(client, Stream.WHOLE);
         for (int number = 0; number < scene.streamsEver.get(); number++) {
-            natives.readReference(client, new Stream(false, number));
+            natives.readReference(client, Stream.ofFeed(number));
         }
         for (int number = 0; number < Scene.FIRST_STREAMS; number++) {
-            natives.readReference(client, new Stream(true, number));
+            natives.readReference(client, Stream.ofTopic(number));
         }
     }
 

@@ -10,6 +10,7 @@ import braid.audit.record.Event.Opened;
 import braid.audit.record.Event.Reached;
 import braid.audit.record.Event.Refused;
 import braid.audit.record.Event.Role;
+import braid.audit.record.Event.Selection;
 import braid.audit.record.Event.Sent;
 import braid.audit.record.Event.Step;
 import braid.audit.record.Event.Stream;
@@ -19,6 +20,7 @@ import braid.client.BraidClient;
 import braid.model.BraidException;
 import braid.protocol.AdminProtocol.NodeStatus;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
@@ -37,6 +39,9 @@ import org.jspecify.annotations.Nullable;
 /** What the clients of one run share: the cluster, the names, the record and the threads. */
 final class Scene {
     static final String ID_HEADER = "audit";
+    /** The second table is partitioned by the start of its keys, up to this. */
+    static final String DELIMITER = "/";
+
     static final int FIRST_STREAMS = 4;
     static final int MOST_STREAMS = 9;
     static final int PARTITIONS = 2_000;
@@ -49,12 +54,22 @@ final class Scene {
     /** A cursor that some reader was given. */
     record Bookmark(Stream stream, String cursor) {}
 
+    /** Where a short read starts: at a cursor, an offset, a time in milliseconds, or latest. */
+    record Origin(Role role, String from) {
+        Instant time() {
+            return Instant.ofEpochMilli(Long.parseLong(from));
+        }
+    }
+
     interface Task {
         void run(Random random) throws Exception;
     }
 
     final Recorder recorder;
-    final List<NodeStatus> nodes;
+    final Login login;
+    /** The members. It is replaced when one comes or goes. */
+    volatile List<NodeStatus> nodes;
+
     final String feed;
     final List<String> tables;
     /** The highest number of streams that the feed has had. */
@@ -65,17 +80,19 @@ final class Scene {
     volatile boolean faulty;
 
     private final long seed;
+    private final long startMillis = System.currentTimeMillis();
     private final AtomicInteger writes = new AtomicInteger();
     private final AtomicInteger acknowledged = new AtomicInteger();
     private final AtomicInteger readers = new AtomicInteger();
     private final Map<String, Set<Integer>> delivered = new ConcurrentHashMap<>();
     private final List<Bookmark> bookmarks = new ArrayList<>();
 
-    Scene(Recorder recorder, long seed, List<NodeStatus> nodes) {
+    Scene(Recorder recorder, long seed, Login login, List<NodeStatus> nodes) {
+        this.login = login;
         this.recorder = recorder;
         this.seed = seed;
         this.nodes = nodes;
-        this.feed = "audit-" + System.currentTimeMillis();
+        this.feed = "audit-" + startMillis;
         this.tables = List.of(feed + "-a", feed + "-b");
     }
 
@@ -83,15 +100,31 @@ final class Scene {
         return recorder.now();
     }
 
+    /** Returns the name of a feed over some keys of the second table. */
+    String prefixFeed() {
+        return feed + "-prefixes";
+    }
+
+    /** Picks how a short read starts. For one that starts by time, it is in the last second or at any point of the run. */
+    Origin anyOrigin(Random random, String cursor) {
+        long now = System.currentTimeMillis();
+        return switch (random.nextInt(4)) {
+            case 0 -> new Origin(Role.LATEST, "");
+            case 1 ->
+                new Origin(
+                        Role.TIMED,
+                        Long.toString(now - random.nextLong(random.nextBoolean() ? 1_000 : now - startMillis)));
+            default -> new Origin(Role.RESUMED, cursor);
+        };
+    }
+
     NodeStatus anyNode(Random random) {
-        return nodes.get(random.nextInt(nodes.size()));
+        List<NodeStatus> members = nodes;
+        return members.get(random.nextInt(members.size()));
     }
 
     BraidClient connect() {
-        return BraidClient.builder()
-                .servers(nodes.stream().map(NodeStatus::address).toList())
-                .timeout(TIMEOUT)
-                .build();
+        return login.connect(nodes.stream().map(NodeStatus::address).collect(Collectors.joining(",")), TIMEOUT);
     }
 
     String kafkaServers() {
@@ -145,7 +178,8 @@ final class Scene {
 
     /** Makes up a write, and records it as sent. All writers share the keys, of which a few are hot. */
     Write newWrite(String writer, String table, Random random) {
-        String key = "clé-" + random.nextInt(random.nextBoolean() ? 20 : 300);
+        int number = random.nextInt(random.nextBoolean() ? 20 : 300);
+        String key = "clé-" + number / 2 + DELIMITER + number % 2;
         byte[] bytes = new byte[random.nextInt(random.nextInt(500) == 0 ? 150_000 : 600)];
         random.nextBytes(bytes);
         String value = random.nextInt(20) == 0 ? null : Base64.getEncoder().encodeToString(bytes);
@@ -181,11 +215,17 @@ final class Scene {
         return reader;
     }
 
+    /** Records a follower of a part of the feed. The run does not wait for it, beyond its quiet spell. */
+    String openPart(String reader, Selection selection) {
+        recorder.add(selection);
+        recorder.add(new Opened(now(), now(), reader, Role.FOLLOWER, ""));
+        return reader;
+    }
+
     /** Records a short read whose start has just been fixed, and returns a name for it. */
-    String openShort(String how, long askedAt, @Nullable String from) {
+    String openShort(String how, long askedAt, Origin origin) {
         String reader = how + "#" + readers.incrementAndGet();
-        recorder.add(new Opened(
-                now(), askedAt, reader, from == null ? Role.LATEST : Role.RESUMED, from == null ? "" : from));
+        recorder.add(new Opened(now(), askedAt, reader, origin.role(), origin.from()));
         return reader;
     }
 

@@ -1,6 +1,7 @@
 package braid.audit.record;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
 
 /** One line of a record. All clients run in one process, so times are milliseconds on one steady clock. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "event")
@@ -16,13 +17,31 @@ public sealed interface Event {
      */
     record Content(int id, String table, String key, long digest) {}
 
-    /** One stream of the feed, or of its first layout, which is the Kafka topic. */
-    record Stream(boolean topic, int number) {
-        public static final Stream WHOLE = new Stream(false, -1);
+    /** Something that is read under one cursor or offset. */
+    record Stream(Kind kind, int number) {
+        public static final Stream WHOLE = new Stream(Kind.WHOLE, UNKNOWN);
+        public static final Stream PREFIX_FEED = new Stream(Kind.PREFIX_FEED, UNKNOWN);
+
+        public enum Kind {
+            WHOLE,
+            STREAM,
+            /** A stream of the feed's first layout, which is a partition of its Kafka topic. */
+            TOPIC,
+            PREFIX_FEED,
+            PARTITION
+        }
+
+        public static Stream ofFeed(int number) {
+            return new Stream(Kind.STREAM, number);
+        }
+
+        public static Stream ofTopic(int number) {
+            return new Stream(Kind.TOPIC, number);
+        }
 
         @Override
         public String toString() {
-            return equals(WHOLE) ? "the whole feed" : (topic ? "topic partition " : "stream ") + number;
+            return number == UNKNOWN ? kind.name() : kind + " " + number;
         }
     }
 
@@ -39,21 +58,26 @@ public sealed interface Event {
         /** Gets what follows a cursor or an offset, for a while. */
         RESUMED,
         /** Gets what is written after it has opened, for a while. */
-        LATEST;
+        LATEST,
+        /** Gets what was saved at some time or later, for a while. */
+        TIMED;
 
         public boolean getsEverything() {
-            return this != RESUMED && this != LATEST;
+            return this != RESUMED && this != LATEST && this != TIMED;
         }
     }
+
+    /** Says that a stream should have the changes of one table whose keys start so, in its partition if it names one. */
+    record Selection(Stream stream, String table, List<String> prefixes) implements Event {}
 
     record Sent(long at, String writer, Content content) implements Event {}
 
     record Acknowledged(long at, int id, int partition, long sequence) implements Event {}
 
-    /** A reader's start is fixed. {@code from} is the cursor or offset of one that resumes. */
+    /** A reader's start is fixed. {@code from} is its cursor, offset or time, if it has one. */
     record Opened(long at, long askedAt, String reader, Role role, String from) implements Event {}
 
-    /** A delivery. Kafka gives an offset and an empty cursor. */
+    /** A delivery. Kafka gives an offset and an empty cursor. {@code time} is when the nodes say that it was saved. */
     record Got(
             long at,
             String reader,
@@ -61,6 +85,7 @@ public sealed interface Event {
             Content content,
             int partition,
             long sequence,
+            long time,
             String cursor,
             long offset)
             implements Event {}
@@ -86,6 +111,18 @@ public sealed interface Event {
     /** A node's counters. They are {@code quiet} once nothing is written and every reader has caught up. */
     record Counters(int node, boolean quiet, long partitionReads, long emptyPartitionReads) implements Event {}
 
-    /** The outcome of reading after retention has passed: an error's code, or the keys that came. */
-    record AfterRetention(String reader, String expected, String outcome) implements Event {}
+    /** A flood has been acknowledged. Its changes are too many to record, so a checksum stands for them. */
+    record Flooded(String table, long changes, long digest) implements Event {}
+
+    /** What one reader got of a flood. */
+    record Tallied(String table, String reader, long changes, long digest) implements Event {}
+
+    /** The outcome of a read whose answer is known beforehand: an error's code, or the keys that came. */
+    record Probed(Subject subject, String reader, String expected, String outcome) implements Event {
+        public enum Subject {
+            EXPIRY,
+            RECOVERY,
+            ACCESS
+        }
+    }
 }

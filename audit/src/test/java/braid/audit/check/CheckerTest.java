@@ -5,18 +5,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.audit.record.Event;
 import braid.audit.record.Event.Acknowledged;
-import braid.audit.record.Event.AfterRetention;
 import braid.audit.record.Event.Content;
 import braid.audit.record.Event.Counters;
 import braid.audit.record.Event.Finished;
+import braid.audit.record.Event.Flooded;
 import braid.audit.record.Event.Got;
 import braid.audit.record.Event.Health;
 import braid.audit.record.Event.Opened;
+import braid.audit.record.Event.Probed;
+import braid.audit.record.Event.Probed.Subject;
 import braid.audit.record.Event.Reached;
 import braid.audit.record.Event.Refused;
 import braid.audit.record.Event.Role;
+import braid.audit.record.Event.Selection;
 import braid.audit.record.Event.Sent;
 import braid.audit.record.Event.Stream;
+import braid.audit.record.Event.Tallied;
 import braid.audit.record.Event.Trouble;
 import braid.audit.record.Recorder;
 import java.io.IOException;
@@ -30,9 +34,9 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Plants faults in a sound record: four writes to one key, which moves to another stream after the second. */
 class CheckerTest {
-    private static final Stream GIVER = new Stream(false, 0);
-    private static final Stream GAINER = new Stream(false, 1);
-    private static final Stream TOPIC = new Stream(true, 0);
+    private static final Stream GIVER = Stream.ofFeed(0);
+    private static final Stream GAINER = Stream.ofFeed(1);
+    private static final Stream TOPIC = Stream.ofTopic(0);
 
     private final List<Event> events = new ArrayList<>();
 
@@ -57,7 +61,13 @@ class CheckerTest {
         events.add(byOffset("kafka", 3, 3));
         events.add(new Refused(0, "writer", "UNAVAILABLE", true, 50, ""));
         events.add(new Counters(0, true, 10, 0));
-        events.add(new AfterRetention("late", "CURSOR_EXPIRED", "CURSOR_EXPIRED"));
+        events.add(new Probed(Subject.EXPIRY, "late", "CURSOR_EXPIRED", "CURSOR_EXPIRED"));
+        events.add(new Probed(Subject.RECOVERY, "ahead", "CURSOR_UNSAFE", "CURSOR_UNSAFE"));
+        events.add(new Probed(Subject.ACCESS, "revoked", "UNAUTHENTICATED", "UNAUTHENTICATED"));
+        startAt("timed", time(2), 2, 3);
+        events.add(new Selection(Stream.PREFIX_FEED, "table", List.of("other", "ke")));
+        read("prefixes", Role.FOLLOWER, Stream.PREFIX_FEED, 0, 1, 2, 3);
+        events.addAll(List.of(new Flooded("flood", 100, 42), new Tallied("flood", "late", 100, 42)));
     }
 
     @Test
@@ -84,7 +94,7 @@ class CheckerTest {
 
     @Test
     void aRetrySavedTwice() {
-        events.add(new Got(0, "whole", Stream.WHOLE, content(3), 7, 5, cursor(4), UNKNOWN));
+        events.add(new Got(0, "whole", Stream.WHOLE, content(3), 7, 5, time(4), cursor(4), UNKNOWN));
         assertThat(Checker.check(events).broken()).contains(Promise.SAVED_ONCE);
     }
 
@@ -122,7 +132,7 @@ class CheckerTest {
     @Test
     void aWritersCallsSavedInAnotherOrder() {
         events.addAll(List.of(sent(-1), new Acknowledged(30_000, -1, 7, 5)));
-        events.add(new Got(0, "whole", Stream.WHOLE, content(-1), 7, 5, cursor(4), UNKNOWN));
+        events.add(new Got(0, "whole", Stream.WHOLE, content(-1), 7, 5, time(4), cursor(4), UNKNOWN));
         assertThat(Checker.check(events).broken()).contains(Promise.KEY_ORDER);
     }
 
@@ -203,7 +213,7 @@ class CheckerTest {
         long late = acknowledged(3).at() + 1_001;
         replace(
                 got("follower", Stream.WHOLE, 3),
-                new Got(late, "follower", Stream.WHOLE, content(3), 7, 4, cursor(3), UNKNOWN));
+                new Got(late, "follower", Stream.WHOLE, content(3), 7, 4, time(3), cursor(3), UNKNOWN));
         assertBreaks(Promise.FRESH);
         events.add(1, new Health(late, late, false));
         assertThat(Checker.check(events).broken()).isEmpty();
@@ -229,7 +239,7 @@ class CheckerTest {
 
     @Test
     void aReadThatSkipsWhatExpired() {
-        events.add(new AfterRetention("late", "CURSOR_EXPIRED", "[third]"));
+        events.add(new Probed(Subject.EXPIRY, "late", "CURSOR_EXPIRED", "[third]"));
         assertBreaks(Promise.EXPIRY);
     }
 
@@ -257,6 +267,78 @@ class CheckerTest {
         assertBreaks(Promise.NO_TROUBLE);
     }
 
+    @Test
+    void aStartByTimeThatMissesTheChangeOfThatMoment() {
+        startAt("again", time(2), 3);
+        assertBreaks(Promise.BY_TIME);
+    }
+
+    @Test
+    void aStartByTimeThatIsTooEarly() {
+        startAt("again", time(2) + 1, 2, 3);
+        assertBreaks(Promise.BY_TIME);
+    }
+
+    @Test
+    void aChangeWhoseTimeDiffersBetweenReaders() {
+        resume("again", Stream.WHOLE, cursor(2));
+        events.add(new Got(0, "again", Stream.WHOLE, content(3), 7, 4, time(3) + 1, cursor(3), UNKNOWN));
+        assertBreaks(Promise.RESUME);
+    }
+
+    @Test
+    void aPrefixFeedWithAnotherKey() {
+        replace(
+                new Selection(Stream.PREFIX_FEED, "table", List.of("other", "ke")),
+                new Selection(Stream.PREFIX_FEED, "table", List.of("other")));
+        assertThat(Checker.check(events).broken()).contains(Promise.SELECTION);
+    }
+
+    @Test
+    void aPrefixFeedThatStopsShort() {
+        read("stuck", Role.FOLLOWER, Stream.PREFIX_FEED, 0, 1, 2);
+        assertBreaks(Promise.SELECTION);
+    }
+
+    @Test
+    void aPartitionReaderGetsOnlyItsOwn() {
+        readPartition(7);
+        assertBreaks();
+        readPartition(8);
+        assertThat(Checker.check(events).broken()).contains(Promise.SELECTION);
+    }
+
+    @Test
+    void aFloodThatLosesOrReorders() {
+        events.add(new Tallied("flood", "reordered", 100, 43));
+        assertBreaks(Promise.FLOOD);
+        replace(new Tallied("flood", "reordered", 100, 43), new Tallied("flood", "short", 99, 42));
+        assertBreaks(Promise.FLOOD);
+    }
+
+    @Test
+    void aCursorThatResumesPastALoss() {
+        events.add(new Probed(Subject.RECOVERY, "ahead", "CURSOR_UNSAFE", "[new]"));
+        assertBreaks(Promise.RECOVERY);
+    }
+
+    @Test
+    void aRevokedTokenThatReads() {
+        events.add(new Probed(Subject.ACCESS, "revoked", "UNAUTHENTICATED", "[secret]"));
+        assertBreaks(Promise.ACCESS);
+    }
+
+    private void readPartition(int number) {
+        Stream partition = new Stream(Stream.Kind.PARTITION, number);
+        events.add(new Selection(partition, "table", List.of("")));
+        read("partition " + number, Role.FOLLOWER, partition, 0, 1, 2, 3);
+    }
+
+    private void startAt(String reader, long time, int... ids) {
+        events.add(new Opened(20_000, 20_000, reader, Role.TIMED, Long.toString(time)));
+        deliver(reader, Stream.WHOLE, ids);
+    }
+
     private void assertBreaks(Promise... promises) {
         Verdict verdict = Checker.check(events);
         assertThat(verdict.broken()).as("%s", verdict).containsExactlyInAnyOrder(promises);
@@ -282,11 +364,11 @@ class CheckerTest {
 
     private static Got got(String reader, Stream stream, int id) {
         long at = acknowledged(id).at() + 10;
-        return new Got(at, reader, stream, content(id), 7, id + 1, cursor(id), UNKNOWN);
+        return new Got(at, reader, stream, content(id), 7, id + 1, time(id), cursor(id), UNKNOWN);
     }
 
     private static Got byOffset(String reader, int id, long offset) {
-        return new Got(0, reader, TOPIC, content(id), 7, id + 1, "", offset);
+        return new Got(0, reader, TOPIC, content(id), 7, id + 1, time(id), "", offset);
     }
 
     private static Sent sent(int id) {
@@ -299,6 +381,10 @@ class CheckerTest {
 
     private static Content content(int id) {
         return new Content(id, "table", "key", id);
+    }
+
+    private static long time(int id) {
+        return 1_000_000 + 100L * id;
     }
 
     private static String cursor(int id) {

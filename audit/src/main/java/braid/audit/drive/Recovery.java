@@ -1,0 +1,62 @@
+package braid.audit.drive;
+
+import braid.audit.drive.Probe.Mark;
+import braid.audit.record.Event.Probed;
+import braid.audit.record.Event.Probed.Subject;
+import braid.audit.record.Recorder;
+import braid.client.Admin;
+import braid.client.BraidClient;
+import braid.local.LocalCluster;
+import braid.protocol.AdminProtocol.ShardStatus;
+import java.io.IOException;
+import java.util.List;
+import java.util.Random;
+
+/**
+ * Forces three nodes back to life from one that missed the last change. Of the two that had it, one returns empty and
+ * one with its disk. Then it reads from before the loss and from after it.
+ */
+record Recovery(Recorder recorder, LocalCluster cluster) {
+    private static final String TABLE = "recovered";
+
+    void run(Random random) throws IOException, InterruptedException {
+        int survivor = random.nextInt(3);
+        int emptied = (survivor + 1) % 3;
+        int stale = (survivor + 2) % 3;
+        Login login = Login.to(cluster);
+        Mark kept;
+        Mark lost;
+        try (BraidClient client = login.connect(cluster.servers(), Probe.TIMEOUT)) {
+            Probe.createTable(client, TABLE);
+            kept = Probe.save(client, TABLE, "kept");
+            // A restarted node is trusted only once it has synced every log.
+            cluster.kill(survivor);
+            cluster.start(survivor);
+            cluster.awaitReady();
+            cluster.kill(survivor);
+            lost = Probe.save(client, TABLE, "lost");
+        }
+        cluster.kill(emptied);
+        cluster.kill(stale);
+        cluster.wipeDisk(emptied);
+        cluster.start(survivor);
+        try (BraidClient client = login.connect(cluster.address(survivor), Probe.TIMEOUT)) {
+            Admin admin = client.admin();
+            for (ShardStatus shard : client.await(admin.status()).shards()) {
+                client.await(admin.recover(shard.shard()));
+            }
+            client.await(client.writer().put(TABLE, "alone", ""));
+            List.of(emptied, stale).forEach(cluster::start);
+            cluster.awaitReady();
+            client.await(client.writer().put(TABLE, "together", ""));
+        }
+        for (Probe probe : Probe.everywhereIn(cluster)) {
+            expect(probe + " before the loss", "[alone, together]", probe.readAfter(kept, login));
+            expect(probe + " after the loss", probe.refusal("CURSOR_UNSAFE"), probe.readAfter(lost, login));
+        }
+    }
+
+    private void expect(String reader, String expected, String outcome) {
+        recorder.add(new Probed(Subject.RECOVERY, reader, expected, outcome));
+    }
+}
