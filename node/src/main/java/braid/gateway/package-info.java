@@ -3,7 +3,7 @@
  * likewise. A gateway keeps nothing that matters: after any doubt the writer sends again. It also says which nodes
  * clients had best use, for writing and for reading.
  *
- * <p>May use: core, catalog, peer, shard.
+ * <p>May use: core, catalog, config, peer, shard.
  */
 @NullMarked
 package braid.gateway;
