@@ -193,6 +193,9 @@ public final class Merger implements PageSource {
 
     /** Takes from the strands all that is complete, and asks for the rest. False until every shard has answered. */
     private boolean merge() {
+        if (strands.isEmpty()) {
+            return false;
+        }
         long through = end();
         long needed = handOff == null ? Stamps.NONE : through;
         for (Strand strand : strands) {
@@ -202,13 +205,10 @@ public final class Merger implements PageSource {
             through = Math.min(through, strand.through());
             needed = Math.max(needed, Math.min(strand.lastHeld(), end()));
         }
-        if (strands.isEmpty()) {
-            return false;
-        }
         List<Run> runs = new ArrayList<>();
         for (Strand strand : strands) {
             strand.drainTo(runs, through);
-            strand.close(needed);
+            strand.askToClose(needed);
         }
         runs.sort(Run.STREAM_ORDER);
         ready.addAll(runs);

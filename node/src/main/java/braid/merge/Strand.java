@@ -45,7 +45,7 @@ final class Strand extends Inlet {
     }
 
     /** Asks the shard to close a stamp at which something waits, and to say so. */
-    void close(long stamp) {
+    void askToClose(long stamp) {
         if (stamp > through() && stamp > raised && runs.isEmpty()) {
             raised = stamp;
             await(stamp);

@@ -51,22 +51,26 @@ public final class TeamCheck {
         this.state = new long[logs.count() * STRIDE];
     }
 
+    /** Boils a delivery down to what {@link #accept} needs of its bytes. */
+    public long contentOf(Delivery change) {
+        return fingerprints.content(change);
+    }
+
     /** Checks a delivery, and returns whether the team holds this change for the first time. */
-    public boolean accept(Delivery change) {
-        int at = change.log * STRIDE;
-        long sequence = change.sequence;
+    public boolean accept(int log, long sequence, long content) {
+        int at = log * STRIDE;
         if (sequence != state[at + POSITION] + 1) {
-            onOutOfTurn(change.log, sequence);
+            onOutOfTurn(log, sequence);
         }
         state[at + POSITION] = sequence;
-        state[at + SUM] += Fingerprints.placed(fingerprints.content(change), change.log, sequence);
+        state[at + SUM] += Fingerprints.placed(content, log, sequence);
         covered++;
         if (sequence > state[at + FURTHEST]) {
             return true;
         }
         repeats++;
         if (sequence == state[at + NEXT_MARK]) {
-            passMark(change.log);
+            passMark(log);
         }
         return false;
     }

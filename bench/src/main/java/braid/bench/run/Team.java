@@ -12,6 +12,7 @@ import braid.bench.system.Receiver;
 import braid.bench.system.Target;
 import braid.bench.workload.Workload.TeamSet;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -23,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  * the order in which the team processes changes and makes its cursors and its check one consistent state.
  */
 final class Team {
-    /** A long batch reads the clock again after this many changes. */
-    private static final int CLOCK_EVERY = 256;
+    /** A batch is read, timed and checked so many changes at a time. */
+    private static final int STRETCH = 256;
 
     /** What the team held at one moment. */
     record Memory(Map<Integer, byte[]> cursors, TeamCheck.Snapshot check) {}
@@ -44,7 +45,12 @@ final class Team {
     private final long endDue;
     private final Timeline.Recorder waits;
     private final Delivery window = new Delivery();
-    private final Map<Integer, byte[]> cursors = new TreeMap<>();
+    private final int[] logs = new int[STRETCH];
+    private final long[] sequences = new long[STRETCH];
+    private final long[] contents = new long[STRETCH];
+    private final long[] dues = new long[STRETCH];
+    private final boolean[] isTimed = new boolean[STRETCH];
+    private final Map<Integer, byte[]> cursors = new HashMap<>();
     private final List<Target.Reading> readings = new ArrayList<>();
     /** Rises at each drop, so that a client which is still closing is no longer heard. */
     private int generation;
@@ -131,10 +137,6 @@ final class Team {
         private final Allowance allowance =
                 new Allowance(set.maxRate() / set.workers(), stage.clock().now());
 
-        private long firstDueOfBatch;
-        private long lastDueOfBatch;
-        private long lastTakenAt;
-
         Worker(Assignment assignment) {
             this.assignment = assignment;
         }
@@ -155,9 +157,6 @@ final class Team {
                     return false;
                 }
                 int taken = process(batch, allowed, now);
-                if (taken > 0) {
-                    catchUps.onBatch(batch.stream(), taken, firstDueOfBatch, lastDueOfBatch, lastTakenAt);
-                }
                 allowance.spend(taken);
                 byte[] cursor = batch.cursor();
                 cursors.put(batch.stream(), cursor);
@@ -166,27 +165,41 @@ final class Team {
             }
         }
 
-        /** Has no branch that only a late team takes: its first use would throw away the code that all teams run. */
         private int process(Batch batch, int allowed, long start) {
-            long now = start;
-            long first = 0;
-            long due = 0;
             int taken = 0;
-            while (taken < allowed && batch.next(window)) {
-                due = firstDue + Values.dueOf(window.bodyArray, window.bodyOffset, window.bodyLength);
-                if (check.accept(window) && due >= firstDue && due < endDue) {
-                    waits.record(due, now);
-                }
-                if (taken++ == 0) {
-                    first = due;
-                } else if (taken % CLOCK_EVERY == 0) {
-                    now = stage.clock().now();
+            for (int count = STRETCH; count == STRETCH; taken += count) {
+                long now = taken == 0 ? start : stage.clock().now();
+                count = read(batch, Math.min(STRETCH, allowed - taken));
+                if (count > 0) {
+                    check(count, now);
+                    catchUps.onBatch(batch.stream(), count, dues[0], dues[count - 1], now);
                 }
             }
-            firstDueOfBatch = first;
-            lastDueOfBatch = due;
-            lastTakenAt = now;
             return taken;
+        }
+
+        private int read(Batch batch, int most) {
+            int count = 0;
+            for (; count < most && batch.next(window); count++) {
+                logs[count] = window.log;
+                sequences[count] = window.sequence;
+                contents[count] = check.contentOf(window);
+                dues[count] = firstDue + Values.dueOf(window.bodyArray, window.bodyOffset, window.bodyLength);
+            }
+            return count;
+        }
+
+        /** Nearly every log's state is a cache miss. In a loop this short, the processor waits for many at once. */
+        private void check(int count, long now) {
+            for (int i = 0; i < count; i++) {
+                boolean isNew = check.accept(logs[i], sequences[i], contents[i]);
+                isTimed[i] = isNew && dues[i] >= firstDue && dues[i] < endDue;
+            }
+            for (int i = 0; i < count; i++) {
+                if (isTimed[i]) {
+                    waits.record(dues[i], now);
+                }
+            }
         }
 
         @Override

@@ -98,18 +98,22 @@ class CheckTest {
     void checkingADeliveryAllocatesNothing() {
         var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
         Delivery change = delivery(1, "value");
-        team.accept(change);
+        accept(change);
         long before = threads.getCurrentThreadAllocatedBytes();
         for (int i = 0; i < 100_000; i++) {
             change.sequence++;
-            team.accept(change);
+            accept(change);
         }
 
         assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(100_000);
     }
 
     private boolean deliver(long sequence, String value) {
-        return team.accept(delivery(sequence, value));
+        return accept(delivery(sequence, value));
+    }
+
+    private boolean accept(Delivery change) {
+        return team.accept(change.log, change.sequence, team.contentOf(change));
     }
 
     private static Delivery delivery(long sequence, String value) {
