@@ -1,88 +1,163 @@
 package braid.simulation;
 
+import static braid.model.Invariants.check;
+
+import braid.client.Batch;
 import braid.client.BraidClient;
 import braid.client.ReadOptions;
 import braid.client.Reader;
 import braid.client.Start;
 import braid.config.NodeConfig.Policy;
+import braid.link.Futures;
+import braid.simulation.SimCluster.Plan;
 import braid.testing.SimHost;
 import braid.testing.World;
+import java.util.ArrayList;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 
-/** Counts messages, bytes and links under the load of workload.py, but with uniform keys and tiny values. */
-class GrowthProbe {
-    private static final Set<String> ONLY_AT_THE_START = Set.of("OpenLane", "LaneOpened", "ReadClosedStamp", "Stamped");
+/** Counts messages, bytes and links under the load of workload.py, with uniform keys and tiny values. Then cuts nodes off. */
+final class GrowthProbe {
+    private static final int TEAMS = 4;
+    private static final Set<String> OPENING_LANES = Set.of("OpenLane", "LaneOpened", "ReadClosedStamp", "Stamped");
 
-    @Test
-    void count() {
-        int nodes = Integer.getInteger("nodes");
-        World world = new World(1);
+    private final World world = new World(1);
+    private final SimCluster cluster;
+    private final int nodes;
+    private final List<String> hosts = new ArrayList<>();
+    private double writesEachTurn;
+    private long sent;
+    private long saved;
+    private long delivered;
+    private long longestWait;
+
+    private GrowthProbe(int nodes) {
+        this.nodes = nodes;
         world.network().setLatency(900, 1_100);
-        SimCluster cluster = new SimCluster(
-                world, new SimCluster.Plan(nodes, 2 * nodes, Policy.DEFAULT, Simulation.tuning(256 << 10, 64, 256 << 10, 8 << 20)));
+        cluster = new SimCluster(
+                world, new Plan(nodes, 2 * nodes, Policy.DEFAULT, Simulation.tuning(256 << 10, 64, 256 << 10, 8 << 20)));
+        cluster.nodes.forEach(node -> hosts.add(node.name()));
+    }
+
+    public static void main(String[] arguments) {
+        new GrowthProbe(Integer.parseInt(arguments[0])).run();
+    }
+
+    private void run() {
         world.await(cluster.operator.admin().awaitReady());
         cluster.createTable("orders", nodes * 1_100, "");
         int streams = Math.round(nodes * 500f / 912);
         cluster.createFeed("changes", List.of("orders"), List.of(), streams);
+        IntStream.range(0, TEAMS).forEach(team -> startTeam(streams, nodes / 12));
         world.runFor(35_000_000); // The links of the founding close.
-
-        int workers = nodes / 12;
-        for (int reader = 0; reader < 4 * workers; reader++) {
-            int worker = reader % workers;
-            List<Integer> own = IntStream.range(0, streams).filter(s -> s % workers == worker).boxed().toList();
-            Reader opened = world.await(connect(cluster, cluster.newHost("reader"))
-                    .openReader(ReadOptions.feed("changes").streams(own).from(Start.afterStamp(0))));
-            opened.onReady(() -> {
-                while (opened.poll() != null) {}
-            });
-        }
-        world.runFor(35_000_000);
-        long[] saved = new long[1];
-        for (int writer = 0; writer < nodes * 4 / 3; writer++) {
-            SimHost host = cluster.newHost("writer");
-            BraidClient client = connect(cluster, host);
-            host.loop().every(2_987, () -> IntStream.range(0, 7).forEach(i -> client.writer()
-                    .put("orders", Integer.toHexString(world.random().nextInt()), "v")
-                    .thenRun(() -> saved[0]++)));
-        }
+        IntStream.range(0, nodes * 4 / 3).forEach(writer -> startWriter());
+        writesEachTurn = 7; // 3,125 a second for each node.
         world.runFor(2_000_000);
+        count();
 
+        writesEachTurn = 0.35;
+        int leader = cluster.leaderOf(nodes / 2).orElseThrow().id();
+        cut("a cell's leader", node -> node == leader);
+        cut("a zone", node -> node % 3 == 1);
+        cut("the catalog's majority and a cell's leader", node -> node < 2 || node == leader);
+        writesEachTurn = 0;
+        world.runFor(3_000_000);
+        check(saved == sent && delivered == TEAMS * sent, "Changes are missing", sent, saved, delivered);
+        System.out.printf("%,d writes, each delivered to %d teams in sequence%n", sent, TEAMS);
+    }
+
+    private void count() {
         Map<String, Integer> byKind = new TreeMap<>();
-        Map<String, Integer> byNode = new TreeMap<>();
+        Map<String, Integer> byHost = new TreeMap<>();
         world.network().intercept((from, to, envelope, forward) -> {
             String kind = envelope.message().getClass().getSimpleName();
-            if (!ONLY_AT_THE_START.contains(kind)) {
+            if (!OPENING_LANES.contains(kind)) {
                 byKind.merge(kind, 1, Integer::sum);
-                byNode.merge(from, 1, Integer::sum);
-                byNode.merge(to, 1, Integer::sum);
+                byHost.merge(from, 1, Integer::sum);
+                byHost.merge(to, 1, Integer::sum);
             }
             forward.accept(envelope, 0);
         });
-        saved[0] = 0;
-        long bytes = world.network().bytesSent();
+        long savedBefore = saved;
+        long bytesBefore = world.network().bytesSent();
         world.runFor(1_000_000);
-        IntSummaryStatistics messages = cluster.nodes.stream().mapToInt(node -> byNode.getOrDefault(node.name(), 0)).summaryStatistics();
-        IntSummaryStatistics links = cluster.nodes.stream().mapToInt(node -> (int) node.counter("links_to_nodes")).summaryStatistics();
+        world.network().intercept(null);
+        long writes = saved - savedBefore;
         byKind.replaceAll((kind, count) -> count / nodes);
         System.gc();
-        System.out.printf(
-                "PROBE nodes %d writes/s %d messages/s mean %.0f most %d links mean %.1f most %d bytes/write %d heap/node %d KB %s%n",
-                nodes, saved[0], messages.getAverage(), messages.getMax(), links.getAverage(), links.getMax(),
-                (world.network().bytesSent() - bytes) / saved[0],
-                (Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory()) / nodes / 1000, byKind);
+        long heap = Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
+        System.out.printf("%d nodes, %,d writes a second%n", nodes, writes);
+        System.out.println("messages a second to and from a node: " + spread(node -> byHost.getOrDefault(node.name(), 0)));
+        System.out.println("of each kind, for each node: " + byKind);
+        System.out.println("links to nodes: " + spread(node -> (int) node.counter("links_to_nodes")));
+        System.out.println("bytes for each write: " + (world.network().bytesSent() - bytesBefore) / writes);
+        System.out.println("KB for each node, with its disk and its share of the clients: " + heap / nodes / 1000);
     }
 
-    private static BraidClient connect(SimCluster cluster, SimHost host) {
-        int middle = cluster.nodes.size() / 2;
+    /** Cuts some nodes off from all other nodes and all clients, for five seconds. */
+    private void cut(String what, IntPredicate isInside) {
+        world.runFor(1_000_000);
+        longestWait = 0;
+        for (int node = 0; node < nodes; node++) {
+            for (int other = 0; isInside.test(node) && other < hosts.size(); other++) {
+                if (other >= nodes || !isInside.test(other)) {
+                    world.network().cut(hosts.get(node), hosts.get(other));
+                }
+            }
+        }
+        world.runFor(5_000_000);
+        world.network().heal();
+        world.runFor(8_000_000);
+        System.out.printf("longest wait with %s cut off: %d ms%n", what, longestWait / 1000);
+    }
+
+    private void startTeam(int streams, int workers) {
+        int[] sequences = new int[nodes * 1_100];
+        for (int worker = 0; worker < workers; worker++) {
+            List<Integer> own = IntStream.iterate(worker, s -> s < streams, s -> s + workers).boxed().toList();
+            ReadOptions options = ReadOptions.feed("changes").streams(own).from(Start.afterStamp(0));
+            Reader reader = world.await(connect(cluster.newHost("reader")).openReader(options));
+            reader.onReady(() -> {
+                for (Batch batch = reader.poll(); batch != null; batch = reader.poll()) {
+                    batch.forEach(change -> {
+                        check(change.sequence() == ++sequences[change.partition()], "Out of sequence", change);
+                        longestWait = Math.max(longestWait, world.nowMicros() - Long.parseLong(change.valueText(), 36));
+                        delivered++;
+                    });
+                }
+            });
+        }
+    }
+
+    private void startWriter() {
+        SimHost host = cluster.newHost("writer");
+        BraidClient client = connect(host);
+        host.loop().every(2_987, () -> {
+            for (double left = writesEachTurn - world.random().nextDouble(); left > 0; left--) {
+                sent++;
+                String key = Integer.toHexString(world.random().nextInt());
+                var saving = client.writer().put("orders", key, Long.toString(world.nowMicros(), 36));
+                Futures.whenDone(host.loop(), saving, done -> saved++, host.loop()::fail);
+            }
+        });
+    }
+
+    private BraidClient connect(SimHost host) {
+        hosts.add(host.name());
         return BraidClient.builder()
-                .servers(cluster.nodes.subList(middle, middle + 3).stream().map(SimNode::address).toList())
+                .servers(cluster.nodes.subList(nodes / 2, nodes / 2 + 3).stream().map(SimNode::address).toList())
                 .loop(host.loop(), host.network())
                 .build();
+    }
+
+    private String spread(ToIntFunction<SimNode> figure) {
+        IntSummaryStatistics all = cluster.nodes.stream().mapToInt(figure).summaryStatistics();
+        return "mean %.1f, most %d".formatted(all.getAverage(), all.getMax());
     }
 }

@@ -5,6 +5,7 @@ import braid.catalog.Schema.Holding;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,9 @@ final class Cells {
 
     static List<Holding> place(List<Card> nodes, int shards) {
         List<Card> order = acrossZones(nodes);
+        if (Leaderships.formsBundles(order.size())) {
+            partFounders(order);
+        }
         Map<String, Card> zones = new TreeMap<>();
         nodes.forEach(node -> zones.put(node.zone(), node));
         int[] followed = new int[order.size()];
@@ -61,6 +65,16 @@ final class Cells {
                     .remove());
         }
         return order;
+    }
+
+    /** The first three nodes hold the catalog. In three cells, the loss of its majority stops no shard. */
+    private static void partFounders(List<Card> order) {
+        for (int founder = 1; founder < COPIES; founder++) {
+            int inLaterCell = (COPIES - founder) * COPIES + founder; // Where it follows, as it would in the first.
+            if (order.get(founder).zone().equals(order.get(inLaterCell).zone())) {
+                Collections.swap(order, founder, inLaterCell);
+            }
+        }
     }
 
     /** Takes the next nodes around the leader's cell, and looks beyond it only for a zone that the cell lacks. {@code zones} has a node of each. */

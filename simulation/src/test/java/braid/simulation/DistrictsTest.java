@@ -2,6 +2,7 @@ package braid.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.catalog.Catalog;
 import braid.protocol.ReadProtocol.Deliver;
 import braid.protocol.WriteProtocol;
 import braid.simulation.check.Write;
@@ -94,6 +95,18 @@ class DistrictsTest extends Story {
 
         Write late = writer.write(orders, keyOfStream(1), "value");
         assertThat(await(() -> readers.get(1).changes.contains(late))).isLessThan(Duration.ofMillis(1_300));
+    }
+
+    @Test
+    void everyShardServesAndFailsOverWhileTheCatalogHasNoMajority() {
+        start(36, SHARDS, 5_000, 12);
+        SimReader team = team().open();
+        List.of(node(0), node(1), leaderOf(100)).forEach(node -> node.host.crash());
+
+        List<Write> writes = save(2_000, i -> "key" + i);
+        awaitCaughtUp(team);
+        assertThat(team.changes).hasSameSizeAs(writes);
+        assertThat(cluster.leaderOf(Catalog.SHARD)).isEmpty();
     }
 
     @Test
