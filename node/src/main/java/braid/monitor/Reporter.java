@@ -103,9 +103,19 @@ final class Reporter {
                 groups.withinOrLast(lagAge(PAGE_AGE_MICROS), PAGE_PATIENCE_MICROS);
         return sighting.within(CALM_AGE_MICROS)
                 .thenCompose(earlier -> Traffic.take(context, catalog, earlier)
-                        .thenCompose(
-                                traffic -> sighting.within(traffic.confirms(earlier) ? CALM_AGE_MICROS : MAP_AGE_MICROS)
-                                        .thenCompose(seen -> overviewOf(traffic, seen, measuring))));
+                        .thenCompose(traffic -> traffic.confirms(earlier)
+                                ? overviewOf(traffic, earlier, measuring)
+                                : lookAgain(traffic, measuring)));
+    }
+
+    /** Something is amiss or has moved, so every node is asked, and then any new leader for its traffic. */
+    private CompletableFuture<Overview> lookAgain(
+            Traffic first, CompletableFuture<Optional<List<GroupProgress>>> measuring) {
+        return sighting.within(MAP_AGE_MICROS)
+                .thenCompose(seen -> first.covers(seen)
+                        ? overviewOf(first, seen, measuring)
+                        : Traffic.take(context, catalog, seen)
+                                .thenCompose(second -> overviewOf(second, seen, measuring)));
     }
 
     private CompletableFuture<Overview> overviewOf(

@@ -50,9 +50,12 @@ final class Traffic {
 
     /** Returns whether a sighting was calm and still holds. A leader knows of trouble with any of its followers. */
     boolean confirms(Sighting sighting) {
-        return sighting.isCalm()
-                && nodes.stream().allMatch(Seen::calm)
-                && Sighting.leadersIn(nodes).equals(Sighting.leadersIn(sighting.nodes));
+        return sighting.isCalm() && nodes.stream().allMatch(Seen::calm) && covers(sighting);
+    }
+
+    /** Returns whether each shard's traffic came from the leader that a sighting saw. */
+    boolean covers(Sighting sighting) {
+        return Sighting.leadersIn(nodes).equals(Sighting.leadersIn(sighting.nodes));
     }
 
     List<NodeLoad> loads(Sighting sighting) {

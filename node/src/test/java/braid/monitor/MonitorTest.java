@@ -16,6 +16,7 @@ import braid.protocol.MonitorProtocol.Overview;
 import braid.protocol.MonitorProtocol.TableMap;
 import braid.protocol.StatsProtocol.Stats;
 import braid.wire.Bytes;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -121,19 +122,19 @@ final class MonitorTest {
     }
 
     @Test
-    void thePageShowsADeadNodeAndItsSuccessorsTrafficAtOnce() {
-        assertThat(ward.ask(new GetOverview()).findings()).isEmpty();
-        ward.host(2).kill();
-        ward.runFor(2);
-        assertThat(ward.ask(new GetOverview()).findings())
-                .extracting(Finding::subject)
-                .containsExactly("node 2");
+    void thePageFollowsADeadLeadersTrafficToItsSuccessor() {
+        Ward large = new Ward(12); // One node leads each cell, so its successor led nothing before.
+        int leader = large.ask(new GetOverview()).status().shards().get(20).leader();
+        large.host(leader).kill();
+        large.world.runFor(Duration.ofMillis(1200));
+        large.write(300);
 
-        ward.runFor(1);
-        ward.write(300);
-        assertThat(Arrays.stream(ward.ask(new GetOverview()).tables().get(0).rates())
-                        .sum())
-                .isEqualTo(300);
+        Overview overview = large.ask(new GetOverview());
+        assertThat(Arrays.stream(overview.tables().get(0).rates()).sum()).isEqualTo(300);
+        large.runFor(1); // Replicas are surveyed at most every two seconds.
+        assertThat(large.ask(new GetOverview()).findings())
+                .extracting(Finding::subject)
+                .containsExactly("node " + leader);
     }
 
     @Test
