@@ -17,7 +17,8 @@ public record NodeContext(
         Leaders leaders,
         Beat beat,
         Counters counters) {
-    private static final long SMALL_CLUSTER_TICK_MICROS = 5_000;
+    private static final int SMALL_CLUSTER_SHARDS = 48;
+    private static final long SMALL_CLUSTER_TICK_MICROS = 10_000;
     private static final long LARGE_CLUSTER_TICK_MICROS = 20_000;
 
     public Loop loop() {
@@ -33,9 +34,6 @@ public record NodeContext(
         if (config.tuning().tickMicros() > 0) {
             return config.tuning().tickMicros();
         }
-        int shards = catalog.shards();
-        return shards <= 12
-                ? SMALL_CLUSTER_TICK_MICROS
-                : shards <= 48 ? LARGE_CLUSTER_TICK_MICROS / 2 : LARGE_CLUSTER_TICK_MICROS;
+        return catalog.shards() <= SMALL_CLUSTER_SHARDS ? SMALL_CLUSTER_TICK_MICROS : LARGE_CLUSTER_TICK_MICROS;
     }
 }
