@@ -39,6 +39,7 @@ public final class Writer {
     // The rest belongs to the loop.
     private final Nodes nodes;
     private final Outcomes outcomes;
+    private final Beat beat;
     private final Pacer pacer;
     private final Lanes lanes;
     private final Map<String, List<PendingWrite>> awaitingTable = new LinkedHashMap<>();
@@ -51,8 +52,8 @@ public final class Writer {
         this.waitsWhenFull = waitsWhenFull;
         this.buffer = new WriteBuffer(bufferBytes);
         this.outcomes = new Outcomes(buffer);
-        this.pacer =
-                new Pacer(nodes.loop, new Beat(nodes.loop, () -> nodes.callOnce(new ReadBeat()))::micros, this::onTick);
+        this.beat = new Beat(nodes.loop, () -> nodes.callOnce(new ReadBeat()));
+        this.pacer = new Pacer(nodes.loop, beat::micros, this::onTick);
         this.lanes = new Lanes(nodes, outcomes, pacer);
     }
 
@@ -109,6 +110,9 @@ public final class Writer {
     }
 
     private void onTick() {
+        if (beat.tickMicros() > 0) {
+            pacer.setTick(beat.tickMicros(), 0);
+        }
         boolean busy = WriteBuffer.isBusy(takeNewWrites());
         lanes.send();
         if (shards > 0) {

@@ -57,7 +57,7 @@ final class ScriptedCluster {
         });
         dispatcher.serve(
                 ReadBeat.class,
-                (link, read) -> completedFuture(new Time(host.loop().wallMicros())));
+                (link, read) -> completedFuture(new Time(host.loop().wallMicros(), 0)));
         script.accept(node, dispatcher);
         try {
             new Links(host.loop(), host.network(), dispatcher, () -> Hello.of(id, 0, "")).listen(node + ":1");

@@ -27,6 +27,7 @@ public final class Beat {
     private final Supplier<CompletableFuture<Time>> reference;
     private final ArrayDeque<Reading> readings = new ArrayDeque<>();
     private long nudge;
+    private long tickMicros;
     private long nextReadingAt = Long.MIN_VALUE;
 
     /** Makes a beat that follows whoever {@code reference} asks with {@link LinkProtocol.ReadBeat}. */
@@ -45,6 +46,11 @@ public final class Beat {
         return loop.wallMicros() + nudge;
     }
 
+    /** Returns the tick that the reference last named, or 0. */
+    public long tickMicros() {
+        return tickMicros;
+    }
+
     private void read() {
         long askedAt = loop.nowMicros();
         Futures.whenDone(loop, reference.get(), time -> onReading(loop.nowMicros() - askedAt, time), unanswered -> {});
@@ -52,6 +58,7 @@ public final class Beat {
 
     /** Trusts the quickest of the last readings, and stays put while its own clock is within that one's error. */
     private void onReading(long roundTrip, Time time) {
+        tickMicros = time.tickMicros();
         if (readings.size() == READINGS) {
             readings.removeFirst();
         }

@@ -56,6 +56,7 @@ public final class LinkProtocol implements Vocabulary.Protocol {
     @Tag(5)
     public record ReadBeat() implements Request<Time> {}
 
+    /** A node's {@link Beat}: its time, and the length of its tick, which is 0 from a node of protocol version 1. */
     @Tag(6)
-    public record Time(long micros) implements Message {}
+    public record Time(long micros, long tickMicros) implements Message {}
 }

@@ -63,6 +63,7 @@ public final class Districts {
             boolean isOwn) {}
 
     private final NodeContext context;
+    private final Tempo tempo = new Tempo();
     private final Catalog catalog;
     private final Int2ObjectHashMap<Roles> roles = new Int2ObjectHashMap<>();
     /** For each district, its gateways in the order in which this node tries them. */
@@ -89,7 +90,9 @@ public final class Districts {
             if (node != context.self()) {
                 return context.peers().call(node, new ReadBeat());
             } else if (district == 0) {
-                return CompletableFuture.completedFuture(new Time(context.loop().wallMicros()));
+                return CompletableFuture.completedFuture(new Time(
+                        context.loop().wallMicros(),
+                        tempo.tickMicros(context.peers().clients())));
             }
         }
     }

@@ -67,7 +67,7 @@ public final class Gateway {
         dispatcher.serve(
                 ReadBeat.class,
                 (link, read) -> CompletableFuture.completedFuture(
-                        new Time(context.beat().micros())));
+                        new Time(context.beat().micros(), context.tickMicros())));
         dispatcher.on(Write.class, (link, write) -> {
             if (link.node() == LinkProtocol.CLIENT) {
                 accept(link, write.batches());

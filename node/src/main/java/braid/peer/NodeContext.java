@@ -17,8 +17,7 @@ public record NodeContext(
         Leaders leaders,
         Beat beat,
         Counters counters) {
-    private static final int SMALL_CLUSTER_SHARDS = 48;
-    private static final long SMALL_CLUSTER_TICK_MICROS = 10_000;
+    private static final long SMALL_CLUSTER_TICK_MICROS = 5_000;
     private static final long LARGE_CLUSTER_TICK_MICROS = 20_000;
 
     public Loop loop() {
@@ -29,11 +28,15 @@ public record NodeContext(
         return config.id();
     }
 
-    /** Returns how long busy senders batch: longer in a larger cluster, where each tick costs more messages. */
+    /** Returns how long busy senders batch: longer with more shards or more clients, when a tick costs more messages. */
     public long tickMicros() {
         if (config.tuning().tickMicros() > 0) {
             return config.tuning().tickMicros();
         }
-        return catalog.shards() <= SMALL_CLUSTER_SHARDS ? SMALL_CLUSTER_TICK_MICROS : LARGE_CLUSTER_TICK_MICROS;
+        int shards = catalog.shards();
+        long bySize = shards <= 12
+                ? SMALL_CLUSTER_TICK_MICROS
+                : shards <= 48 ? LARGE_CLUSTER_TICK_MICROS / 2 : LARGE_CLUSTER_TICK_MICROS;
+        return Math.max(bySize, beat.tickMicros());
     }
 }
