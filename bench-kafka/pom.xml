@@ -26,6 +26,12 @@
             <scope>runtime</scope>
         </dependency>
         <dependency>
+            <groupId>braid</groupId>
+            <artifactId>braid-http</artifactId>
+            <version>${project.version}</version>
+            <scope>runtime</scope>
+        </dependency>
+        <dependency>
             <groupId>org.apache.kafka</groupId>
             <artifactId>kafka-clients</artifactId>
             <version>${kafka.version}</version>

@@ -97,7 +97,7 @@ class WritingTest {
         cluster.createTable("burst", 1);
         String value = "x".repeat(900_000);
         List<KafkaProducer<String, String>> producers = IntStream.range(0, 20)
-                .mapToObj(i -> cluster.producer("client.id", "one-broker", "request.timeout.ms", 100_000))
+                .mapToObj(i -> cluster.producer("client.id", "one-broker"))
                 .toList();
         List<Future<RecordMetadata>> sent = new ArrayList<>();
         for (int i = 0; i < 100; i++) {

@@ -51,6 +51,9 @@ public final class KafkaBench implements Callable<Integer> {
                     "Start Braid instead, and use the same Kafka clients for this part of the work, or read over HTTP.")
     DoorTarget.@Nullable Use door;
 
+    @Option(names = "--node-set", paramLabel = "NAME=VALUE", description = "A setting for every Braid node.")
+    Map<String, String> nodeSettings = new LinkedHashMap<>();
+
     @Option(names = "--node-java", paramLabel = "OPTION", description = "An option for every Braid node's JVM.")
     List<String> nodeOptions = new ArrayList<>();
 
@@ -91,7 +94,8 @@ public final class KafkaBench implements Callable<Integer> {
     private Report conduct(Workload workload, PrintStream progress) throws Exception {
         Tuning tuning = new Tuning(goal, fsync, workload.nodes(), overrides);
         if (door != null) {
-            var options = new LocalNodes.Options(Files.createTempDirectory(dir, "braid-"), port, Map.of(), nodeOptions);
+            var options =
+                    new LocalNodes.Options(Files.createTempDirectory(dir, "braid-"), port, nodeSettings, nodeOptions);
             try (LocalNodes nodes = new LocalNodes(workload, options);
                     DoorTarget target = new DoorTarget(workload, door, nodes, tuning)) {
                 return Run.conduct(workload, target, Crew.alone(), run.observer(progress));
