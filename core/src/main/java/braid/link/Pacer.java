@@ -4,7 +4,7 @@ import braid.host.Loop;
 import java.util.function.LongSupplier;
 
 /**
- * Decides when a batch goes. After a quiet tick it goes at once. Otherwise it goes at a fixed phase of the {@link Beat}'s
+ * Decides when a batch goes. After a quiet spell it goes at once, and so does a second one. Otherwise it goes at a fixed phase of the {@link Beat}'s
  * next tick, so that all senders wake their receivers together and a change passes every stage within one tick.
  */
 public final class Pacer {
@@ -14,6 +14,7 @@ public final class Pacer {
     private long tickMicros;
     private long phaseMicros;
     private long lastFlush = Long.MIN_VALUE / 2;
+    private long flushBeforeLast = Long.MIN_VALUE / 2;
     private boolean pending;
 
     public Pacer(Loop loop, LongSupplier beatMicros, Runnable flush) {
@@ -34,7 +35,8 @@ public final class Pacer {
             return;
         }
         pending = true;
-        if (tickMicros == 0 || loop.nowMicros() - lastFlush >= 2 * tickMicros) {
+        long now = loop.nowMicros();
+        if (tickMicros == 0 || now - lastFlush >= 2 * tickMicros || now - flushBeforeLast >= 8 * tickMicros) {
             loop.execute(this::run);
         } else {
             loop.schedule(tickMicros - Math.floorMod(beatMicros.getAsLong() - phaseMicros, tickMicros), this::run);
@@ -43,6 +45,7 @@ public final class Pacer {
 
     private void run() {
         pending = false;
+        flushBeforeLast = lastFlush;
         lastFlush = loop.nowMicros();
         flush.run();
     }
