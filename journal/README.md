@@ -21,6 +21,7 @@ the current ones are in [docs/](../README.md#documentation). Options that were b
 | [client](client.md) | How the client rides through faults |
 | [groups](groups.md) | One register for a group, and which reports release a hand-off |
 | [overload](overload.md) | Coming back after many readers fall behind together |
+| [idle](idle.md) | What an idle cluster costs, and how soon a lone change arrives |
 | [http](http.md) | An HTTP door with no state, and its safe retries |
 | [kafka-brokers](kafka-brokers.md) | Which nodes Kafka clients are sent to |
 | [kafka-reads](kafka-reads.md) | Serving 240 Kafka consumers, also when they are behind |
@@ -30,7 +31,7 @@ the current ones are in [docs/](../README.md#documentation). Options that were b
 | [security](security.md) | Where rights are enforced, and what TLS runs on |
 | [watching](watching.md) | What the live page and the metrics cost |
 | [processes](processes.md) | Timers, socket writes, and how nodes and commands start |
-| [jvm](jvm.md) | The nodes' compiler, collector and threads |
+| [jvm](jvm.md) | The nodes' compiler, collector, heap and threads |
 | [simulation](simulation.md) | The seeded simulation, and the bugs that it found |
 | [audit](audit.md) | The independent check of the promises, on real processes |
 | [checker](checker.md) | Checking every delivery of a benchmark without remembering the writes |

@@ -32,6 +32,40 @@ History reads are now paced for each node, and the heap grows only when it must.
 With all three, one full run of the stalled teams had a longest wait of 387 ms for the healthy team in its two measured
 minutes, and the largest node reached 1,025 MB.
 
-**Still open.** In that run's warm-up, while 236 stalled workers first filled their buffers, the healthy team waited
-1.3 s; in an earlier run on a busier machine, 8.6 s. Nothing gives a live reader's pages priority over those of a reader
-that is behind.
+## The convoy did not hold
+
+At three times Tidewell's rate on three nodes, sixty teams that a cold start had set back never came back. With the writes
+stopped they got 3 to 4 million deliveries a second in all, which is the pace of history with nothing shared. Three things
+broke the convoy. A trailing flow ran at the pace of its fastest member, so equal readers fell off it by jitter alone. Flows
+that waited for one behind held all 48 places, so the one behind could not start. And each trailing flow took memory from
+the live rings, which threw off more readers.
+
+| Option | Verdict |
+| --- | --- |
+| Spill pages that someone still needs to a scratch file | Not built. It needs no convoy, but writes beside the journal just when the node is overloaded, and does so for readers who have stalled for good. |
+| Wait for the slowest member for a fixed time | Not built. A reader with a small buffer is always about to take a page, and would hold the others for ever. |
+| Wait as long as the flow still gives more than reading alone would | Taken. Each page earns the time that it would have taken if every reader that is behind had its own share of the pace. |
+
+With that, the hindmost starts first and the others wait without a flow until it reaches them. Rings of live flows have their
+own budget. Measured on a busy machine: 54 teams that joined 15 to 20 s behind, at half Tidewell's rate, were all live 10.2 s
+after the first had joined, and the nodes merged each change 3.1 times, live reading included.
+
+Two mistakes of mine showed up on the way. A turn of 1 s was counted from a flow's opening, so under a slow pace flows
+replaced each other before any had a page; it now counts from the first page. And live readers were charged to the pace without
+waiting, which could starve all others; they are no longer charged.
+
+## Live readers first
+
+Under `faults/stalled-teams` the healthy team waited 1.3 to 2.7 s at the start, and when a late team joined, live teams had a
+p99 of 165 to 344 ms for a second. I blamed the nodes for both. They did have a flaw: a slice of history was paced only after
+it had been merged, and a live reader of large values queued behind readers that were far back. Slices now wait before they
+are merged, and a reader within 1.5 s of the end passes the queue.
+
+That cured neither figure. Most of both was the benchmark's own JVM, which holds all teams. Single runs on a busy machine:
+
+| | Before | After | The change to the benchmark |
+| --- | --- | --- | --- |
+| Stalled teams: the healthy team's longest wait at the start | 2,736 ms | 201 ms | A heap that is touched beforehand, and need not grow |
+| 24 nodes: live p99 in the second in which a late team joins | 165 ms | 70 ms | Compiled code is kept when the late team takes a new path |
+
+The nodes' heaps were also changed between the two runs of the first row; see [jvm](jvm.md).
