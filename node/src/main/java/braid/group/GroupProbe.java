@@ -10,15 +10,18 @@ import braid.shard.ShardProtocol.Counted;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The view that monitoring has of groups. Unlike a client's, it never waits for a shard to find a leader. */
 public final class GroupProbe {
     private final NodeContext context;
     private final LagMeter lagMeter;
 
-    public GroupProbe(NodeContext context, Function<Count, CompletableFuture<Counted>> counter) {
+    /** Makes the probe of one round, which takes over what still holds from the round before. */
+    public GroupProbe(
+            NodeContext context, Function<Count, CompletableFuture<Counted>> counter, @Nullable GroupProbe previous) {
         this.context = context;
-        this.lagMeter = new LagMeter(context, counter);
+        this.lagMeter = new LagMeter(context, counter, previous == null ? null : previous.lagMeter);
     }
 
     /** Returns the groups that a replica has heard of. */

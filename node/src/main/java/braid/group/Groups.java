@@ -32,13 +32,11 @@ import java.util.stream.IntStream;
 /** Takes clients' requests about groups, on any node, and passes each to its group's coordinator. */
 public final class Groups {
     private final NodeContext context;
-    private final LagMeter lagMeter;
     private final BiFunction<Link, ToGroup, String> owners;
 
     private Groups(NodeContext context, BiFunction<Link, ToGroup, String> owners) {
         this.owners = owners;
         this.context = context;
-        this.lagMeter = new LagMeter(context);
     }
 
     /** Starts; {@code owners} gives the caller of each request, as {@link Forward} has it. */
@@ -71,8 +69,8 @@ public final class Groups {
         context.dispatcher()
                 .serve(
                         type,
-                        (link, request) ->
-                                this.<GroupStatus, Q>forward(link, request).thenCompose(lagMeter::measure));
+                        (link, request) -> this.<GroupStatus, Q>forward(link, request)
+                                .thenCompose(new LagMeter(context)::measure));
     }
 
     @SuppressWarnings("unchecked") // A request's type says what answers it.

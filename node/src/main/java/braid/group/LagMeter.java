@@ -18,27 +18,39 @@ import braid.protocol.KafkaProtocol;
 import braid.shard.ShardProtocol.Count;
 import braid.shard.ShardProtocol.Counted;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Measures lag from the shards' sequence numbers. It asks no consumer, so the lag of one that has stopped keeps rising.
  * The age of the oldest unprocessed change is found by bisection, since a checkpoint may be far older than that change.
+ * A meter serves one request, or one round over all groups.
  */
 final class LagMeter {
     private static final long NOW = Long.MAX_VALUE;
     private static final long PRECISION = Stamps.ofMillis(500);
 
+    /** How far a group has come in one stream: to a cursor, or if it is of Kafka clients, to an offset. */
+    private record Place(
+            long feedIdentity, int stream, @Nullable Cursor cursor, long offset) {}
+
     private final NodeContext context;
     private final Function<Count, CompletableFuture<Counted>> counter;
+    private final Map<Place, CompletableFuture<Long>> oldestAfter = new HashMap<>();
+    private final Map<Place, CompletableFuture<Long>> oldestAfterBefore;
 
     LagMeter(NodeContext context) {
-        this(context, context.leaders()::call);
+        this(context, context.leaders()::call, null);
     }
 
-    LagMeter(NodeContext context, Function<Count, CompletableFuture<Counted>> counter) {
+    LagMeter(NodeContext context, Function<Count, CompletableFuture<Counted>> counter, @Nullable LagMeter previous) {
+        this.oldestAfterBefore = previous == null ? new HashMap<>() : previous.oldestAfter;
         this.context = context;
         this.counter = counter;
     }
@@ -53,7 +65,8 @@ final class LagMeter {
                 .requireFeed(stream.feed())
                 .thenCompose(feed -> {
                     Cursor cursor = stream.cursor();
-                    return cursor != null ? lagAfter(cursor, feed) : lagAfter(stream.offset(), feed, stream.stream());
+                    Place place = new Place(feed.identity(), stream.stream(), cursor, stream.offset());
+                    return cursor != null ? lagAfterCursor(place, cursor, feed) : lagAfterOffset(place, feed);
                 })
                 .exceptionallyCompose(error -> Futures.cause(error) instanceof BraidException why
                         ? CompletableFuture.completedFuture(new Lag(0, 0, why.getMessage()))
@@ -61,12 +74,12 @@ final class LagMeter {
                 .thenApply(stream::with);
     }
 
-    private CompletableFuture<Lag> lagAfter(Cursor cursor, Feed feed) {
+    private CompletableFuture<Lag> lagAfterCursor(Place place, Cursor cursor, Feed feed) {
         if (cursor.feedIdentity() != feed.identity()) {
             return Futures.refused(ErrorCode.NOT_FOUND, "The group's feed was dropped.");
         }
         Position done = cursor.position();
-        return lag(done.completeStamp(), through -> {
+        return lag(place, done.completeStamp(), through -> {
             List<CompletableFuture<Long>> parts = new ArrayList<>();
             for (int i = 0; i < feed.layouts().size(); i++) {
                 Layout layout = feed.layouts().get(i);
@@ -86,27 +99,35 @@ final class LagMeter {
     }
 
     /** A Kafka offset has the number of changes before it, in the feed's first layout. */
-    private CompletableFuture<Lag> lagAfter(long offset, Feed feed, int stream) {
-        if (offset < 0) {
+    private CompletableFuture<Lag> lagAfterOffset(Place place, Feed feed) {
+        if (place.offset < 0) {
             return Futures.refused(ErrorCode.NOT_FOUND, "The group has not committed an offset.");
         }
-        return lag(Stamps.NONE, through -> {
+        return lag(place, Stamps.NONE, through -> {
             List<CompletableFuture<Long>> parts = new ArrayList<>();
-            feed.partitionsOf(stream, feed.layouts().get(0))
+            feed.partitionsOf(place.stream, feed.layouts().get(0))
                     .forEach((shard, set) -> parts.add(count(shard, set, through)));
-            return sum(parts).thenApply(changes -> changes - offset % KafkaProtocol.ERA_OFFSETS);
+            return sum(parts).thenApply(changes -> changes - place.offset % KafkaProtocol.ERA_OFFSETS);
         });
     }
 
     /** Measures with a function that counts the unprocessed changes up to a stamp; it has none up to {@code clear}. */
-    private CompletableFuture<Lag> lag(long clear, LongFunction<CompletableFuture<Long>> unprocessed) {
+    private CompletableFuture<Lag> lag(Place place, long clear, LongFunction<CompletableFuture<Long>> unprocessed) {
         long now = Stamps.ofMillis(context.loop().wallMicros() / 1000);
         return unprocessed
                 .apply(NOW)
                 .thenCompose(changes -> changes <= 0
                         ? CompletableFuture.completedFuture(Lag.NONE)
-                        : lastClearStamp(clear, clear + PRECISION, now, unprocessed)
+                        : oldestAfter(place, () -> lastClearStamp(clear, clear + PRECISION, now, unprocessed))
                                 .thenApply(oldest -> new Lag(changes, Stamps.toMillis(Math.max(0, now - oldest)), "")));
+    }
+
+    /** The first change after a place stays the same, so it is sought once for as long as any group stands there. */
+    private CompletableFuture<Long> oldestAfter(Place place, Supplier<CompletableFuture<Long>> search) {
+        CompletableFuture<Long> known = oldestAfter.getOrDefault(place, oldestAfterBefore.get(place));
+        CompletableFuture<Long> oldest = known == null || known.isCompletedExceptionally() ? search.get() : known;
+        oldestAfter.put(place, oldest);
+        return oldest;
     }
 
     /** The first probe is just above {@code clear}, which settles it for a busy stream. */

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Measures every group once, as {@code group show} does. It takes a few at a time, so that no turn of a loop is long. */
 final class LagRound {
@@ -36,17 +37,17 @@ final class LagRound {
     private final List<GroupProgress> measured = new ArrayList<>();
     private final Map<StreamOf, Long> keptMillis = new HashMap<>();
 
-    private LagRound(NodeContext context, Sighting sighting, BatchedCounts counts) {
+    LagRound(NodeContext context, Sighting sighting, @Nullable LagRound previous) {
         this.context = context;
         this.sighting = sighting;
-        this.counts = counts;
-        this.probe = new GroupProbe(context, counts::count);
+        this.counts = new BatchedCounts(context, sighting, previous == null ? null : previous.counts);
+        this.probe = new GroupProbe(context, counts::count, previous == null ? null : previous.probe);
         this.names = sighting.groups();
     }
 
     /** Returns the groups by name. */
-    static CompletableFuture<List<GroupProgress>> run(NodeContext context, Sighting sighting, BatchedCounts counts) {
-        return new LagRound(context, sighting, counts).measureFrom(0);
+    CompletableFuture<List<GroupProgress>> run() {
+        return measureFrom(0);
     }
 
     private CompletableFuture<List<GroupProgress>> measureFrom(int first) {

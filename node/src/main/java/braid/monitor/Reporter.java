@@ -44,7 +44,7 @@ final class Reporter {
     private final Recent<Sighting> sighting;
     private final Recent<List<GroupProgress>> groups;
     private final Recent<Overview> overview;
-    private @Nullable BatchedCounts counts;
+    private @Nullable LagRound lastRound;
     private long streamsMeasured;
 
     /** The last status, unless the catalog has changed since. */
@@ -146,8 +146,8 @@ final class Reporter {
     private CompletableFuture<List<GroupProgress>> measureGroups() {
         return sighting.within(0)
                 .thenCompose(seen -> {
-                    counts = new BatchedCounts(context, seen, counts);
-                    return LagRound.run(context, seen, counts);
+                    lastRound = new LagRound(context, seen, lastRound);
+                    return lastRound.run();
                 })
                 .thenApply(measured -> {
                     streamsMeasured = measured.stream()

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import braid.client.BraidClient;
 import braid.client.GroupWorker;
 import braid.model.Table;
+import braid.monitor.ProbeProtocol.CountAll;
 import braid.monitor.ProbeProtocol.Look;
 import braid.protocol.GroupProtocol.GroupStatus;
 import braid.protocol.MonitorProtocol.Finding;
@@ -110,6 +111,25 @@ final class MonitorTest {
             assertThat(lag.millis()).isBetween(20_000L, 21_000L);
             assertThat(lag.expiresInMillis()).isEqualTo(Ward.RETENTION.toMillis() - lag.millis());
         }
+    }
+
+    @Test
+    void theOldestChangeOfAStoppedGroupIsSoughtOnlyOnce() {
+        ward.hire("search", "stuck", 0, 1, 2, 3);
+        ward.write(400);
+        ward.runFor(20);
+        ward.ask(new GetOverview());
+        ward.runFor(20);
+        List<Object> questions = new ArrayList<>();
+        ward.world.network().intercept((from, to, envelope, forward) -> {
+            if (envelope.message() instanceof CountAll all) {
+                questions.add(all);
+            }
+            forward.accept(envelope, 0);
+        });
+
+        assertThat(ward.ask(new GetOverview()).groups().get(0).millis()).isBetween(40_000L, 42_000L);
+        assertThat(questions).as("two steps to each other node").hasSizeBetween(2, 2 * 2);
     }
 
     @Test
