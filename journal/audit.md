@@ -19,6 +19,10 @@ A leader feeds its third voter about every 90 ms, so an acknowledged write is of
 tests that. Two faults kill a shard's leader and its first follower together, and bring one of them back empty, to tempt it
 into a majority with the third.
 
+To see whether that works, seed 102 ran on 12 nodes whose replicas were wrongly trusted from their start. The emptied leader
+lost acknowledged writes: three sequence numbers were given out twice, and writers got final errors. The same fault in a
+flood lost none of the flood's, nor did any other fault show in the record. That run was ended before its final reads.
+
 ## What it found
 
 | Seed | What clients saw | Cause |
@@ -36,8 +40,8 @@ the last rightly got `CURSOR_EXPIRED`. Each now has its own table.
 
 ## What is left
 
-The 1-second check fails on a saturated machine, mostly in a run's first ten seconds. The Kafka door loads its classes at
-its first connection, which cost a node 1.4 s of CPU, and the audit's Kafka client loads its own meanwhile. The first
-Kafka delivery came 2.9 s into a run that started alone, and 9 to 10 s into runs that started beside three others. The
-limit and the 5 s of health before it applies were not changed. A run spent 174 s of CPU in its first 12 s, so four at once
-want more than the 32 cores that there were.
+The 1-second check fails on a saturated machine, mostly in a run's first ten seconds. A run spent 174 s of CPU in its first
+12 s, so four at once wanted more than the 32 cores that there were. Part of that was the Kafka door, which loaded its
+classes at its first connection, and now does so before its node joins. The limit was not changed.
+
+Parsing the record on all cores did not shorten the check (29 s against 24 s, one run each on busy cores), so it uses one.
