@@ -37,5 +37,5 @@ the current ones are in [docs/](../README.md#documentation). Options that were b
 | [checker](checker.md) | Checking every delivery of a benchmark without remembering the writes |
 | [baseline](baseline.md) | The baseline that speed is compared against |
 | [kafka-tuning](kafka-tuning.md) | The settings tried for Kafka's side of the comparison |
-| [scaling](scaling.md) | What runs on separate machines showed |
+| [scaling](scaling.md) | What runs on separate machines showed; entrances and relays |
 | [merging](merging.md) | One common order against a vector cursor, relays against direct subscriptions, and adaptive batching |

@@ -1,4 +1,6 @@
-# From 48 machines to 228
+# From 48 nodes to 1,000
+
+## Version 0.1.0 on machines
 
 **Problem.** The target is 1,000 nodes, with a p99 of 100 ms and at most 1.5 times the CPU for each write of 48 nodes. The
 simulation counts messages and links, but computing takes no time in it, so only machines can show the cost.
@@ -40,4 +42,79 @@ is never read", which that load would explain, and the 1-second promise, with 8.
 through the library. The second ran alone and kept the first check, but broke the 1-second promise in 1,936 of 275,348 checks, all
 through HTTP. The record shows the HTTP reader 4.7 s behind as the cluster became healthy after the cut of all power, and under 1 s
 nine seconds later. It asks a random node for each page, so it keeps meeting a door that is still cold, on a single core. That
-cause is a guess, and it is not fixed.
+cause was a guess.
+
+## What changed after that
+
+**No machines.** Every request for machines after 0.1.0 was refused, also for as few as 16. So what follows rests on the
+simulation and on processes of one machine. Whether it meets the targets for wait and CPU is not known.
+
+### Writers times districts
+
+At 912 nodes each of 1,216 writers has 47 changes a tick, for 19 districts: two or three in a message.
+
+| Option | Writers' and gateways' messages a tick at 912, on paper | Against it |
+| --- | --- | --- |
+| A message to each district, as in 0.1.0 | 26,000 | Grows with the square of the cluster |
+| Four large districts | 9,400 | A gateway has links to 76 leaders, and both figures still grow |
+| A tick twice as long | 14,000 in the same time | Adds 10 ms to the mean wait, and still grows with the square |
+| **One entrance for each writer** | 3,200 | Every batch makes one more stop |
+
+The first and the last were simulated on one build, the first by switching entrances off and restoring the old number of gateways.
+
+| Simulated | 48 nodes | 240, without | 240, with | 912, without | 912, with |
+| --- | --- | --- | --- | --- | --- |
+| Messages a second for a node: mean | 753 | 2,087 | 807 | 3,814 | 955 |
+| The most | 4,786 | 5,161 | 3,862 | 10,523 | 5,054 |
+| Links to other nodes: mean | 10.6 | 18.2 | 10.9 | 18.5 | 12.2 |
+| The most | 41 | 55 | 49 | 70 | 76 |
+| Bytes for each write | 261 | 294 | 326 | 300 | 336 |
+
+So the 228 machines had nearly three times the messages of 48 for each node, which may be the CPU that was left unexplained above.
+Entrances stay. That they pay from three districts up is an estimate, not a measurement.
+
+### Links
+
+I expected entrances to lower the most links on a node, and at 912 they raised it. Two causes had nothing to do with them. The
+district's clock was read from a gateway, which gave that node about 15 more links; it now has a node of its own. And a node kept a
+stand-in for its parent in the catalog's tree for good, so one gateway had some 23 children instead of 8. The most fell from 76 to
+63, and then to 48.
+
+What still grows is one link for each district, at gateways and entrances, up to 24. Six gateways in a district would take nine links from
+each at 912 nodes, for about a fifth more messages. A third stop would keep links nearly flat, and handle every batch once more. CPU for
+each write is the tighter target, so neither was built.
+
+### Relays
+
+In 0.1.0 a reader went to a random leader of its streams. The leaders sent 60 MB/s each on average, and by chance some half as much
+again, while the followers idled. Random followers would not do: with 7.5 readers on average the fullest gets about 14, and each
+relay fetches most streams. So one node of each district deals readers out, and keeps readers of the same streams together.
+
+Eight to a relay gives Tidewell 29 relays. On one shared machine their extra messages took about 0.7 of 6.1 cores, so nodes with
+two cores or more seat sixteen. Neither number has been tried on separate machines.
+
+### Waiting twice for one silence
+
+| Simulated | Before | After |
+| --- | --- | --- |
+| A lane that was idle through a zone cut went back to its lost entrance after 5 s | 1.2 s | No wait over 0.1 s at that time |
+| A reader at a silent leader moved to a relay, which then tried that leader | 1.7 s | Under 1.3 s |
+| The zone cut itself | 1.8 s | 1.8 s |
+
+A zone cut takes two silences of 0.9 s at every size. So the 5.1 s on 228 machines came from something that the simulation
+lacks: load on one core, or that network's slow first packets.
+
+### The catalog
+
+The simulation hid one cost, since computing is free there. Timed alone on one busy core, placing the shards of 912 nodes took 2 to
+3 s, and a plan after one lost node 2.3 s. Both ran on the loop of a node that also leads shards, and 0.9 s of silence costs it every
+link. Searching less brought them to 0.5 and 0.2 s. A plan for 1,000 nodes with a zone lost still took 3 s, so plans now run on a worker.
+
+The founders used to form the first cell. The catalog could then never lose its majority without six shards losing theirs, and a
+writer's buffer fills behind any shard that is down. They are now in three cells.
+
+### Left as it is
+
+A feed keeps every layout until it is dropped: with 500 streams, about 1,300 moves fill the catalog. Dropping the old ones is not
+enough. A cursor from before a dropped hand-off would be read under the wrong layout, so each stream needs a recorded horizon that
+mergers check, and nodes of 0.1.0 would not check it.
