@@ -12,28 +12,29 @@ import braid.model.Feed;
 import braid.protocol.KafkaProtocol.FindOffset;
 import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.KafkaProtocol.Offset;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 
 /**
  * The record batches that all consumers of this door share. Memory stays bounded however many are slow: the leading
  * flows divide one budget, and those that trail are small, limited in number, and take turns.
  *
- * <p>Reading history costs far more than sending it. So once few flows are left the cache is <em>crowded</em>, and
+ * <p>Reading history costs far more than sending it. So once many flows trail, the cache is <em>crowded</em>, and
  * consumers that are behind travel together: see {@link Partition} and {@link Flow}.
  */
 final class Cache {
     /** Outside the heap. It is taken only as far as consumers lag. */
-    private static final long BYTES = 128 << 20;
+    private static final long BYTES = 192 << 20;
 
-    private static final long TRAILING_BYTES = 1 << 20;
+    private static final long TRAILING_BYTES = 2 << 20;
     private static final int MAX_TRAILING = 48;
-    private static final int CROWD = MAX_TRAILING * 3 / 4;
+    private static final int CROWD = MAX_TRAILING / 4;
     private static final long TURN_MICROS = 2_000_000;
     private static final long UNUSED_MICROS = 1_000_000;
     private static final int READER_BYTES = 512 << 10;
@@ -48,8 +49,8 @@ final class Cache {
     private final String nodeAddress;
     private final Map<Key, Partition> partitions = new LinkedHashMap<>();
     private final Set<Fetch> due = new LinkedHashSet<>();
+    private final Set<Partition> turnedAway = new HashSet<>();
     private int trailing;
-    private int turnedAway;
 
     Cache(Loop loop, BraidClient client, String nodeAddress) {
         this.loop = loop;
@@ -86,8 +87,10 @@ final class Cache {
         return trailing >= CROWD;
     }
 
-    boolean hasRoomToTrail() {
-        turnedAway += trailing < MAX_TRAILING ? 0 : 1;
+    boolean hasRoomToTrail(Partition partition) {
+        if (trailing >= MAX_TRAILING) {
+            turnedAway.add(partition);
+        }
         return trailing < MAX_TRAILING;
     }
 
@@ -125,22 +128,18 @@ final class Cache {
         });
     }
 
-    /** Makes room for those who were turned away: first from flows that are left, then from those that had a turn. */
+    /** Makes room for each partition that was turned away. Of the flows that have had a turn, convoys go last. */
     private void endTurns() {
         long now = loop.nowMicros();
-        closeTrailing(flow -> flow.usedAt() < now - UNUSED_MICROS);
-        closeTrailing(flow -> flow.servingSince() < now - TURN_MICROS);
-        turnedAway = 0;
-    }
-
-    private void closeTrailing(Predicate<Flow> which) {
-        for (Partition partition : partitions.values()) {
-            for (Flow flow : partition.trailing()) {
-                if (turnedAway > 0 && which.test(flow)) {
-                    turnedAway--;
-                    partition.close(flow);
-                }
-            }
-        }
+        partitions.values().stream()
+                .flatMap(partition -> partition.trailing().stream())
+                .filter(flow -> flow.usedAt() < now - UNUSED_MICROS || flow.servingSince() < now - TURN_MICROS)
+                .sorted(Comparator.comparingLong(
+                                (Flow flow) -> flow.usedAt() < now - UNUSED_MICROS ? 0 : flow.consumers())
+                        .thenComparingLong(Flow::servingSince))
+                .limit(turnedAway.size())
+                .toList()
+                .forEach(flow -> flow.partition.close(flow));
+        turnedAway.clear();
     }
 }

@@ -31,11 +31,12 @@ final class Flow {
 
     private static final long LIVE_MILLIS = 1_000;
     private static final int CHUNK_BYTES = 128 << 10;
-    private static final long MAX_HOLD_MICROS = 500_000;
+    private static final long MAX_HOLD_MICROS = 1_500_000;
     private static final long READ_AHEAD_BYTES = 2 << 20;
 
+    final Partition partition;
+
     private final Cache cache;
-    private final Partition partition;
 
     /** The position of the consumer for which it was opened. */
     private final long openedFor;
@@ -92,6 +93,10 @@ final class Flow {
     /** Returns the time up to which the flow is complete. */
     long completeMillis() {
         return completeMillis;
+    }
+
+    long consumers() {
+        return partition.consumersBetween(start, Math.max(end, wanted));
     }
 
     boolean hasFailed() {

@@ -108,7 +108,7 @@ final class Partition {
             best.read(position, into, maxBytes, firstAnyway);
         } else if (flows.isEmpty() || position == end) {
             open(position, position);
-        } else if (cache.hasRoomToTrail()) {
+        } else if (cache.hasRoomToTrail(this)) {
             open(cache.isCrowded() ? rearOfConvoy(position) : position, position);
         }
     }
@@ -120,6 +120,12 @@ final class Partition {
             rear = place.position >= start ? Math.min(rear, place.position) : rear;
         }
         return rear;
+    }
+
+    long consumersBetween(long first, long last) {
+        return places.values().stream()
+                .filter(place -> place.position >= first && place.position <= last)
+                .count();
     }
 
     /** Returns the flow that is furthest on, which live consumers share. */

@@ -64,7 +64,7 @@ public final class Timeline {
 
     /** Collects the delays of a few recent seconds with no lock and no garbage. One thread at a time uses it. */
     public final class Recorder {
-        private static final int SLOTS = 4;
+        private static final int SLOTS = 32; // A worker that is behind has each stream at another second.
 
         private final Histogram[] slots = new Histogram[SLOTS];
         private final int[] seconds = new int[SLOTS];
