@@ -42,5 +42,33 @@ average of 110 to 150 from other work. The generator used BoringSSL in both secu
 BoringSSL was cheaper in both rounds that finished, so nodes ship with it. The client library leaves it out, to stay
 small, and uses it if it is on the class path.
 
-Starved nodes fell much further behind with TLS than without. The cause was not found. A guess is that links close after
-0.9 s of silence, and each new one then costs a handshake.
+## Why a starved cluster falls further behind with TLS
+
+The first guess was a storm of handshakes: links close after 0.9 s of silence, and each new one costs a handshake. That
+was wrong. The same workload ran for 20 s with the nodes and the generator on two cores, under a profiler:
+
+| | p99 wait | Links of clients closed for silence | CPU in handshakes, nodes and generator |
+| --- | --- | --- | --- |
+| No TLS | 4.8 s | 0 | |
+| BoringSSL | 12.8 s | 6 | 4% and 3% |
+
+Both runs fall steadily behind. A backlog grows with the shortfall of CPU, not with its whole cost, so a cost that is a
+fifth higher can double it. With enough cores the two behave alike through faults. These are the longest waits of
+`workloads/faults/` with `--set nodes=12 --rate-scale 0.2`, one run each on 12 cores:
+
+| | `kill` | `pause` | `cut` |
+| --- | --- | --- | --- |
+| No TLS | 150 ms | 971 ms | 1,245 ms |
+| BoringSSL | 225 ms | 1,114 ms | 1,278 ms |
+
+## Where TLS spends its time
+
+On 12 nodes at a quarter of Tidewell's load, 16% of the nodes' samples were in TLS: 9% sending and 7% receiving. AES-GCM
+itself was 1.6%, the rest of BoringSSL about 5%, and the remainder Netty's engine, handler and buffers, with no single
+step above 1%. Driving the engine without Netty's handler could gain about 5% at most, and was not built.
+
+## A forbidden write
+
+A batch is refused whole, because its number must be used once. One forbidden change therefore failed the allowed ones
+beside it, and the manual warned of that. Splitting a batch at the gateway would need an outcome for each change. A writer
+looks each table up before its first write, so it now says there that it means to write, and is refused early.

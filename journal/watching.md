@@ -1,7 +1,7 @@
 # What watching may cost
 
-The page and the metrics should add under 2% to the servers' cores at Tidewell's load: about 0.17 cores on 48 nodes. All
-figures are the nodes' CPU time from `/proc`, on a shared 32-core machine with a load average of 60 to 150. "On" is one
+The page and the metrics should add under 2% to the servers' cores at Tidewell's load: about 0.13 cores on 48 nodes. The
+first figures are the nodes' CPU time from `/proc`, on a shared 32-core machine with a load average of 60 to 150. "On" is one
 page asking every second, and every node scraped every 15 s.
 
 ## Choices made by counting, not by measuring
@@ -22,7 +22,7 @@ page asking every second, and every node scraped every 15 s.
 | second | 12 idle nodes, with 60 stopped groups | 0.21 | 0.35, 0.35 |
 
 The first row says nothing: the JVMs were still warming up, and that drift is far larger than the effect sought. The
-second was a surprise, at about five times the allowance. Three suspects were removed together, so their shares are not
+second was a surprise, at about six times the allowance. Three suspects were removed together, so their shares are not
 known:
 
 - A stopped group's count was read from history in every round, though it never changes. It is now kept.
@@ -30,5 +30,39 @@ known:
 - All 48 nodes formatted every group's metrics, in code too rarely run to be compiled. Now three do.
 
 The third row has a quarter of the nodes, so it does not show what these changes gained. Of its 0.14 cores, 0.07 were
-the JIT compiler, 0.05 the nodes' loops and 0.01 the HTTP threads. The next suspect is the pings on the links that
-watching keeps open, four a second each.
+the JIT compiler, 0.05 the nodes' loops and 0.01 the HTTP threads.
+
+## What the profiler said
+
+Guessing had run out, so the nodes were sampled under load, and the samples in the monitoring code and the HTTP threads
+summed. That has far less noise than a difference of two totals, but it misses wake-ups, pings and compiling.
+
+| Version | Cluster | HTTP threads | Lags | The rest of the monitor |
+| --- | --- | --- | --- | --- |
+| second | 12 nodes at a quarter of the load | 0.032 | 0.035 with the rest | |
+| metrics without a link | 48 nodes at full load, shared machine | 0.023 | 0.027 | 0.050 |
+| only leaders asked each second, lags every 15 s | the same, idle machine | 0.013 | 0.024 | 0.025 |
+
+- Most of the HTTP threads' time was not scrapes. Each scraped node kept a client with a link to itself, and its timer and
+  pings cost 2.5 ms a second, which would be 0.12 cores on 48 nodes. Silent links would need a new protocol. So the door
+  now asks its node directly, and the node checks the token.
+- Most of the rest runs once a second, too rarely to be compiled soon. So it was made rarer: only the 16 leaders are asked
+  each second. A page that refreshes every 2 s would have saved as much, and was not as good a page.
+
+In the run of the last row, windows of 15 s (on, off, off, on) gave 6.37, 6.12, 6.17, 6.35; then 6.58, 6.56, 6.67, 6.67;
+then 6.58, 6.15, 5.93, 6.19. That is 0.19 cores more, with a standard error of 0.10. The allowance of 0.13 lies between
+the two methods, so it is not shown to be met.
+
+## Groups that are behind
+
+Both methods had only groups that kept up. On 48 idle nodes with 60 stopped groups that had never saved a checkpoint,
+watching cost far more. The bisection for a group's oldest change ran in every round, with probes that moved with the
+clock, so the cache of counts never hit. That change is the same for as long as the group stands still, so it is now kept.
+
+| Six cores that others also used, windows of 30 s | Off | On |
+| --- | --- | --- |
+| Sought in every round | 0.52, 0.54, 0.49 | 1.13, 1.06, 1.09 |
+| Kept | 0.51, 0.50, 0.47 | 0.74, 0.69, 0.62 |
+
+An idle node pays a whole wake-up for each ping, so these overstate the cost under load. The pings on the reporter's 47
+links are what to remove next.
