@@ -86,7 +86,7 @@ each write is the tighter target, so neither was built.
 
 ### Relays
 
-In 0.1.0 a reader went to a random leader of its streams. The leaders sent 60 MB/s each on average, and by chance some half as much
+In 0.1.0 a reader went to a random leader of its streams. The leaders sent 60 MB/s each on average, and on paper the unluckiest half as much
 again, while the followers idled. Random followers would not do: with 7.5 readers on average the fullest gets about 14, and each
 relay fetches most streams. So one node of each district deals readers out, and keeps readers of the same streams together.
 
