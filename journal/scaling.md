@@ -46,7 +46,7 @@ cause was a guess.
 
 ## What changed after that
 
-**No machines.** Every request for machines after 0.1.0 was refused, also for as few as 16. So what follows rests on the
+**No machines.** Every request for machines after 0.1.0 was refused, also for as few as 13. So what follows rests on the
 simulation and on processes of one machine. Whether it meets the targets for wait and CPU is not known.
 
 ### Writers times districts
@@ -72,6 +72,18 @@ The first and the last were simulated on one build, the first by switching entra
 
 So the 228 machines had nearly three times the messages of 48 for each node, which may be the CPU that was left unexplained above.
 Entrances stay. That they pay from three districts up is an estimate, not a measurement.
+
+The extra stop has a price, which real processes show. These are 48 nodes with 288 shards, so three districts, at 150,000 writes a
+second. They shared 12 cores of a busy machine with their generator, and nearly filled them. With only 64 writers, a third of what three
+real districts have, there are few messages for entrances to save.
+
+| Two runs each, of 15 s | Server cores | Wait p50 | Wait p99 |
+| --- | --- | --- | --- |
+| Without entrances | 9.8, 9.9 | 81, 58 ms | 209, 149 ms |
+| With them | 10.2, 10.3 | 95, 76 ms | 221, 156 ms |
+
+One 32-core machine could not hold 144 nodes at their full rate while other work ran on it: twice the waits reached many seconds. Every
+delivery was right. In a rolling upgrade from 0.1.0, with 12 nodes, three districts and 2,000 writes a second, the longest wait was 240 ms.
 
 ### Links
 
