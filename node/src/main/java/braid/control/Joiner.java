@@ -106,7 +106,9 @@ final class Joiner {
     }
 
     private void attempt() {
-        CompletableFuture<?> attempt = catalog.cluster() == 0 || attempts > 0 ? introduce() : completedFuture(null);
+        CompletableFuture<?> attempt = catalog.cluster() == 0 || attempts > 0
+                ? introduce(Math.floorMod(card.node() + attempts + 1, founders))
+                : completedFuture(null);
         attempts++;
         Futures.whenDone(context.loop(), attempt.thenCompose(met -> join()), done -> onRecorded(), refusal -> {
             if (refusal.code() == ErrorCode.CONFLICT) {
@@ -136,6 +138,12 @@ final class Joiner {
         if (catalog.cluster() == 0) {
             return CompletableFuture.failedFuture(Editor.noLeader(catalog));
         }
+        if (card.node() < founders && catalog.member(card.node()) == null) {
+            // The leader may need this founder and another to commit, and only a greeting tells them of each other.
+            for (int founder = 0; founder < founders; founder++) {
+                var unused = introduce(founder);
+            }
+        }
         Supplier<CompletableFuture<Void>> apply = () ->
                 context.leaders().callOnce(new Join(card, catalog.version())).thenAccept(spreader::absorb);
         return isRecorded()
@@ -143,9 +151,8 @@ final class Joiner {
                 : apply.get();
     }
 
-    /** Greets the next founder. Fails only for good. */
-    private CompletableFuture<?> introduce() {
-        int founder = Math.floorMod(card.node() + attempts + 1, founders);
+    /** Greets a founder. Fails only for good. */
+    private CompletableFuture<?> introduce(int founder) {
         return context.peers()
                 .call(CatalogCopy.FIRST_SEED + founder, new Introduce(card, catalog.version()))
                 .thenAccept(reply -> onIntroduced(founder, reply))
