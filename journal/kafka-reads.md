@@ -34,7 +34,8 @@ history to send their doors 4 GB of pages.
 The generator's collector took 3 to 6 s of each run in the first column, so its differences say little. The fix was again in
 the generator: each batch of a consumer that was behind flushed a histogram under one lock, and 74 of 240 threads were seen
 waiting there. So the second column does not separate the two sizes of cache. While the crowd caught up, a few consumers
-waited up to 26 s, although the median was down to 1 s.
+waited up to 26 s, although the median was down to 1 s. From a cold start on 48 nodes, the last row's consumers were live
+after 7 to 12 s in three runs of three, on the busy machine.
 
 ## The cost of a fetch
 
