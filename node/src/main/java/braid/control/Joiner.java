@@ -209,7 +209,7 @@ final class Joiner {
         String known = catalog.addressOf(node);
         boolean holdsCatalog = catalog.cluster() == 0
                 ? node < founders
-                : catalog.replicasOf(Catalog.SHARD).contains(node);
+                : catalog.replicasOf(Catalog.SHARD).contains(node) || isInCatalogsLog(node);
         if (holdsCatalog
                 && (known == null
                         || known.equals(other.address())
@@ -221,5 +221,11 @@ final class Joiner {
                 earlier.cancel();
             }
         }
+    }
+
+    /** After a power cut, the log can name a member that the saved copy has not heard of. */
+    private boolean isInCatalogsLog(int node) {
+        var own = shards.replicas().status(Catalog.SHARD);
+        return own != null && own.members().all().contains(node);
     }
 }
