@@ -33,6 +33,16 @@ flood lost none of the flood's, nor did any other fault show in the record. That
 The cause of the first is inferred from the error and the code, since the record does not hold batches. Each has a test
 that fails without its fix.
 
+## What it cannot find
+
+The audit passed on code in which the simulation then found two faults, each once in 20,000 runs. Both need a power cut at
+one moment, and in both the catalog's voters did not know each other's addresses.
+
+| What happened | Cause |
+| --- | --- |
+| A new cluster took 10 to 20 s to form. | Two founders restarted before they were recorded. Each greeted one founder at most, and then waited for an admission that needed both. |
+| The catalog stayed without a leader. | A new node became a voter, and then all lost power. The others did not believe its greeting, since only their logs named it. |
+
 ## What was wrong with the audit
 
 Its expiry probes shared one fresh change under a retention of 10 s. On a busy machine they took 13 to 15 s together, so
