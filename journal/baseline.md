@@ -32,3 +32,16 @@ seconds had a p99 near 40 ms.
 
 There is no difference beyond the ranges. The work on speed came before the baseline, since the first whole cluster could
 not hold Tidewell's rate at all: on three nodes of a busy machine it fell from 50,000 to 25,000 writes a second.
+
+## Against `97f0480`
+
+`tidewell` with `--set warmup_s=25 --set measure_s=15`, alternately, three runs each. Each commit ran its own benchmark tool.
+
+| | Baseline | `97f0480` |
+| --- | --- | --- |
+| Wait p99, ms | 38.1 (37.9 to 44.8) | 37.1 (36.1 to 37.1) |
+| Wait p99.9, ms | 58.9 (47.1 to 62.2) | 42.0 (39.9 to 42.0) |
+| Server cores | 6.9 (6.8 to 7.7) | 6.0 (5.8 to 6.2) |
+| Client cores | 3.8 (3.7 to 4.0) | 3.8 (3.6 to 3.8) |
+
+The servers use 13% less. The wait is the tick's, and has hardly moved.

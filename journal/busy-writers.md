@@ -24,6 +24,10 @@ With it the write path took 550,000 to 600,000 a second at once, and the readers
 | "Slow" at 120 ms | 750,000 held, p99 561 ms. |
 | Sockets that the node dialled on a thread of their own, at 900,000 | Not held; about 750,000 as before, on a machine with no idle core. Left out, as it adds a hop to every commit. |
 
+That one run flattered it. With default settings on an idle machine, 750,000 failed three times of three (p99 3.4 to 6.8 s),
+660,000 held twice, and 600,000 all three times. The run above had a tick of 10 ms, a larger heap and only 15 s at the top; I
+did not find out which of these mattered.
+
 **Wrong guess.** I took 40 ms for a generous sign of a queue. But a busy loop's turn takes 10 ms or more and a write needs
 seven of them, so every window shrank to its least, and the lanes of the hottest shards starved with CPU to spare.
 

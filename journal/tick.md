@@ -16,7 +16,7 @@ Single runs on a quiet machine, commit `e3eb2f7`, 12 s measured:
 | Option | Verdict |
 | --- | --- |
 | 5 ms for every small cluster | As it was. It loses on cores, and 500 writers overran it. |
-| 10 ms | The default for an hour. It is the knee of the curve, but only 1.7 times better than Kafka in cores. |
+| 10 ms | The knee of the curve, but less than twice as good as Kafka in cores. |
 | 20 ms everywhere | Twice as good in both, but a cluster with ten clients would wait 15 ms more to save nothing. |
 | Pace only the readers | Not built. It adds the same wait, and saves only the readers' share. |
 | The tick follows the number of clients | Taken. 5 ms up to 20 clients a node, 10 ms up to 40, then 20 ms. |
@@ -37,7 +37,7 @@ and spends 2.7 ms on 190 changes, with cold caches, in code from the quick compi
 | [The third copy in bulk](spare-follower.md), cheaper batches, and copying a page only when its socket is written | 6.0 to 6.5, from 6.5 to 6.7 |
 | Both compilers | 7.8 against 9.5 on a noisy host, but waits of 5 s in the first 20 s |
 | The serial collector | No gain |
-| A longer tick | Lower, for as much more wait; [the curve](../docs/performance.md) has the figures |
+| A tick of 40 ms | 4.2 against 6.0, which is under half of Kafka's, with a p99 of 61 ms against 37 |
 | Napping between the messages of one tick | Not built. By a count of wake-ups it would save about 4%. |
 
 The default stays at 20 ms there: the wait counts first.
