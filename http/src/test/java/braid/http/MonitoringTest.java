@@ -77,11 +77,14 @@ final class MonitoringTest extends DoorFixture {
                     .ok();
             holdAtTheHandOff(worker);
 
+            // An overview is reused for most of a second, and a quick browser would get the one from before these
+            // writes.
+            while (!curl.get("/v1/overview").body().matches("(?s).*\"busy_partitions\": ?1\\b.*")) {
+                writeToOneKey();
+            }
             CompletableFuture<String> page = CompletableFuture.supplyAsync(() -> render(picture));
             while (!page.isDone()) {
-                curl.post(changes, "{\"key\":\"hot\",\"value\":\"v\"}\n".repeat(500))
-                        .ok();
-                Thread.sleep(20);
+                writeToOneKey();
             }
 
             assertThat(page.get())
@@ -93,6 +96,11 @@ final class MonitoringTest extends DoorFixture {
         int[] pixels = image.getRGB(0, 0, image.getWidth(), image.getHeight(), null, 0, image.getWidth());
         assertThat(pixelsOf(HOTTEST, pixels)).as("one cell of 24 by 24").isBetween(24L * 24, 24L * 24 + 50);
         assertThat(pixelsOf(IDLE, pixels)).isGreaterThanOrEqualTo(99L * 24 * 24);
+    }
+
+    private void writeToOneKey() throws InterruptedException {
+        curl.post(changes, "{\"key\":\"hot\",\"value\":\"v\"}\n".repeat(500)).ok();
+        Thread.sleep(20);
     }
 
     private GroupWorker join(BraidClient client, String group, String name) {
