@@ -4,7 +4,7 @@
     <parent>
         <groupId>braid</groupId>
         <artifactId>braid-parent</artifactId>
-        <version>0.2.0</version>
+        <version>0.3.0</version>
     </parent>
     <artifactId>braid-bench-kafka</artifactId>
     <description>Runs the same workloads against Apache Kafka, for comparison. Not part of a release.</description>

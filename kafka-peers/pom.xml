@@ -4,7 +4,7 @@
     <parent>
         <groupId>braid</groupId>
         <artifactId>braid-parent</artifactId>
-        <version>0.2.0</version>
+        <version>0.3.0</version>
     </parent>
     <artifactId>braid-kafka-peers</artifactId>
     <description>Tests of the Kafka door with Debezium, Flink and Kafka's own tools. A large download, so it is built only with -Ppeers.</description>
