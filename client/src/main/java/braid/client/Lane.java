@@ -28,6 +28,8 @@ final class Lane {
     private static final long MIN_PAUSE_MICROS = 10_000;
     /** Well within the time for which a shard remembers a silent lane. */
     private static final long IDLE_MICROS = 300_000_000;
+    /** The shard keeps the outcome of every batch in flight. */
+    private static final int MAX_BATCHES = 16;
 
     private static final class InFlight {
         final Batch batch;
@@ -105,8 +107,8 @@ final class Lane {
     }
 
     /** Opens the lane before it is needed, if it is not open or soon will not be. A failure costs only that head start. */
-    void openAhead(long nextChanceMicros) {
-        if (isIdle() && (opened == null || loop.nowMicros() - savedAt + nextChanceMicros > IDLE_MICROS)) {
+    void openAhead() {
+        if (isIdle() && (opened == null || loop.nowMicros() - savedAt > IDLE_MICROS / 2)) {
             long before = id;
             Futures.whenDone(
                     loop,
@@ -258,13 +260,17 @@ final class Lane {
         onProgress();
     }
 
+    /**
+     * A batch costs the shard more than the few changes in it, so only about three that are not full go in a round trip:
+     * a shard that is behind gets less work for the same writes.
+     */
     private boolean isBatchDue(long now) {
-        return !waiting.isEmpty()
-                && SendWindow.takesBatch(inFlight.size())
-                && (inFlight.isEmpty()
-                        || bytesWaiting >= window.batchBytes()
-                        || SendWindow.isSmallBatchDue(
-                                inFlight.size(), now - inFlight.getFirst().sentAt, now - inFlight.getLast().sentAt));
+        if (waiting.isEmpty() || inFlight.size() >= MAX_BATCHES) {
+            return false;
+        }
+        return inFlight.size() < 2
+                || bytesWaiting >= window.batchBytes()
+                || 3 * (now - inFlight.getLast().sentAt) >= now - inFlight.getFirst().sentAt;
     }
 
     private InFlight nextBatch(long since) {

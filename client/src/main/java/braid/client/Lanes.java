@@ -1,7 +1,6 @@
 package braid.client;
 
 import braid.link.Link;
-import braid.link.Pacer;
 import braid.model.BraidException;
 import braid.model.Limits;
 import braid.protocol.WriteProtocol.Ack;
@@ -23,13 +22,13 @@ import org.jspecify.annotations.Nullable;
 /** A writer's lanes, whose batches travel together: one message to each gateway a tick. Owned by the loop. */
 final class Lanes {
     private static final long WATCH_MICROS = 100_000;
-    private static final long OPEN_AHEAD_EVERY_MICROS = 150_000_000;
+    private static final long OPEN_AHEAD_AFTER_MICROS = 100_000;
     private static final int MOST_OPENED_AHEAD = 128;
     private static final int MESSAGE_BYTES = Limits.FRAME_BYTES / 4;
 
     private final Nodes nodes;
     private final Outcomes outcomes;
-    private final Pacer pacer;
+    private final Runnable wantsToSend;
     private final TreeMap<Integer, List<String>> gatewaysFromShard = new TreeMap<>();
     private final List<@Nullable Lane> byShard = new ArrayList<>();
     private final List<Lane> all = new ArrayList<>();
@@ -39,16 +38,15 @@ final class Lanes {
 
     private boolean watching;
     private boolean closed;
-    private long openAheadAt = Long.MIN_VALUE;
     private int dice;
 
-    Lanes(Nodes nodes, Outcomes outcomes, Pacer pacer) {
+    Lanes(Nodes nodes, Outcomes outcomes, Runnable wantsToSend) {
         this.nodes = nodes;
         this.outcomes = outcomes;
-        this.pacer = pacer;
+        this.wantsToSend = wantsToSend;
         nodes.dispatcher.on(Written.class, this::onWritten);
         nodes.dispatcher.on(Resend.class, this::onResend);
-        nodes.onWritable(pacer::request);
+        nodes.onWritable(wantsToSend);
         nodes.onLost((link, why) -> all.forEach(lane -> lane.onLost(link, why)));
     }
 
@@ -71,7 +69,6 @@ final class Lanes {
                 lane.route.prefer(gatewaysOf(shard));
             }
         }
-        pacer.setTick(routes.tickMicros(), 0);
     }
 
     void add(PendingWrite write) {
@@ -84,16 +81,14 @@ final class Lanes {
     }
 
     /**
-     * Opens a lane to each shard, a little later, and again now and then. A writer with few writes would otherwise
-     * spend a round trip on nearly every one. One that ends after its first write never gets this far.
+     * Opens a lane to each shard, a little later. A writer with few writes would otherwise spend a round trip on nearly
+     * every one. One that ends after its first write never gets this far.
      */
     void openAhead(int shards) {
-        long now = nodes.loop.nowMicros();
-        if (now >= openAheadAt && shards <= MOST_OPENED_AHEAD) {
-            openAheadAt = now + OPEN_AHEAD_EVERY_MICROS;
-            nodes.loop.schedule(WATCH_MICROS, () -> {
+        if (shards <= MOST_OPENED_AHEAD) {
+            nodes.loop.schedule(OPEN_AHEAD_AFTER_MICROS, () -> {
                 for (int shard = 0; shard < shards && !closed; shard++) {
-                    laneTo(shard).openAhead(OPEN_AHEAD_EVERY_MICROS);
+                    laneTo(shard).openAhead();
                 }
             });
         }
@@ -161,7 +156,7 @@ final class Lanes {
     private Lane laneTo(int shard) {
         Lane lane = find(shard);
         if (lane == null) {
-            lane = new Lane(shard, nodes.loop, Route.preferring(nodes, gatewaysOf(shard)), outcomes, pacer::request);
+            lane = new Lane(shard, nodes.loop, Route.preferring(nodes, gatewaysOf(shard)), outcomes, wantsToSend);
             byShard.addAll(Collections.nCopies(Math.max(0, shard + 1 - byShard.size()), null));
             byShard.set(shard, lane);
             all.add(lane);

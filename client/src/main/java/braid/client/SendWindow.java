@@ -10,9 +10,6 @@ final class SendWindow {
     private static final int MIN_BYTES = 16 << 10;
     private static final int MAX_BYTES = 4 << 20;
 
-    /** The shard keeps the outcome of every batch in flight. */
-    private static final int MAX_BATCHES = 16;
-
     /** An answer is slow if it takes this much longer than twice the quickest. */
     private static final long SLACK_MICROS = 120_000;
 
@@ -29,18 +26,6 @@ final class SendWindow {
     /** Returns the size up to which a batch may be filled. It takes one change of any size. */
     int batchBytes() {
         return Math.min(Limits.BATCH_BYTES, bytes / 2);
-    }
-
-    /**
-     * Returns whether a batch that is not full should go. A batch costs the shard more than the few changes in it, so
-     * about three go in a round trip: a shard that is behind gets less work for the same writes.
-     */
-    static boolean isSmallBatchDue(int inFlight, long sinceOldest, long sinceNewest) {
-        return inFlight < 2 || 3 * sinceNewest >= sinceOldest;
-    }
-
-    static boolean takesBatch(int inFlight) {
-        return inFlight < MAX_BATCHES;
     }
 
     /** Doubles or halves the window in a round trip. It grows only if more was waiting than it let through. */

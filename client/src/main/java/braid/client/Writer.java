@@ -44,6 +44,7 @@ public final class Writer {
     private final Lanes lanes;
     private final Map<String, List<PendingWrite>> awaitingTable = new LinkedHashMap<>();
     private int shards;
+    private long routesTickMicros;
     private long routesDue = Long.MAX_VALUE;
 
     Writer(LoopGate gate, Nodes nodes, long bufferBytes, boolean waitsWhenFull) {
@@ -54,7 +55,7 @@ public final class Writer {
         this.outcomes = new Outcomes(buffer);
         this.beat = new Beat(nodes.loop, () -> nodes.callOnce(new ReadBeat()));
         this.pacer = new Pacer(nodes.loop, beat::micros, this::onTick);
-        this.lanes = new Lanes(nodes, outcomes, pacer);
+        this.lanes = new Lanes(nodes, outcomes, pacer::request);
     }
 
     public CompletableFuture<Saved> put(String table, String key, String value) {
@@ -110,25 +111,25 @@ public final class Writer {
     }
 
     private void onTick() {
-        if (beat.tickMicros() > 0) {
-            pacer.setTick(beat.tickMicros(), 0);
-        }
+        // The beat is not read until the pacer has a tick to wait for, so the first one comes with the routes.
+        pacer.setTick(beat.tickMicros() > 0 ? beat.tickMicros() : routesTickMicros, 0);
         boolean busy = WriteBuffer.isBusy(takeNewWrites());
         lanes.send();
-        if (shards > 0) {
-            lanes.openAhead(shards);
-        }
         if (busy) {
             pacer.request();
         }
-        if (busy && nodes.loop.nowMicros() > routesDue) {
-            routesDue = Long.MAX_VALUE;
-            Futures.whenDone(
-                    nodes.loop,
-                    fetchRoutes(),
-                    done -> {},
-                    refusal -> routesDue = nodes.loop.nowMicros() + ROUTES_MICROS);
+        if (nodes.loop.nowMicros() > routesDue) {
+            refreshRoutes();
         }
+    }
+
+    private void refreshRoutes() {
+        routesDue = Long.MAX_VALUE;
+        Futures.whenDone(
+                nodes.loop,
+                fetchRoutes(),
+                done -> lanes.openAhead(shards),
+                refusal -> routesDue = nodes.loop.nowMicros() + ROUTES_MICROS);
     }
 
     private List<PendingWrite> takeNewWrites() {
@@ -166,6 +167,7 @@ public final class Writer {
                 table -> {
                     tables.put(name, table);
                     shards = table.shards();
+                    lanes.openAhead(shards);
                     takeBacklog(name).forEach(this::route);
                     pacer.request();
                 },
@@ -179,6 +181,7 @@ public final class Writer {
     private CompletableFuture<Void> fetchRoutes() {
         return nodes.call(new GetRoutes()).thenAccept(routes -> {
             lanes.follow(routes);
+            routesTickMicros = routes.tickMicros();
             routesDue = nodes.loop.nowMicros() + ROUTES_MICROS;
         });
     }

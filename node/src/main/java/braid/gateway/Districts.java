@@ -11,6 +11,7 @@ import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.peer.Leaders;
 import braid.peer.NodeContext;
+import braid.peer.Tempo;
 import braid.protocol.WriteProtocol.District;
 import braid.protocol.WriteProtocol.Pass;
 import braid.protocol.WriteProtocol.Routes;
@@ -92,7 +93,7 @@ public final class Districts {
             } else if (district == 0) {
                 return CompletableFuture.completedFuture(new Time(
                         context.loop().wallMicros(),
-                        tempo.tickMicros(context.peers().clients())));
+                        tempo.forClients(context.peers().clients())));
             }
         }
     }

@@ -17,9 +17,6 @@ public record NodeContext(
         Leaders leaders,
         Beat beat,
         Counters counters) {
-    private static final long SMALL_CLUSTER_TICK_MICROS = 5_000;
-    private static final long LARGE_CLUSTER_TICK_MICROS = 20_000;
-
     public Loop loop() {
         return host.loop();
     }
@@ -28,15 +25,8 @@ public record NodeContext(
         return config.id();
     }
 
-    /** Returns how long busy senders batch: longer with more shards or more clients, when a tick costs more messages. */
+    /** Returns how long busy senders batch. */
     public long tickMicros() {
-        if (config.tuning().tickMicros() > 0) {
-            return config.tuning().tickMicros();
-        }
-        int shards = catalog.shards();
-        long bySize = shards <= 12
-                ? SMALL_CLUSTER_TICK_MICROS
-                : shards <= 48 ? LARGE_CLUSTER_TICK_MICROS / 2 : LARGE_CLUSTER_TICK_MICROS;
-        return Math.max(bySize, beat.tickMicros());
+        return Tempo.tickMicros(config.tuning(), catalog.shards(), beat.tickMicros());
     }
 }

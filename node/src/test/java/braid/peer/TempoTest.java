@@ -1,0 +1,30 @@
+package braid.peer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.config.NodeConfig.Tuning;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class TempoTest {
+    private final Tempo tempo = new Tempo();
+
+    @Test
+    void theTickDoublesWithTheClientsUpToALimit() {
+        assertThat(IntStream.of(0, 20, 21, 40, 41, 5000).mapToLong(tempo::forClients))
+                .containsExactly(5_000L, 5_000L, 10_000L, 10_000L, 20_000L, 20_000L);
+    }
+
+    @Test
+    void manyShardsLengthenTheTickThatTheBeatAsksFor() {
+        assertThat(IntStream.of(12, 13, 48, 49).mapToLong(shards -> Tempo.tickMicros(Tuning.DEFAULT, shards, 0)))
+                .containsExactly(5_000L, 10_000L, 10_000L, 20_000L);
+        assertThat(Tempo.tickMicros(Tuning.DEFAULT, 12, 20_000)).isEqualTo(20_000);
+    }
+
+    @Test
+    void aClientThatComesAndGoesDoesNotChangeItBackAndForth() {
+        assertThat(IntStream.of(41, 40, 41, 30, 26, 3).mapToLong(tempo::forClients))
+                .containsExactly(20_000L, 20_000L, 20_000L, 20_000L, 10_000L, 5_000L);
+    }
+}
