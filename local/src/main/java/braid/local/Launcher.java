@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import braid.server.Server;
 import com.sun.management.OperatingSystemMXBean;
-import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.management.ManagementFactory;
@@ -12,11 +11,9 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.stream.Collectors;
 
-/** The command line of a node: this process's JVM and class path, with the options in the cluster's folder. */
+/** The command line of a node: this process's JVM, with the options in the cluster's folder. */
 record Launcher(Path options, boolean detached) {
     static final String OPTIONS_FILE = "node.options";
 
@@ -56,28 +53,22 @@ record Launcher(Path options, boolean detached) {
         }
     }
 
-    List<String> command(String firstOption, Path config) {
+    List<String> command(String firstOption, String classPath, Path config) {
         List<String> command = new ArrayList<>();
         if (detached && Files.isExecutable(SETSID)) {
             command.add(SETSID.toString());
         }
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.add(firstOption);
-        Path classData = Path.of(classPath() + ".jsa");
+        Path classData = Path.of(classPath + ".jsa");
         if (Files.exists(classData)) {
             command.add("-XX:SharedArchiveFile=" + classData);
         }
-        command.addAll(List.of("@" + options, "-cp", classPath()));
+        command.addAll(List.of("@" + options, "-cp", classPath));
         command.addAll(List.of(Server.class.getName(), config.toString()));
         if (!detached) {
             command.add(Server.UNTIL_INPUT_ENDS);
         }
         return command;
-    }
-
-    private static String classPath() {
-        return Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
-                .map(entry -> Path.of(entry).toAbsolutePath().toString())
-                .collect(Collectors.joining(File.pathSeparator));
     }
 }

@@ -345,7 +345,7 @@ public final class LocalCluster implements AutoCloseable {
         if (ending) {
             throw new BraidException(ErrorCode.CLOSED, "The cluster has been stopped.");
         }
-        node.launch(launcher);
+        node.launch(launcher, plan.programs().apply(nodes.indexOf(node)));
     }
 
     private synchronized void killAll() {

@@ -13,7 +13,6 @@ import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -100,11 +99,11 @@ final class LocalNode {
     }
 
     /** Starts the process, without waiting for it. */
-    synchronized void launch(Launcher launcher) throws IOException {
+    synchronized void launch(Launcher launcher, Program program) throws IOException {
         logStart = Files.exists(log) ? Files.size(log) : 0;
-        List<String> command = launcher.command(marker(), config);
-        Process started = new ProcessBuilder(command)
-                .directory(folder.toFile())
+        ProcessBuilder builder = new ProcessBuilder(launcher.command(marker(), program.classPath(), config));
+        builder.environment().putAll(program.environment());
+        Process started = builder.directory(folder.toFile())
                 .redirectErrorStream(true)
                 .redirectOutput(Redirect.appendTo(log.toFile()))
                 .start();
