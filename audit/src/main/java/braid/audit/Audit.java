@@ -23,8 +23,15 @@ import picocli.CommandLine.Option;
         showDefaultValues = true)
 public final class Audit implements Callable<Integer> {
     /** Only the audit's own settings and faults are sure to put these to the test. */
-    private static final Set<Promise> NEED_OWN_CLUSTER =
-            Set.of(Promise.EXPIRY, Promise.RETRY_HINT, Promise.FLOOD, Promise.RECOVERY, Promise.ACCESS);
+    private static final Set<Promise> NEED_OWN_CLUSTER = Set.of(
+            Promise.TAKEOVER,
+            Promise.RETRY_HINT,
+            Promise.EXPIRY,
+            Promise.RECOVERY,
+            Promise.ACCESS,
+            Promise.BAD_CURSOR,
+            Promise.LIMITS,
+            Promise.UPGRADE);
 
     @Option(names = "--seed", description = "Picks the faults, the moves and the writes.")
     long seed = 1;
@@ -38,6 +45,13 @@ public final class Audit implements Callable<Integer> {
 
     @Option(names = "--secure", description = "Give the local cluster TLS and tokens.")
     boolean secure;
+
+    @Option(names = "--upgrade-from", description = "Start its nodes on this braid.jar, and upgrade them under load.")
+    @Nullable
+    Path oldRelease;
+
+    @Option(names = "--load", description = "The writes a second that go on beside the recorded ones.")
+    int load = 10_000;
 
     @Option(names = "--server", description = "Use this running cluster, HOST:PORT,..., and cause no faults.")
     @Nullable
@@ -67,15 +81,20 @@ public final class Audit implements Callable<Integer> {
         if (earlier != null) {
             return judge(earlier, NEED_OWN_CLUSTER) ? 0 : 1;
         }
+        if (load < 1 || (oldRelease != null && !Files.isRegularFile(oldRelease))) {
+            System.err.println(load < 1 ? "--load must be at least 1." : "There is no file " + oldRelease + ".");
+            return CommandLine.ExitCode.USAGE;
+        }
         Path folder = Files.createTempDirectory(Files.createDirectories(parent), "seed-" + seed + "-");
         Path record = folder.resolve("record.jsonl");
         System.out.println("Recording to " + record);
         if (servers != null) {
-            Run.onServers(record, seed, servers, Duration.ofSeconds(seconds));
+            Run.onServers(record, seed, load, servers, Duration.ofSeconds(seconds));
             return judge(record, NEED_OWN_CLUSTER) ? 0 : 1;
         }
-        Run.onLocalCluster(record, seed, folder, new Run.Size(nodes, shards == null ? 2 * nodes : shards), secure);
-        if (!judge(record, Set.of())) {
+        Run.Setup setup = new Run.Setup(nodes, shards == null ? 2 * nodes : shards, secure, oldRelease);
+        Run.onLocalCluster(record, seed, load, folder, setup);
+        if (!judge(record, oldRelease == null ? Set.of(Promise.UPGRADE) : Set.of())) {
             System.out.println("The nodes' logs and disks are kept in " + folder);
             return 1;
         }

@@ -22,6 +22,7 @@ public final class Checker {
         new WriteCheck(history, verdict).run();
         new ReadCheck(history, verdict).run();
         new FreshnessCheck(history, verdict).run();
+        new TakeoverCheck(history, verdict).run();
         checkIdleness(history, verdict);
         checkFloods(history, verdict);
         checkErrors(history, verdict);
@@ -44,6 +45,10 @@ public final class Checker {
 
     private static void checkFloods(History history, Verdict verdict) {
         List<Flooded> floods = history.all(Flooded.class);
+        if (!floods.isEmpty()) {
+            verdict.note("%,d more writes in floods"
+                    .formatted(floods.stream().mapToLong(Flooded::changes).sum()));
+        }
         for (Tallied got : history.all(Tallied.class)) {
             verdict.expect(
                     Promise.FLOOD,
@@ -57,6 +62,9 @@ public final class Checker {
             case EXPIRY -> Promise.EXPIRY;
             case RECOVERY -> Promise.RECOVERY;
             case ACCESS -> Promise.ACCESS;
+            case BAD_CURSOR -> Promise.BAD_CURSOR;
+            case LIMITS -> Promise.LIMITS;
+            case UPGRADE -> Promise.UPGRADE;
         };
     }
 
@@ -65,8 +73,8 @@ public final class Checker {
             verdict.expect(
                     Promise.RETRY_HINT, refusal.retryable() && refusal.retryAfterMillis() > 0, refusal::toString);
         }
-        for (Probed read : history.all(Probed.class)) {
-            verdict.expect(promiseOn(read.subject()), read.outcome().equals(read.expected()), read::toString);
+        for (Probed probed : history.all(Probed.class)) {
+            verdict.expect(promiseOn(probed.subject()), probed.outcome().equals(probed.expected()), probed::toString);
         }
         history.all(Trouble.class).forEach(trouble -> verdict.expect(Promise.NO_TROUBLE, false, trouble::toString));
         history.sent.forEach((id, write) -> verdict.expect(

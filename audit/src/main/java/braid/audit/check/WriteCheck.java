@@ -3,6 +3,7 @@ package braid.audit.check;
 import braid.audit.check.History.Log;
 import braid.audit.record.Event;
 import braid.audit.record.Event.Acknowledged;
+import braid.audit.record.Event.Clocks;
 import braid.audit.record.Event.Content;
 import braid.audit.record.Event.Got;
 import braid.audit.record.Event.Sent;
@@ -10,9 +11,14 @@ import braid.audit.record.Event.Stream;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /** Checks the reference reads against what the writers sent and were told. */
 final class WriteCheck {
+    /** Nodes stamp a change with the end of a tick, and move their ticks to agree. */
+    private static final long TICK_SLACK_MILLIS = 1_000;
+
     private final History history;
     private final Verdict verdict;
     private final Log whole;
@@ -27,6 +33,7 @@ final class WriteCheck {
         history.acknowledged.values().forEach(this::checkSaved);
         checkNothingElseIsSaved();
         checkCommitOrder();
+        checkTimes();
         checkOneStream(Stream.Kind.STREAM);
         checkOneStream(Stream.Kind.TOPIC);
         verdict.note("%,d writes sent, %,d acknowledged, %,d saved"
@@ -85,6 +92,26 @@ final class WriteCheck {
                     Promise.KEY_ORDER,
                     history.acknowledgedAt(content.id()) >= latest.at(),
                     () -> write + " was acknowledged before " + latest + ", but is saved after it");
+        }
+    }
+
+    /** Nothing but a wrong clock may shift a change's time: not a fault, and not a time that a reader asks for. */
+    private void checkTimes() {
+        NavigableMap<Long, Clocks> settings = new TreeMap<>();
+        history.all(Clocks.class).forEach(clocks -> settings.put(clocks.at(), clocks));
+        for (Got got : whole.changes) {
+            Sent write = history.sent.get(got.content().id());
+            Acknowledged answer = history.acknowledged.get(got.content().id());
+            if (write == null || answer == null || settings.floorKey(answer.at()) == null) {
+                continue;
+            }
+            Clocks clocks = settings.floorEntry(answer.at()).getValue();
+            long savedAt = clocks.at() + got.time() - clocks.time();
+            long error = Math.max(write.at() - savedAt, savedAt - answer.at());
+            verdict.expect(
+                    Promise.TIMES,
+                    error <= clocks.errorMillis() + TICK_SLACK_MILLIS,
+                    () -> "off by " + error + " ms: " + got + ", under " + clocks);
         }
     }
 

@@ -11,7 +11,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Random;
 
-/** Reads a table of a secured cluster with three tokens, once a node is back on a disk from before one was revoked. */
+/** Reads and writes a secured table with three tokens, once a node is back on a disk from before one was revoked. */
 record Access(Recorder recorder, LocalCluster cluster) {
     private static final String TABLE = "guarded";
 
@@ -22,7 +22,7 @@ record Access(Recorder recorder, LocalCluster cluster) {
             Probe.save(client, TABLE, "second");
             Login reader = newLogin(client, "reader", Right.Level.READ);
             Login writer = newLogin(client, "writer", Right.Level.WRITE);
-            Login revoked = newLogin(client, "revoked", Right.Level.READ);
+            Login revoked = newLogin(client, "revoked", Right.Level.ADMIN);
 
             int node = random.nextInt(cluster.size());
             cluster.kill(node);
@@ -41,6 +41,13 @@ record Access(Recorder recorder, LocalCluster cluster) {
                 expect(probe + " writer", probe.refusal("FORBIDDEN"), probe.readAfter(mark, writer));
                 expect(probe + " revoked", "UNAUTHENTICATED", probe.readAfter(mark, revoked));
             }
+            for (Probe probe : Probe.everywhereIn(cluster)) {
+                Mark before = Probe.save(client, TABLE, "before");
+                expect(probe + " writer writes", Probe.SAVED, probe.write(TABLE, "allowed", "", writer));
+                expect(probe + " reader writes", "FORBIDDEN", probe.write(TABLE, "forbidden", "", reader));
+                expect(probe + " revoked writes", "UNAUTHENTICATED", probe.write(TABLE, "revoked", "", revoked));
+                expect(probe + " after the writes", "[allowed]", probe.readAfter(before, reader));
+            }
         }
     }
 
@@ -49,7 +56,7 @@ record Access(Recorder recorder, LocalCluster cluster) {
         return new Login(cluster.authority().ca(), token);
     }
 
-    private void expect(String reader, String expected, String outcome) {
-        recorder.add(new Probed(Subject.ACCESS, reader, expected, outcome));
+    private void expect(String request, String expected, String outcome) {
+        recorder.add(new Probed(Subject.ACCESS, request, expected, outcome));
     }
 }

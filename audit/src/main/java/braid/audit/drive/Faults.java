@@ -1,5 +1,6 @@
 package braid.audit.drive;
 
+import braid.audit.record.Event.Outage;
 import braid.client.Admin;
 import braid.client.BraidClient;
 import braid.host.faults.FaultProtocol.Cut;
@@ -12,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +25,8 @@ final class Faults {
     private enum Kind {
         KILL,
         KILL_TWO,
+        KILL_CATALOG,
+        TERMINATE,
         PAUSE,
         PAUSE_AND_KILL_ANOTHER,
         CUT_FROM_NODES,
@@ -37,56 +41,110 @@ final class Faults {
         FLOOD_AND_KILL_LEADER,
         FLOOD_AND_EMPTY_FOLLOWER,
         EMPTY_LEADER,
+        CLOCK_BEHIND,
+        // The rest keep this order. Stamps stay ahead for good, so most faults should come before that.
+        CLOCK_AHEAD,
+        // A flipped bit may lie unnoticed in a healthy cluster, so no other disk fault may follow it.
         FLIP_BITS;
 
         boolean aimsAtLeader() {
-            return this == FLOOD_AND_KILL_LEADER || this == FLOOD_AND_EMPTY_FOLLOWER || this == EMPTY_LEADER;
+            return EnumSet.of(FLOOD_AND_KILL_LEADER, FLOOD_AND_EMPTY_FOLLOWER, EMPTY_LEADER, CLOCK_BEHIND, CLOCK_AHEAD)
+                    .contains(this);
         }
     }
 
     /** Outlasts the 10 s for which the HTTP door retries. */
     private static final int LONG_CUT_MILLIS = 11_000;
 
+    /** Outlasts the time that the others may take to go on without the nodes. */
+    private static final int OUTAGE_MILLIS = 4_000;
+
+    private static final Duration CLOCK_BEHIND = Duration.ofHours(1);
+    /** Makes all history look older than retention allows. */
+    private static final Duration CLOCK_AHEAD = Duration.ofDays(2);
+
+    private static final int FAULTS_IN_MID_UPGRADE = 5;
     private static final Duration PATIENCE = Duration.ofSeconds(15);
 
     private final Scene scene;
     private final LocalCluster cluster;
+    private final Hosts hosts;
     private final Random random;
     private final List<Integer> all;
     private final List<Flood> floods = new ArrayList<>();
     private List<Integer> killed = List.of();
+    /** The shards as they were before the present fault. The first is the catalog. */
+    private List<ShardStatus> shards = List.of();
 
-    Faults(Scene scene, LocalCluster cluster, Random random) {
+    Faults(Scene scene, LocalCluster cluster, Hosts hosts, Random random) {
         this.scene = scene;
         this.cluster = cluster;
+        this.hosts = hosts;
         this.random = random;
         this.all = new ArrayList<>(IntStream.range(0, cluster.size()).boxed().toList());
     }
 
-    void run() throws IOException {
+    void run() throws IOException, InterruptedException {
         List<Kind> kinds = new ArrayList<>(List.of(Kind.values()));
-        // A flipped bit may lie unnoticed in a healthy cluster, so no other disk fault may follow it.
-        Collections.shuffle(kinds.subList(0, kinds.indexOf(Kind.FLIP_BITS)), random);
+        Collections.shuffle(kinds.subList(0, kinds.indexOf(Kind.CLOCK_AHEAD)), random);
+        if (hosts.hasOldRelease()) {
+            List<Kind> meanwhile = kinds.subList(0, FAULTS_IN_MID_UPGRADE);
+            upgradeAround(meanwhile);
+            meanwhile.clear();
+        }
+        causeEach(kinds);
+        floods.forEach(Flood::awaitRead);
+    }
+
+    /** Upgrades half of the nodes, causes these faults, and upgrades the others. */
+    private void upgradeAround(List<Kind> kinds) throws IOException, InterruptedException {
+        Upgrade upgrade = Upgrade.begin(scene, cluster);
+        List<Integer> order = new ArrayList<>(all);
+        Collections.shuffle(order, random);
+        hosts.upgrade(cluster.size()); // A node that is added gets the new release.
+        order.subList(0, order.size() / 2).forEach(this::upgrade);
+        causeEach(kinds);
+        order.subList(order.size() / 2, order.size()).stream()
+                .filter(all::contains)
+                .forEach(this::upgrade);
+        upgrade.end();
+    }
+
+    private void upgrade(int node) {
+        scene.faulty = true;
+        scene.step("UPGRADE, node " + node);
+        terminate(node);
+        hosts.upgrade(node);
+        heal();
+    }
+
+    private void causeEach(List<Kind> kinds) throws IOException {
         for (Kind kind : kinds) {
+            shards = ask(Admin::awaitReady).shards();
             List<Integer> victims = victimsOf(kind);
             scene.faulty = true;
             scene.step(kind + ", node " + victims.get(0) + " (the second is " + victims.get(1) + ")");
             inject(kind, victims.get(0), victims.get(1), 1_000 + random.nextInt(3_000));
-            requireRunning(all.stream().filter(node -> !killed.contains(node)).toList());
-            killed.parallelStream().forEach(cluster::start);
-            killed = List.of();
-            cluster.awaitReady();
-            floods.forEach(Flood::awaitSaved);
-            scene.faulty = false;
-            Scene.sleep(random.nextInt(2_000));
+            heal();
+            Scene.sleep(random.nextInt(1_500));
         }
-        floods.forEach(Flood::awaitRead);
     }
 
-    /** Returns the nodes in a random order, or for a fault that aims at a leader, one shard's with its leader first. */
+    private void heal() {
+        requireRunning(all.stream().filter(node -> !killed.contains(node)).toList());
+        killed.parallelStream().forEach(cluster::start);
+        killed = List.of();
+        cluster.awaitReady();
+        floods.forEach(Flood::awaitSaved);
+        scene.faulty = false;
+    }
+
+    /** Returns the nodes in a random order, or for a fault that aims at a shard, its replicas with the leader first. */
     private List<Integer> victimsOf(Kind kind) {
+        if (kind == Kind.KILL_CATALOG) {
+            return shards.get(0).replicas();
+        }
         if (kind.aimsAtLeader()) {
-            List<ShardStatus> shards = ask(Admin::awaitReady).shards();
             return shards.get(1 + random.nextInt(shards.size() - 1)).replicas();
         }
         List<Integer> victims = new ArrayList<>(all);
@@ -97,16 +155,15 @@ final class Faults {
     /** Leaves it to the caller to start the nodes that are down. */
     private void inject(Kind kind, int node, int second, int millis) throws IOException {
         switch (kind) {
-            case KILL -> kill(List.of(node), millis);
+            case KILL -> without(List.of(node), () -> kill(List.of(node), OUTAGE_MILLIS));
             case KILL_TWO -> kill(List.of(node, second), millis);
+            case KILL_CATALOG -> without(List.of(node, second), () -> kill(List.of(node, second), OUTAGE_MILLIS));
             case KILL_ALL -> kill(all, 0);
-            case PAUSE, PAUSE_AND_KILL_ANOTHER -> {
-                cluster.pause(node);
-                kill(kind == Kind.PAUSE ? List.of() : List.of(second), millis);
-                cluster.resume(node);
-            }
-            case CUT_FROM_NODES -> cut(List.of(node), false, LONG_CUT_MILLIS);
-            case CUT_FROM_ALL -> cut(List.of(node), true, millis);
+            case TERMINATE -> terminate(node);
+            case PAUSE -> without(List.of(node), () -> pause(node, List.of(), OUTAGE_MILLIS));
+            case PAUSE_AND_KILL_ANOTHER -> pause(node, List.of(second), millis);
+            case CUT_FROM_NODES -> without(List.of(node), () -> cut(List.of(node), false, LONG_CUT_MILLIS));
+            case CUT_FROM_ALL -> without(List.of(node), () -> cut(List.of(node), true, millis));
             case SPLIT -> cut(List.of(node, second), false, millis);
             case EMPTY_DISK, KILL_ALL_AND_EMPTY_DISK -> {
                 kill(kind == Kind.EMPTY_DISK ? List.of(node) : all, 0);
@@ -132,6 +189,12 @@ final class Faults {
                 leaveOneCopy(node, second, millis);
             }
             case EMPTY_LEADER -> leaveOneCopy(second, node, millis);
+            case CLOCK_BEHIND -> {
+                scene.allowClockError(CLOCK_BEHIND);
+                hosts.setClockError(node, CLOCK_BEHIND.negated());
+                kill(List.of(node), 0);
+            }
+            case CLOCK_AHEAD -> stepClockAheadAndBack(node, millis);
             case FLIP_BITS -> {
                 kill(List.of(node), 0);
                 flipBits(cluster.dataDir(node));
@@ -139,8 +202,35 @@ final class Faults {
         }
     }
 
+    /** Runs a fault that takes these nodes out, and records it as an outage if it leaves each shard a majority. */
+    private void without(List<Integer> nodes, Runnable fault) {
+        long from = scene.now();
+        fault.run();
+        if (shards.stream()
+                .skip(1)
+                .allMatch(shard ->
+                        shard.replicas().stream().filter(nodes::contains).count() < 2)) {
+            scene.recorder.add(new Outage(from, scene.now()));
+        }
+    }
+
+    /** A leader's clock jumps while it runs, and is put right once readers have seen its stamps. */
+    private void stepClockAheadAndBack(int node, int millis) throws IOException {
+        hosts.setClockError(node, Duration.ZERO);
+        kill(List.of(node), 0);
+        heal();
+        scene.allowClockError(CLOCK_AHEAD);
+        hosts.setClockError(node, CLOCK_AHEAD);
+        long tomorrow = System.currentTimeMillis() + Duration.ofDays(1).toMillis();
+        if (!Scene.await(PATIENCE, () -> scene.latestTime.get() > tomorrow)) {
+            scene.trouble("faults", "no change shows the wrong clock of node " + node + "; is faketime installed?");
+        }
+        Scene.sleep(1_000 + millis);
+        hosts.setClockError(node, Duration.ZERO);
+    }
+
     private void flood() {
-        floods.add(Flood.start(scene, scene.feed + "-flood-" + floods.size()));
+        floods.add(Flood.burst(scene, scene.feed + "-flood-" + floods.size()));
     }
 
     /**
@@ -182,6 +272,23 @@ final class Faults {
         killed = nodes;
         nodes.parallelStream().forEach(cluster::kill);
         Scene.sleep(millis);
+    }
+
+    /** Sends SIGTERM, as a planned restart does. */
+    private void terminate(int node) {
+        requireRunning(List.of(node));
+        killed = List.of(node);
+        cluster.pid(node).stream().forEach(pid -> ProcessHandle.of(pid).ifPresent(ProcessHandle::destroy));
+        if (!Scene.await(PATIENCE, () -> cluster.pid(node).isEmpty())) {
+            scene.trouble("faults", "node " + node + " did not stop on SIGTERM");
+        }
+        cluster.kill(node);
+    }
+
+    private void pause(int node, List<Integer> killedMeanwhile, int millis) {
+        cluster.pause(node);
+        kill(killedMeanwhile, millis);
+        cluster.resume(node);
     }
 
     private void requireRunning(List<Integer> nodes) {

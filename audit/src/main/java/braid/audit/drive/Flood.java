@@ -1,60 +1,69 @@
 package braid.audit.drive;
 
-import static java.util.Objects.requireNonNull;
-
 import braid.audit.record.Event.Flooded;
 import braid.audit.record.Event.Tallied;
-import braid.client.Batch;
 import braid.client.BraidClient;
 import braid.client.ReadOptions;
-import braid.client.Reader;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 
-/** Overloads the cluster with writes to a table of their own. One reader follows, and more come late, close together. */
+/**
+ * More writes than a record could hold, to a table of their own. A reader at each door follows them, and more come
+ * late, close together.
+ */
 final class Flood {
-    private static final int CHANGES = 400_000;
+    private static final int BURST_CHANGES = 400_000;
     private static final int KEYS = 10_000;
     private static final int WRITERS = 3;
-    private static final int LATE_READERS = 5;
     private static final Duration PATIENCE = Duration.ofSeconds(60);
+
+    private interface Reading {
+        void into(Tally tally, BooleanSupplier more, Random random) throws Exception;
+    }
 
     private final Scene scene;
     private final String table;
-    private final AtomicInteger saved = new AtomicInteger();
+    private final AtomicLong saved = new AtomicLong();
     private final List<Thread> threads = new CopyOnWriteArrayList<>();
+    /** How many changes there are, once the last has been sent. */
+    private volatile long total = Long.MAX_VALUE;
 
     private Flood(Scene scene, String table) {
         this.scene = scene;
         this.table = table;
     }
 
-    /** Returns once a quarter has been saved. */
-    static Flood start(Scene scene, String table) {
-        try (BraidClient client = scene.connect()) {
-            client.await(client.admin().createTable(table, Scene.PARTITIONS));
-        }
+    /** Overloads the cluster by writing as fast as it can. Returns once a quarter has been saved. */
+    static Flood burst(Scene scene, String table) {
         Flood flood = new Flood(scene, table);
-        flood.spawnReader("live", false);
-        flood.threads.add(scene.spawn(table, random -> {
-            flood.write(random);
-            for (int i = 0; i < LATE_READERS; i++) {
-                flood.spawnReader("late-" + i, true);
-                Scene.sleep(200);
-            }
-        }));
-        flood.awaitSaved(CHANGES / 4);
-        scene.step("  %,d of %,d flooding writes are saved".formatted(flood.saved.get(), CHANGES));
+        flood.start(sent -> sent < BURST_CHANGES, 5);
+        flood.await(() -> flood.saved.get() >= BURST_CHANGES / 4);
+        scene.step("  %,d of %,d flooding writes are saved".formatted(flood.saved.get(), BURST_CHANGES));
+        return flood;
+    }
+
+    /** Writes at one rate for the whole run, so that every fault meets windows being sealed and histories to copy. */
+    static Flood steady(Scene scene, String table, int perSecond) {
+        Flood flood = new Flood(scene, table);
+        long start = scene.now();
+        flood.start(
+                sent -> {
+                    Scene.sleep(start + sent * 1_000 / perSecond - scene.now());
+                    return scene.writing;
+                },
+                2);
         return flood;
     }
 
     void awaitSaved() {
-        awaitSaved(CHANGES);
+        await(() -> saved.get() >= total);
     }
 
     void awaitRead() {
@@ -63,18 +72,37 @@ final class Flood {
         }
     }
 
-    private void awaitSaved(int changes) {
-        if (!Scene.await(PATIENCE, () -> saved.get() >= changes)) {
+    private void await(BooleanSupplier enoughSaved) {
+        if (!Scene.await(PATIENCE, enoughSaved)) {
             scene.trouble(table, "only " + saved + " writes were acknowledged");
         }
     }
 
-    private void write(Random random) {
+    /** Before each write, {@code another} is given the number sent so far, and may wait. */
+    private void start(LongPredicate another, int lateReaders) {
+        try (BraidClient client = scene.connect()) {
+            client.await(client.admin().createTable(table, Scene.PARTITIONS, "", Scene.FIRST_STREAMS));
+        }
+        NativeClients natives = new NativeClients(scene);
+        spawnReader("native", (tally, more, random) -> natives.tally(ReadOptions.feed(table), tally, more));
+        spawnReader("http", (tally, more, random) -> new HttpClients(scene).tally(table, tally, more, random));
+        spawnReader("kafka", (tally, more, random) -> new KafkaClients(scene).tally(table, tally, more));
+        threads.add(scene.spawn(table, writerRandom -> {
+            write(another, writerRandom);
+            for (int i = 0; i < lateReaders; i++) {
+                ReadOptions untilNow = ReadOptions.feed(table).untilNow();
+                spawnReader("late-" + i, (tally, more, random) -> natives.tally(untilNow, tally, () -> true));
+                Scene.sleep(200);
+            }
+        }));
+    }
+
+    private void write(LongPredicate another, Random random) {
         List<BraidClient> clients =
                 Stream.generate(scene::connect).limit(WRITERS).toList();
         Tally tally = new Tally();
         byte[] bytes = new byte[120];
-        for (int i = 0; i < CHANGES; i++) {
+        while (another.test(tally.changes())) {
             int key = random.nextInt(KEYS);
             random.nextBytes(bytes);
             String value = Base64.getEncoder().encodeToString(bytes);
@@ -84,6 +112,7 @@ final class Flood {
                     .put(table, "key-" + key, value)
                     .thenRun(saved::incrementAndGet);
         }
+        total = tally.changes();
         for (BraidClient client : clients) {
             client.writer().flush().join();
             client.close();
@@ -91,19 +120,10 @@ final class Flood {
         scene.recorder.add(new Flooded(table, tally.changes(), tally.digest()));
     }
 
-    private void spawnReader(String name, boolean late) {
-        ReadOptions options = late ? ReadOptions.feed(table).untilNow() : ReadOptions.feed(table);
+    private void spawnReader(String name, Reading reading) {
         threads.add(scene.spawn(table + "-" + name, random -> {
             Tally tally = new Tally();
-            try (BraidClient client = scene.connect();
-                    Reader reader = scene.retrying(name, () -> client.reader(options))) {
-                while (late ? !reader.isFinished() : tally.changes() < CHANGES) {
-                    Batch batch = reader.poll(NativeClients.POLL);
-                    if (batch != null) {
-                        batch.forEach(change -> tally.add(change.keyText(), requireNonNull(change.valueText())));
-                    }
-                }
-            }
+            reading.into(tally, () -> tally.changes() < total, random);
             scene.recorder.add(new Tallied(table, name, tally.changes(), tally.digest()));
         }));
     }

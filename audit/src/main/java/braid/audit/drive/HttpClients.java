@@ -25,6 +25,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Writers and readers that use plain HTTP, and send each request to a random node. */
@@ -74,6 +75,22 @@ final class HttpClients {
             JsonNode page = call(random, changes(Stream.WHOLE) + "wait=1s&limit=10000&from=" + cursor, null);
             cursor = record(name, Stream.WHOLE, page);
             scene.keep(Stream.WHOLE, cursor);
+            Scene.sleep(30);
+        }
+    }
+
+    /** Reads a table from its start, while more is to come. */
+    void tally(String table, Tally tally, BooleanSupplier more, Random random)
+            throws IOException, InterruptedException {
+        String cursor = "earliest";
+        while (more.getAsBoolean()) {
+            JsonNode page = call(random, "/v1/tables/" + table + "/changes?wait=1s&limit=10000&from=" + cursor, null);
+            for (JsonNode change : page.required("changes")) {
+                tally.add(
+                        change.required("key").asText(),
+                        change.required("value").asText());
+            }
+            cursor = page.required("cursor").asText();
             Scene.sleep(30);
         }
     }

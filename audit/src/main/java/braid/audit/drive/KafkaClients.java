@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -62,12 +63,7 @@ final class KafkaClients {
 
     void follow() {
         String name = scene.open("kafka", Role.FOLLOWER);
-        try (var consumer = consumer(settings(scene.login, scene.kafkaServers(), name))) {
-            List<TopicPartition> all = IntStream.range(0, Scene.FIRST_STREAMS)
-                    .mapToObj(number -> new TopicPartition(scene.feed, number))
-                    .toList();
-            consumer.assign(all);
-            consumer.seekToBeginning(all);
+        try (var consumer = fromBeginning(scene.feed, name)) {
             while (scene.reading) {
                 for (var record : consumer.poll(NativeClients.POLL)) {
                     record(name, record);
@@ -75,6 +71,25 @@ final class KafkaClients {
                 }
             }
         }
+    }
+
+    /** Reads a table from its start, while more is to come. */
+    void tally(String table, Tally tally, BooleanSupplier more) {
+        try (var consumer = fromBeginning(table, table)) {
+            while (more.getAsBoolean()) {
+                consumer.poll(NativeClients.POLL).forEach(record -> tally.add(record.key(), record.value()));
+            }
+        }
+    }
+
+    private KafkaConsumer<String, String> fromBeginning(String topic, String name) {
+        var consumer = consumer(settings(scene.login, scene.kafkaServers(), name));
+        List<TopicPartition> all = IntStream.range(0, Scene.FIRST_STREAMS)
+                .mapToObj(number -> new TopicPartition(topic, number))
+                .toList();
+        consumer.assign(all);
+        consumer.seekToBeginning(all);
+        return consumer;
     }
 
     /** Runs one member of a group after another. */

@@ -1,5 +1,7 @@
 package braid.audit.drive;
 
+import static java.util.Objects.requireNonNull;
+
 import braid.audit.drive.Scene.Bookmark;
 import braid.audit.drive.Scene.Origin;
 import braid.audit.drive.Scene.Write;
@@ -25,6 +27,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
 /** Writers and readers of the client library. */
@@ -165,6 +168,19 @@ final class NativeClients {
                     scene.refused("native@" + node, refusal);
                 }
                 Scene.sleep(100);
+            }
+        }
+    }
+
+    /** Reads until now if the options say so, and otherwise while more is to come. */
+    void tally(ReadOptions options, Tally tally, BooleanSupplier more) {
+        try (BraidClient client = scene.connect();
+                Reader reader = scene.retrying("tally", () -> client.reader(options))) {
+            while (!reader.isFinished() && more.getAsBoolean()) {
+                Batch batch = reader.poll(POLL);
+                if (batch != null) {
+                    batch.forEach(change -> tally.add(change.keyText(), requireNonNull(change.valueText())));
+                }
             }
         }
     }

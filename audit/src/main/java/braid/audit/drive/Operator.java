@@ -7,6 +7,7 @@ import braid.client.BraidClient;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
+import braid.protocol.AdminProtocol.ClusterStatus;
 import braid.protocol.AdminProtocol.Reshaped;
 import braid.protocol.AdminProtocol.Shape;
 import braid.protocol.AdminProtocol.Span;
@@ -30,7 +31,11 @@ final class Operator {
                 long askedAt = scene.now();
                 boolean healthy = !scene.faulty;
                 try {
-                    healthy &= client.await(client.admin().status()).healthy();
+                    ClusterStatus status = client.await(client.admin().status());
+                    healthy &= status.healthy();
+                    if (status.healthy()) {
+                        scene.nodes = status.nodes();
+                    }
                 } catch (BraidException refusal) {
                     scene.refused("status", refusal);
                     healthy = false;

@@ -1,5 +1,6 @@
 package braid.audit.drive;
 
+import braid.audit.record.Event;
 import braid.client.Batch;
 import braid.client.BraidClient;
 import braid.client.Change;
@@ -11,19 +12,28 @@ import braid.model.BraidException;
 import braid.model.Cursor;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.SaslAuthenticationException;
+import org.apache.kafka.common.errors.AuthenticationException;
+import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.jspecify.annotations.Nullable;
 
-/** One door of one node, through which a table of one partition is read. */
+/** One door of one node, through which a small table is read or written. */
 record Probe(LocalCluster cluster, int node, Door door) {
     static final Duration TIMEOUT = Duration.ofSeconds(15);
+    static final String SAVED = "saved";
     /** Kafka's one answer to a missing right and to an offset that cannot be served. */
     private static final String KAFKA_REFUSAL = "TOPIC_AUTHORIZATION_FAILED";
 
@@ -33,12 +43,15 @@ record Probe(LocalCluster cluster, int node, Door door) {
         KAFKA
     }
 
-    /** The place after a change, as a cursor and as an offset. */
-    record Mark(String table, Cursor cursor, long offset) {}
+    /** The place after a change, as a cursor and as an offset. A read from it names the stream, if that is known. */
+    record Mark(String table, int stream, String cursor, long offset) {
+        Mark withCursor(String other) {
+            return new Mark(table, stream, other, offset);
+        }
+    }
 
     static List<Probe> everywhereIn(LocalCluster cluster) {
-        return IntStream.range(0, cluster.size())
-                .boxed()
+        return cluster.running().stream()
                 .flatMap(node -> Arrays.stream(Door.values()).map(door -> new Probe(cluster, node, door)))
                 .toList();
     }
@@ -51,7 +64,7 @@ record Probe(LocalCluster cluster, int node, Door door) {
         client.await(client.writer().put(table, key, ""));
         List<Change> changes = readAll(client, ReadOptions.feed(table));
         Change last = changes.get(changes.size() - 1);
-        return new Mark(table, last.cursor(), last.sequence());
+        return new Mark(table, Event.UNKNOWN, last.cursor().toString(), last.sequence());
     }
 
     static List<Change> readAll(BraidClient client, ReadOptions options) {
@@ -67,12 +80,19 @@ record Probe(LocalCluster cluster, int node, Door door) {
         return changes;
     }
 
+    /** Returns the key, or for a change with a value, the lengths and a checksum of both. */
+    static String describe(String key, @Nullable String value) {
+        return value == null || value.isEmpty()
+                ? key
+                : "%d+%d:%x".formatted(key.length(), value.length(), (key + value).hashCode());
+    }
+
     /** Returns how this door words a refusal to read. */
     String refusal(String code) {
         return door == Door.KAFKA ? KAFKA_REFUSAL : code;
     }
 
-    /** Returns the keys that follow the mark, or an error's code. */
+    /** Describes the changes that follow the mark, or returns an error's code. */
     String readAfter(Mark mark, Login login) throws IOException, InterruptedException {
         return switch (door) {
             case NATIVE -> readNative(mark, login);
@@ -81,12 +101,22 @@ record Probe(LocalCluster cluster, int node, Door door) {
         };
     }
 
+    /** Returns {@link #SAVED}, or an error's code in Braid's words. */
+    String write(String table, String key, String value, Login login) throws IOException, InterruptedException {
+        return switch (door) {
+            case NATIVE -> writeNative(table, key, value, login);
+            case HTTP -> writeHttp(table, key, value, login);
+            case KAFKA -> writeKafka(table, key, value, login);
+        };
+    }
+
     private String readNative(Mark mark, Login login) {
         try (BraidClient client = login.connect(cluster.address(node), TIMEOUT)) {
-            ReadOptions options =
-                    ReadOptions.feed(mark.table).from(Start.after(mark.cursor)).via(cluster.address(node));
-            return readAll(client, options).stream()
-                    .map(Change::keyText)
+            ReadOptions options = ReadOptions.feed(mark.table)
+                    .from(Start.after(Cursor.parse(mark.cursor)))
+                    .via(cluster.address(node));
+            return readAll(client, mark.stream == Event.UNKNOWN ? options : options.streams(mark.stream)).stream()
+                    .map(change -> describe(change.keyText(), change.valueText()))
                     .toList()
                     .toString();
         } catch (BraidException refusal) {
@@ -95,11 +125,15 @@ record Probe(LocalCluster cluster, int node, Door door) {
     }
 
     private String readHttp(Mark mark, Login login) throws IOException, InterruptedException {
-        String path = "/v1/feeds/%s/changes?until_now=true&from=%s".formatted(mark.table, mark.cursor);
-        JsonNode answer = HttpClients.JSON.readTree(login.httpClient()
-                .send(login.request(cluster.httpAddress(node), path).build(), HttpResponse.BodyHandlers.ofString())
-                .body());
-        return answer.at("/error/code").asText(answer.findValuesAsText("key").toString());
+        String path = "/v1/feeds/%s/changes?until_now=true&from=%s".formatted(mark.table, mark.cursor)
+                + (mark.stream == Event.UNKNOWN ? "" : "&stream=" + mark.stream);
+        JsonNode answer = send(login.request(cluster.httpAddress(node), path), login);
+        List<String> changes = new ArrayList<>();
+        for (JsonNode change : answer.path("changes")) {
+            changes.add(
+                    describe(change.path("key").asText(), change.path("value").textValue()));
+        }
+        return answer.at("/error/code").asText(changes.toString());
     }
 
     private String readKafka(Mark mark, Login login) {
@@ -108,19 +142,67 @@ record Probe(LocalCluster cluster, int node, Door door) {
             TopicPartition partition = new TopicPartition(mark.table, 0);
             consumer.assign(List.of(partition));
             consumer.seek(partition, mark.offset);
-            List<String> keys = new ArrayList<>();
+            List<String> changes = new ArrayList<>();
             boolean more = true;
             while (more) {
                 var records = consumer.poll(Duration.ofSeconds(5));
-                records.forEach(record -> keys.add(record.key()));
+                records.forEach(record -> changes.add(describe(record.key(), record.value())));
                 more = !records.isEmpty() && consumer.currentLag(partition).orElse(0) > 0;
             }
-            return keys.toString();
+            return changes.toString();
         } catch (TopicAuthorizationException refused) {
             return KAFKA_REFUSAL;
-        } catch (SaslAuthenticationException refused) {
+        } catch (AuthenticationException refused) {
+            return codeOf(refused);
+        }
+    }
+
+    private String writeNative(String table, String key, String value, Login login) {
+        try (BraidClient client = login.connect(cluster.address(node), TIMEOUT)) {
+            client.await(client.writer().put(table, key, value));
+            return SAVED;
+        } catch (BraidException refusal) {
+            return refusal.code().name();
+        }
+    }
+
+    private String writeHttp(String table, String key, String value, Login login)
+            throws IOException, InterruptedException {
+        String line = HttpClients.JSON
+                .createObjectNode()
+                .put("key", key)
+                .put("value", value)
+                .toString();
+        HttpRequest.Builder request = login.request(cluster.httpAddress(node), "/v1/tables/" + table + "/changes");
+        JsonNode answer = send(request.POST(HttpRequest.BodyPublishers.ofString(line)), login);
+        return answer.at("/error/code").asText(SAVED);
+    }
+
+    private String writeKafka(String table, String key, String value, Login login) throws InterruptedException {
+        Map<String, Object> settings = KafkaClients.settings(login, cluster.kafkaAddress(node), toString());
+        settings.put("max.request.size", 4 << 20);
+        try (var producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
+            producer.send(new ProducerRecord<>(table, key, value)).get();
+            return SAVED;
+        } catch (ExecutionException failure) {
+            return codeOf(failure.getCause());
+        }
+    }
+
+    private static String codeOf(@Nullable Throwable kafkaError) {
+        if (kafkaError instanceof AuthenticationException) {
             return "UNAUTHENTICATED";
         }
+        if (kafkaError instanceof AuthorizationException) {
+            return "FORBIDDEN";
+        }
+        return kafkaError instanceof RecordTooLargeException ? "TOO_LARGE" : String.valueOf(kafkaError);
+    }
+
+    private static JsonNode send(HttpRequest.Builder request, Login login) throws IOException, InterruptedException {
+        return HttpClients.JSON.readTree(login.httpClient()
+                .send(request.build(), HttpResponse.BodyHandlers.ofString())
+                .body());
     }
 
     @Override

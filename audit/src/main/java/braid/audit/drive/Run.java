@@ -1,5 +1,6 @@
 package braid.audit.drive;
 
+import braid.audit.drive.Probe.Mark;
 import braid.audit.record.Event.Role;
 import braid.audit.record.Event.Stream;
 import braid.audit.record.Recorder;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import org.jspecify.annotations.Nullable;
 
 /** One run: load while healthy, through faults and healthy again, then a quiet spell and the reference reads. */
 public final class Run {
@@ -25,7 +27,16 @@ public final class Run {
     private static final Duration PATIENCE = Duration.ofSeconds(60);
     private static final int IDLE_PARTITIONS = 1_000_000;
 
-    public record Size(int nodes, int shards) {}
+    /** Clocks are set from outside a running cluster, by at most this much. */
+    private static final Duration OUTSIDE_CLOCK_ERROR = Duration.ofDays(30);
+
+    /**
+     * The local cluster.
+     *
+     * @param oldRelease the jar that its nodes run until they are upgraded, or null
+     */
+    public record Setup(
+            int nodes, int shards, boolean secure, @Nullable Path oldRelease) {}
 
     private final Scene scene;
     private final BraidClient client;
@@ -43,31 +54,37 @@ public final class Run {
     }
 
     /** Records a cluster of its own through every fault, and small ones for the probes. All stay in the folder. */
-    public static void onLocalCluster(Path record, long seed, Path folder, Size size, boolean secure)
-            throws IOException {
-        ClusterPlan plan = ClusterPlan.of(size.nodes)
-                .withSecurity(secure)
-                .withSettings(Map.of("testing.fault.switch", "true", "cluster.shards", Integer.toString(size.shards)));
+    public static void onLocalCluster(Path record, long seed, int load, Path folder, Setup setup) throws IOException {
+        Hosts hosts = new Hosts(folder, setup.oldRelease);
+        ClusterPlan plan = ClusterPlan.of(setup.nodes)
+                .withPrograms(hosts::programOf)
+                .withSecurity(setup.secure)
+                .withSettings(Map.of("testing.fault.switch", "true", "cluster.shards", Integer.toString(setup.shards)));
         try (LocalCluster cluster = LocalCluster.up(folder.resolve(MAIN), plan);
                 BraidClient client = Login.to(cluster).connect(cluster.servers(), PATIENCE);
                 Recorder recorder = new Recorder(record)) {
             Run run = new Run(recorder, seed, Login.to(cluster), client);
-            run.start();
+            run.scene.allowClockError(Duration.ZERO);
+            Flood steady = run.start(load);
             Scene.sleep(HEALTHY_MILLIS);
             Thread probes = run.scene.spawn("probes", random -> probe(recorder, folder, random));
-            run.awaitEnd(run.scene.spawn("faults", random -> new Faults(run.scene, cluster, random).run()), 10);
+            run.awaitEnd(run.scene.spawn("faults", random -> new Faults(run.scene, cluster, hosts, random).run()), 10);
             run.awaitEnd(probes, 2);
-            run.finish();
+            run.finish(steady);
         }
     }
 
     private static void probe(Recorder recorder, Path folder, Random random) throws IOException, InterruptedException {
         ClusterPlan three = ClusterPlan.of(3);
+        Mark foreign;
         try (LocalCluster cluster =
                 LocalCluster.up(folder.resolve(RETENTION), three.withSettings(Retention.SETTINGS))) {
+            foreign = BadCursors.firstMarkIn(cluster);
             new Retention(recorder, cluster).run();
         }
         try (LocalCluster cluster = LocalCluster.up(folder.resolve(RECOVERY), three.withSecurity(true))) {
+            new BadCursors(recorder, cluster).run(foreign, random);
+            new Limits(recorder, cluster).run(random);
             new Access(recorder, cluster).run(random);
             new Recovery(recorder, cluster).run(random);
         }
@@ -79,20 +96,22 @@ public final class Run {
     }
 
     /** Records a running cluster, whose faults come from outside and must end within the given time. */
-    public static void onServers(Path record, long seed, String servers, Duration faults) throws IOException {
+    public static void onServers(Path record, long seed, int load, String servers, Duration faults) throws IOException {
         Login login = Login.from(System.getenv());
         try (BraidClient client = login.connect(servers, PATIENCE);
                 Recorder recorder = new Recorder(record)) {
             Run run = new Run(recorder, seed, login, client);
-            run.start();
+            run.scene.allowClockError(OUTSIDE_CLOCK_ERROR);
+            Flood steady = run.start(load);
             Scene.sleep(HEALTHY_MILLIS);
             run.scene.step("ready for " + faults.toSeconds() + " s of faults");
             Scene.sleep(faults.toMillis());
-            run.finish();
+            run.finish(steady);
         }
     }
 
-    private void start() {
+    /** Starts every client, and returns the steady flood of so many writes a second. */
+    private Flood start(int load) {
         Admin admin = client.admin();
         List<String> tables = new ArrayList<>(scene.tables);
         client.await(admin.createTable(tables.get(0), Scene.PARTITIONS));
@@ -137,9 +156,10 @@ public final class Run {
         scene.spawn("kafka", random -> kafka.follow());
         scene.spawn("health", random -> operator.watchHealth());
         scene.nodes.forEach(node -> scene.spawn("counters", random -> operator.watchCounters(node.address())));
+        return Flood.steady(scene, scene.feed + "-steady", load);
     }
 
-    private void finish() {
+    private void finish(Flood steady) {
         awaitEnd(scene.spawn("healing", random -> client.await(client.admin().awaitReady())), 2);
         scene.step("no more faults");
         Scene.sleep(HEALTHY_MILLIS);
@@ -149,6 +169,7 @@ public final class Run {
         awaitEnd(scene.spawn("describe", random -> operator.describe(client)), 1);
         // The checks report whatever is still missing after these waits.
         Scene.await(PATIENCE, scene::isAllDelivered);
+        steady.awaitRead();
         scene.step("quiet");
         Scene.sleep(QUIET_MILLIS);
         operator.quiet = true;

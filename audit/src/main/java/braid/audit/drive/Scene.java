@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import braid.audit.record.Event;
 import braid.audit.record.Event.Acknowledged;
+import braid.audit.record.Event.Clocks;
 import braid.audit.record.Event.Content;
 import braid.audit.record.Event.Got;
 import braid.audit.record.Event.Opened;
@@ -29,6 +30,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -47,6 +49,8 @@ final class Scene {
     static final int PARTITIONS = 2_000;
     /** How long a client waits for a node before it tries another. */
     static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+    private static final Duration FAR_AHEAD = Duration.ofDays(3_650);
 
     /** A write to send. The value is null for a delete. */
     record Write(int id, String table, String key, @Nullable String value) {}
@@ -74,6 +78,9 @@ final class Scene {
     final List<String> tables;
     /** The highest number of streams that the feed has had. */
     final AtomicInteger streamsEver = new AtomicInteger(FIRST_STREAMS);
+
+    /** The latest time that any delivered change has had. */
+    final AtomicLong latestTime = new AtomicLong();
 
     volatile boolean writing = true;
     volatile boolean reading = true;
@@ -105,17 +112,27 @@ final class Scene {
         return feed + "-prefixes";
     }
 
-    /** Picks how a short read starts. For one that starts by time, it is in the last second or at any point of the run. */
+    /** Picks how a short read starts. */
     Origin anyOrigin(Random random, String cursor) {
-        long now = System.currentTimeMillis();
         return switch (random.nextInt(4)) {
             case 0 -> new Origin(Role.LATEST, "");
-            case 1 ->
-                new Origin(
-                        Role.TIMED,
-                        Long.toString(now - random.nextLong(random.nextBoolean() ? 1_000 : now - startMillis)));
+            case 1 -> new Origin(Role.TIMED, Long.toString(anyTime(random)));
             default -> new Origin(Role.RESUMED, cursor);
         };
+    }
+
+    /** Picks a time in the last second, at any point of the run, or seldom years ahead. */
+    private long anyTime(Random random) {
+        long now = System.currentTimeMillis();
+        if (random.nextInt(20) == 0) {
+            return now + FAR_AHEAD.toMillis();
+        }
+        return now - random.nextLong(random.nextBoolean() ? 1_000 : now - startMillis);
+    }
+
+    /** Records how wrong the nodes' clocks may be from now on. */
+    void allowClockError(Duration error) {
+        recorder.add(new Clocks(now(), System.currentTimeMillis(), error.toMillis()));
     }
 
     NodeStatus anyNode(Random random) {
@@ -231,6 +248,7 @@ final class Scene {
 
     void got(Got got) {
         recorder.add(got);
+        latestTime.accumulateAndGet(got.time(), Math::max);
         Set<Integer> ids = delivered.get(got.reader());
         if (ids != null) {
             ids.add(got.content().id());

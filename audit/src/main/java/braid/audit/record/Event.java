@@ -9,6 +9,9 @@ public sealed interface Event {
     /** Stands for a number that this door does not give. */
     int UNKNOWN = -1;
 
+    /** Starts the name of each writer and follower that uses the client library. */
+    String LIBRARY = "native";
+
     /**
      * What a change says.
      *
@@ -105,6 +108,12 @@ public sealed interface Event {
     /** Whether the cluster said that it was healthy, while no fault of the audit's own was under way. */
     record Health(long askedAt, long at, boolean healthy) implements Event {}
 
+    /** Some nodes were out for this long, and every shard had a majority without them. */
+    record Outage(long from, long to) implements Event {}
+
+    /** The time by the audit's own clock. From now on, a node's may differ from that by up to {@code errorMillis}. */
+    record Clocks(long at, long time, long errorMillis) implements Event {}
+
     /** A fault or a move, for whoever reads the record. */
     record Step(long at, String what) implements Event {}
 
@@ -117,12 +126,15 @@ public sealed interface Event {
     /** What one reader got of a flood. */
     record Tallied(String table, String reader, long changes, long digest) implements Event {}
 
-    /** The outcome of a read whose answer is known beforehand: an error's code, or the keys that came. */
-    record Probed(Subject subject, String reader, String expected, String outcome) implements Event {
+    /** The outcome of a request whose answer is known beforehand: an error's code, or what came. */
+    record Probed(Subject subject, String request, String expected, String outcome) implements Event {
         public enum Subject {
             EXPIRY,
             RECOVERY,
-            ACCESS
+            ACCESS,
+            BAD_CURSOR,
+            LIMITS,
+            UPGRADE
         }
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.audit.record.Event;
 import braid.audit.record.Event.Acknowledged;
+import braid.audit.record.Event.Clocks;
 import braid.audit.record.Event.Content;
 import braid.audit.record.Event.Counters;
 import braid.audit.record.Event.Finished;
@@ -12,6 +13,7 @@ import braid.audit.record.Event.Flooded;
 import braid.audit.record.Event.Got;
 import braid.audit.record.Event.Health;
 import braid.audit.record.Event.Opened;
+import braid.audit.record.Event.Outage;
 import braid.audit.record.Event.Probed;
 import braid.audit.record.Event.Probed.Subject;
 import braid.audit.record.Event.Reached;
@@ -50,7 +52,7 @@ class CheckerTest {
         read("gainer", Role.REFERENCE, GAINER, 2, 3);
         read("giver", Role.REFERENCE, GIVER, 0, 1);
         read("topic", Role.REFERENCE, TOPIC, 0, 1, 2, 3);
-        read("follower", Role.FOLLOWER, Stream.WHOLE, 0, 1, 2, 3);
+        read("native", Role.FOLLOWER, Stream.WHOLE, 0, 1, 2, 3);
         read("group", Role.GROUP, GIVER, 0, 1, 0, 1);
         deliver("group", GAINER, 2, 3);
         events.add(new Opened(sent(2).at(), sent(2).at(), "latest", Role.LATEST, ""));
@@ -64,6 +66,11 @@ class CheckerTest {
         events.add(new Probed(Subject.EXPIRY, "late", "CURSOR_EXPIRED", "CURSOR_EXPIRED"));
         events.add(new Probed(Subject.RECOVERY, "ahead", "CURSOR_UNSAFE", "CURSOR_UNSAFE"));
         events.add(new Probed(Subject.ACCESS, "revoked", "UNAUTHENTICATED", "UNAUTHENTICATED"));
+        events.add(new Probed(Subject.BAD_CURSOR, "changed", "CURSOR_DAMAGED", "CURSOR_DAMAGED"));
+        events.add(new Probed(Subject.LIMITS, "longer", "TOO_LARGE", "TOO_LARGE"));
+        events.add(new Probed(Subject.UPGRADE, "old", "[old, new]", "[old, new]"));
+        events.add(clocks(0, 0));
+        events.add(new Outage(sent(0).at(), sent(3).at() + 3_000));
         startAt("timed", time(2), 2, 3);
         events.add(new Selection(Stream.PREFIX_FEED, "table", List.of("other", "ke")));
         read("prefixes", Role.FOLLOWER, Stream.PREFIX_FEED, 0, 1, 2, 3);
@@ -100,7 +107,7 @@ class CheckerTest {
 
     @Test
     void aValueThatWasNeverSent() {
-        replace(sent(1), new Sent(sent(1).at(), "writer", new Content(1, "table", "key", 99)));
+        replace(sent(1), new Sent(sent(1).at(), "native", new Content(1, "table", "key", 99)));
         assertBreaks(Promise.SAVED_ONCE);
     }
 
@@ -124,8 +131,8 @@ class CheckerTest {
 
     @Test
     void aWriteSavedAfterOneThatWasSentOnceItHadBeenAcknowledged() {
-        replace(sent(3), new Sent(0, "other", content(3)));
-        replace(acknowledged(3), new Acknowledged(1, 3, 7, 4));
+        replace(sent(3), new Sent(sent(2).at() - 2, "other", content(3)));
+        replace(acknowledged(3), new Acknowledged(sent(2).at() - 1, 3, 7, 4));
         assertBreaks(Promise.KEY_ORDER);
     }
 
@@ -164,7 +171,7 @@ class CheckerTest {
 
     @Test
     void aDeliveryThatIsLaterTakenBack() {
-        deliver("follower", Stream.WHOLE, 4);
+        deliver("native", Stream.WHOLE, 4);
         assertBreaks(Promise.NO_GAP);
     }
 
@@ -212,8 +219,8 @@ class CheckerTest {
     void aSlowDeliveryCountsOnlyWhenHealthy() {
         long late = acknowledged(3).at() + 1_001;
         replace(
-                got("follower", Stream.WHOLE, 3),
-                new Got(late, "follower", Stream.WHOLE, content(3), 7, 4, time(3), cursor(3), UNKNOWN));
+                got("native", Stream.WHOLE, 3),
+                new Got(late, "native", Stream.WHOLE, content(3), 7, 4, time(3), cursor(3), UNKNOWN));
         assertBreaks(Promise.FRESH);
         events.add(1, new Health(late, late, false));
         assertThat(Checker.check(events).broken()).isEmpty();
@@ -245,13 +252,13 @@ class CheckerTest {
 
     @Test
     void aLongCursor() {
-        events.add(new Reached("follower", Stream.WHOLE, cursor(3) + "0"));
+        events.add(new Reached("native", Stream.WHOLE, cursor(3) + "0"));
         assertBreaks(Promise.CURSORS);
     }
 
     @Test
     void aCursorThatSortsTooEarly() {
-        events.add(new Reached("follower", Stream.WHOLE, "-".repeat(48)));
+        events.add(new Reached("native", Stream.WHOLE, "-".repeat(48)));
         assertBreaks(Promise.CURSORS);
     }
 
@@ -263,7 +270,7 @@ class CheckerTest {
 
     @Test
     void aFinalError() {
-        events.add(new Trouble(0, "follower", "INTERNAL"));
+        events.add(new Trouble(0, "native", "INTERNAL"));
         assertBreaks(Promise.NO_TROUBLE);
     }
 
@@ -328,6 +335,51 @@ class CheckerTest {
         assertBreaks(Promise.ACCESS);
     }
 
+    @Test
+    void aForeignCursorThatReads() {
+        events.add(new Probed(Subject.BAD_CURSOR, "foreign", "CURSOR_FOREIGN", "[second]"));
+        assertBreaks(Promise.BAD_CURSOR);
+    }
+
+    @Test
+    void aValueOverTheLimitThatIsSaved() {
+        events.add(new Probed(Subject.LIMITS, "longer", "TOO_LARGE", "saved"));
+        assertBreaks(Promise.LIMITS);
+    }
+
+    @Test
+    void anUpgradeThatLosesWhatWasStored() {
+        events.add(new Probed(Subject.UPGRADE, "old", "[old, new]", "[new]"));
+        assertBreaks(Promise.UPGRADE);
+    }
+
+    @Test
+    void aTimeIsWrongOnlyBeyondTheErrorOfTheClocks() {
+        for (long shift : new long[] {-5_000, 5_000}) {
+            events.removeIf(Clocks.class::isInstance);
+            events.add(clocks(shift, 3_900));
+            assertBreaks(Promise.TIMES);
+            replace(clocks(shift, 3_900), clocks(shift, 4_000));
+            assertBreaks();
+        }
+    }
+
+    @Test
+    void aWriteThatWaitsForADeadNodeToReturn() {
+        replace(acknowledged(3), new Acknowledged(sent(3).at() + 3_001, 3, 7, 4));
+        assertBreaks(Promise.TAKEOVER);
+    }
+
+    @Test
+    void aReaderThatWaitsForADeadNodeToReturn() {
+        long late = sent(3).at() + 3_001;
+        events.add(1, new Health(sent(0).at(), sent(0).at(), false));
+        replace(
+                got("native", Stream.WHOLE, 3),
+                new Got(late, "native", Stream.WHOLE, content(3), 7, 4, time(3), cursor(3), UNKNOWN));
+        assertBreaks(Promise.TAKEOVER);
+    }
+
     private void readPartition(int number) {
         Stream partition = new Stream(Stream.Kind.PARTITION, number);
         events.add(new Selection(partition, "table", List.of("")));
@@ -372,11 +424,16 @@ class CheckerTest {
     }
 
     private static Sent sent(int id) {
-        return new Sent(10_000 + 100L * id, "writer", content(id));
+        return new Sent(10_000 + 100L * id, "native", content(id));
     }
 
     private static Acknowledged acknowledged(int id) {
         return new Acknowledged(sent(id).at() + 10, id, 7, id + 1);
+    }
+
+    /** Says that every change's time is off by the shift. */
+    private static Clocks clocks(long shift, long errorMillis) {
+        return new Clocks(sent(0).at(), time(0) + shift, errorMillis);
     }
 
     private static Content content(int id) {

@@ -1,0 +1,52 @@
+package braid.audit.drive;
+
+import braid.audit.drive.Probe.Door;
+import braid.audit.drive.Probe.Mark;
+import braid.audit.record.Event.Probed;
+import braid.audit.record.Event.Probed.Subject;
+import braid.audit.record.Recorder;
+import braid.client.BraidClient;
+import braid.local.LocalCluster;
+import java.io.IOException;
+import java.util.Base64;
+import java.util.List;
+import java.util.Random;
+
+/** Writes the largest change through each door, and ones that are a byte larger. Then it reads through every door. */
+record Limits(Recorder recorder, LocalCluster cluster) {
+    private static final int KEY_BYTES = 16 << 10;
+    private static final int VALUE_BYTES = 1 << 20;
+    private static final String TOO_LARGE = "TOO_LARGE";
+
+    void run(Random random) throws IOException, InterruptedException {
+        Login login = Login.to(cluster);
+        String key = text(KEY_BYTES, random);
+        String value = text(VALUE_BYTES, random);
+        try (BraidClient client = login.connect(cluster.servers(), Probe.TIMEOUT)) {
+            for (Door door : Door.values()) {
+                Probe writer = new Probe(cluster, random.nextInt(cluster.size()), door);
+                String table = "largest-" + door;
+                Probe.createTable(client, table);
+                Mark mark = Probe.save(client, table, "first");
+                expect(writer + " writes a longer key", TOO_LARGE, writer.write(table, key + "x", "", login));
+                expect(writer + " writes a longer value", TOO_LARGE, writer.write(table, "key", value + "x", login));
+                expect(writer + " writes the largest", Probe.SAVED, writer.write(table, key, value, login));
+                for (Door other : Door.values()) {
+                    Probe reader = new Probe(cluster, random.nextInt(cluster.size()), other);
+                    String largest = List.of(Probe.describe(key, value)).toString();
+                    expect(reader + " reads " + table, largest, reader.readAfter(mark, login));
+                }
+            }
+        }
+    }
+
+    private static String text(int length, Random random) {
+        byte[] bytes = new byte[length];
+        random.nextBytes(bytes);
+        return Base64.getEncoder().encodeToString(bytes).substring(0, length);
+    }
+
+    private void expect(String request, String expected, String outcome) {
+        recorder.add(new Probed(Subject.LIMITS, request, expected, outcome));
+    }
+}
