@@ -2,6 +2,7 @@ package braid.readiness;
 
 import static braid.model.Invariants.check;
 
+import braid.model.PartitionIds;
 import braid.model.PartitionSet;
 import braid.model.Position;
 import braid.model.Run;
@@ -10,11 +11,14 @@ import braid.wire.Bytes;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /** What memory holds of a shard's partition logs: where each one ends, and their recent runs. */
 public final class LiveLogs {
     private final Long2ObjectHashMap<PartitionLog> logs = new Long2ObjectHashMap<>(8, 0.8f);
+    private final Map<Integer, TableCount> tables = new TreeMap<>();
     private final RunBuffer runs = new RunBuffer();
     private final ReadinessSet readiness;
     private final Visits visits;
@@ -76,13 +80,12 @@ public final class LiveLogs {
 
     /** Returns the sum of these partitions' sequence numbers at the end of a stamp that memory {@link #covers}. */
     public long countThrough(PartitionSet partitions, long stamp) {
-        long count = 0;
-        for (PartitionLog log : readiness.readyAfter(Position.START, partitions)) {
-            count += log.lastSequence;
+        long count = countAll(partitions);
+        long first = runs.firstAfter(Position.endOf(stamp));
+        for (PartitionLog log : readiness.readyAfter(Position.endOf(stamp), partitions)) {
+            count -= runs.changesFrom(first, log);
         }
-        Harvest later = new Harvest(Long.MAX_VALUE, Long.MAX_VALUE);
-        read(partitions, Position.endOf(stamp), later);
-        return count - later.runs().stream().mapToLong(Run::count).sum();
+        return count;
     }
 
     /** Returns the partitions that have changed after a stamp, at no cost for the others. */
@@ -90,13 +93,13 @@ public final class LiveLogs {
         List<PartitionLog> ready = readiness.readyAfter(Position.endOf(stamp), PartitionSet.ALL);
         long countedAfter = Math.max(stamp, forgottenThrough);
         long first = runs.firstAfter(Position.endOf(countedAfter));
+        long[] partitions = new long[ready.size()];
         long[] changes = new long[ready.size()];
         for (int i = 0; i < changes.length; i++) {
-            for (long run = ready.get(i).newestRun; run >= first; run = runs.previous(run)) {
-                changes[i] += runs.get(run).count();
-            }
+            partitions[i] = ready.get(i).partition;
+            changes[i] = runs.changesFrom(first, ready.get(i));
         }
-        return new Activity(ready.stream().mapToLong(log -> log.partition).toArray(), changes, countedAfter);
+        return new Activity(partitions, changes, countedAfter);
     }
 
     /** Returns every partition's runs after a stamp, in stream order: the window to seal. */
@@ -127,8 +130,27 @@ public final class LiveLogs {
         }
     }
 
+    private long countAll(PartitionSet partitions) {
+        long count = 0;
+        for (TableCount table : tables.values()) {
+            if (table.isSplitBy(partitions)) {
+                return readiness.readyAfter(Position.START, partitions).stream()
+                        .mapToLong(log -> log.lastSequence)
+                        .sum();
+            }
+            count += table.changesIn(partitions);
+        }
+        return count;
+    }
+
     private PartitionLog logOf(long partition) {
-        return logs.computeIfAbsent(partition, (long id) -> new PartitionLog(id));
+        PartitionLog log = logs.get(partition);
+        if (log == null) {
+            log = new PartitionLog(
+                    partition, tables.computeIfAbsent(PartitionIds.table(partition), table -> new TableCount()));
+            logs.put(partition, log);
+        }
+        return log;
     }
 
     private void moveTip(PartitionLog log, long stamp, long sequence) {
@@ -139,6 +161,7 @@ public final class LiveLogs {
         lastStamp = stamp;
         lastPartition = log.partition;
         log.lastStamp = stamp;
+        log.table.changes += sequence - log.lastSequence;
         log.lastSequence = sequence;
         readiness.onChanged(log);
     }

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 /** The end of one partition's log. This is all that an idle partition costs, and one never written has none. */
 final class PartitionLog {
     final long partition;
+    final TableCount table;
     long lastStamp;
     long lastSequence;
 
@@ -19,8 +20,10 @@ final class PartitionLog {
     @Nullable
     PartitionLog older;
 
-    PartitionLog(long partition) {
+    PartitionLog(long partition, TableCount table) {
         this.partition = partition;
+        this.table = table;
+        table.include(partition);
     }
 
     boolean changedAfter(Position position) {

@@ -66,6 +66,15 @@ final class RunBuffer {
         return field(run, PREVIOUS);
     }
 
+    /** Returns how many changes a partition has in the runs from a kept one on. */
+    long changesFrom(long firstRun, PartitionLog log) {
+        long changes = 0;
+        for (long run = log.newestRun; run >= firstRun; run = previous(run)) {
+            changes += field(run, COUNT);
+        }
+        return changes;
+    }
+
     /** Returns the stamp of a partition's last run that is not in the buffer, or 0. */
     long lastDroppedStamp(PartitionLog log) {
         long stamp = log.lastStamp;

@@ -1,0 +1,30 @@
+package braid.readiness;
+
+import braid.model.PartitionSet;
+
+/** How many changes one table has had in a shard. Most streams take all of those, and are then counted without a walk. */
+final class TableCount {
+    long changes;
+    private long lowest = Long.MAX_VALUE;
+    private long highest = Long.MIN_VALUE;
+
+    void include(long partition) {
+        lowest = Math.min(lowest, partition);
+        highest = Math.max(highest, partition);
+    }
+
+    /** Returns whether a set may have some of the table's written partitions and lack others. */
+    boolean isSplitBy(PartitionSet set) {
+        for (long bound : set.bounds()) {
+            if (bound > lowest && bound <= highest) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns the changes in a set that does not split the table. */
+    long changesIn(PartitionSet set) {
+        return set.contains(lowest) ? changes : 0;
+    }
+}
