@@ -5,7 +5,7 @@ import braid.link.LinkProtocol.Failure;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Stamps;
-import braid.monitor.ProbeProtocol.CountAll;
+import braid.monitor.ProbeProtocol.AskAll;
 import braid.monitor.ProbeProtocol.Outcome;
 import braid.peer.NodeContext;
 import braid.shard.ShardProtocol.Count;
@@ -29,15 +29,17 @@ import org.jspecify.annotations.Nullable;
  */
 final class BatchedCounts {
     private final NodeContext context;
+    private final Errands errands;
     private final Sighting sighting;
     private final Map<Integer, Map<Count, CompletableFuture<Counted>>> byNode = new TreeMap<>();
     private final Set<String> expiries = new HashSet<>();
     private final Map<Count, Counted> settled = new HashMap<>();
     private final Map<Count, Counted> settledBefore;
 
-    BatchedCounts(NodeContext context, Sighting sighting, @Nullable BatchedCounts previous) {
+    BatchedCounts(NodeContext context, Errands errands, Sighting sighting, @Nullable BatchedCounts previous) {
         this.settledBefore = previous == null ? new HashMap<>() : previous.settled;
         this.context = context;
+        this.errands = errands;
         this.sighting = sighting;
     }
 
@@ -81,10 +83,10 @@ final class BatchedCounts {
             List<CompletableFuture<Counted>> results = List.copyOf(counts.values());
             Futures.whenDone(
                     context.loop(),
-                    context.peers().call(node, new CountAll(asked)),
+                    errands.ask(node, new AskAll(asked, List.of())),
                     all -> {
                         for (int i = 0; i < results.size(); i++) {
-                            settle(asked.get(i), results.get(i), all.outcomes().get(i));
+                            settle(asked.get(i), results.get(i), all.counts().get(i));
                         }
                     },
                     refusal -> results.forEach(result -> result.completeExceptionally(refusal)));

@@ -30,8 +30,10 @@ final class ClusterDoctor {
     /** A disk is low when its free space is below this, or below a tenth of the history on it. */
     private static final long LOW_BYTES = 1L << 30;
 
-    /** Above the time that a sighting may take, so that a slow answer does not pass for a wrong clock. */
     private static final long SKEW_MILLIS = 5_000;
+
+    /** If more nodes of one zone are down, they are one finding. */
+    private static final int DOWN_ONE_BY_ONE = 3;
 
     private final ClusterStatus status;
     private final Set<Integer> down = new TreeSet<>();
@@ -46,9 +48,12 @@ final class ClusterDoctor {
 
     static List<Finding> examine(ClusterStatus status, Sighting sighting, Duration replaceAfter) {
         ClusterDoctor doctor = new ClusterDoctor(status);
-        status.nodes().forEach(node -> doctor.examine(node, replaceAfter));
+        status.nodes().stream()
+                .collect(groupingBy(NodeStatus::zone, TreeMap::new, toList()))
+                .forEach((zone, nodes) -> doctor.examineZone(zone, nodes, replaceAfter));
+        doctor.full.forEach(doctor::examineFull);
         sighting.nodes.forEach(doctor::examine);
-        doctor.examineClocks(sighting.nodes);
+        doctor.examineClocks(sighting);
         if (status.shards().size() <= 1) {
             doctor.add(
                     CRITICAL,
@@ -64,33 +69,46 @@ final class ClusterDoctor {
         return doctor.findings;
     }
 
-    private void examine(NodeStatus node, Duration replaceAfter) {
-        String subject = "node " + node.id();
-        if (!node.up()) {
-            add(
-                    WARNING,
-                    Ailment.NODE_DOWN,
-                    subject,
-                    "It does not answer at %s. %s"
-                            .formatted(
-                                    node.address(),
-                                    node.lost()
-                                            ? "It has stayed down, so its replicas are rebuilt wherever there is room."
-                                            : "Each of its " + Words.count(node.replicas(), "shard")
-                                                    + " is short of a copy."),
-                    node.lost()
-                            ? "Start it, or retire it with 'braid node remove " + node.id() + "'."
-                            : "Start it; its log may say why it stopped. After " + Phrases.time(replaceAfter.toMillis())
-                                    + " down, its replicas are rebuilt on other nodes, if there are any to spare.");
-        } else if (node.diskFull()) {
-            add(
-                    CRITICAL,
-                    Ailment.DISK_FULL,
-                    subject,
-                    "Its disk is full, so its replicas take no writes.",
-                    "Free some space or enlarge the disk, and it goes on by itself. Or move its replicas with 'braid"
-                            + " node drain " + node.id() + "'. The setting retention.size prevents this.");
+    private void examineZone(String zone, List<NodeStatus> nodes, Duration replaceAfter) {
+        String rebuilding = "After " + Phrases.time(replaceAfter.toMillis())
+                + " down, a node's replicas are rebuilt on others, if there are any to spare.";
+        List<NodeStatus> silent = nodes.stream().filter(node -> !node.up()).toList();
+        if (silent.size() <= DOWN_ONE_BY_ONE) {
+            silent.forEach(node -> examineDown(node, rebuilding));
+            return;
         }
+        add(
+                WARNING,
+                Ailment.NODE_DOWN,
+                named("node", silent.stream().map(NodeStatus::id).toList()),
+                "%d of the %d nodes%s do not answer."
+                        .formatted(silent.size(), nodes.size(), zone.isEmpty() ? "" : " in zone " + zone),
+                "Check their network and power, and start each that has stopped; 'braid cluster status' lists them. "
+                        + rebuilding);
+    }
+
+    private void examineDown(NodeStatus node, String rebuilding) {
+        String effect = node.lost()
+                ? "It has stayed down, so its replicas are rebuilt wherever there is room."
+                : "Each of its " + Words.count(node.replicas(), "shard") + " is short of a copy.";
+        add(
+                WARNING,
+                Ailment.NODE_DOWN,
+                "node " + node.id(),
+                "It does not answer at " + node.address() + ". " + effect,
+                node.lost()
+                        ? "Start it, or retire it with 'braid node remove " + node.id() + "'."
+                        : "Start it; its log may say why it stopped. " + rebuilding);
+    }
+
+    private void examineFull(int node) {
+        add(
+                CRITICAL,
+                Ailment.DISK_FULL,
+                "node " + node,
+                "Its disk is full, so its replicas take no writes.",
+                "Free some space or enlarge the disk, and it goes on by itself. Or move its replicas with 'braid"
+                        + " node drain " + node + "'. The setting retention.size prevents this.");
     }
 
     private void examine(Seen seen) {
@@ -117,11 +135,13 @@ final class ClusterDoctor {
         }
     }
 
-    private void examineClocks(List<Seen> nodes) {
+    /** A slow answer must not pass for a wrong clock. */
+    private void examineClocks(Sighting sighting) {
+        List<Seen> nodes = sighting.nodes;
         long[] clocks = nodes.stream().mapToLong(Seen::wallMillis).sorted().toArray();
         for (Seen seen : nodes) {
             long ahead = seen.wallMillis() - clocks[clocks.length / 2];
-            if (Math.abs(ahead) > SKEW_MILLIS) {
+            if (Math.abs(ahead) > Math.max(SKEW_MILLIS, 2 * sighting.tookMillis)) {
                 add(
                         WARNING,
                         Ailment.CLOCK_SKEW,

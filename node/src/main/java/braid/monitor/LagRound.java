@@ -24,23 +24,25 @@ import org.jspecify.annotations.Nullable;
 
 /** Measures every group once, as {@code group show} does. It takes a few at a time, so that no turn of a loop is long. */
 final class LagRound {
-    private static final int STEPS = 16;
-    private static final int LEAST_GROUPS_A_STEP = 4;
+    private static final int STREAMS_A_STEP = 256;
 
     private record StreamOf(String feed, int stream) {}
 
     private final NodeContext context;
+    private final Errands errands;
     private final Sighting sighting;
     private final BatchedCounts counts;
     private final GroupProbe probe;
     private final List<String> names;
     private final List<GroupProgress> measured = new ArrayList<>();
     private final Map<StreamOf, Long> keptMillis = new HashMap<>();
+    private int mostStreams = 1;
 
-    LagRound(NodeContext context, Sighting sighting, @Nullable LagRound previous) {
+    LagRound(NodeContext context, Errands errands, Sighting sighting, @Nullable LagRound previous) {
         this.context = context;
+        this.errands = errands;
         this.sighting = sighting;
-        this.counts = new BatchedCounts(context, sighting, previous == null ? null : previous.counts);
+        this.counts = new BatchedCounts(context, errands, sighting, previous == null ? null : previous.counts);
         this.probe = new GroupProbe(context, counts::count, previous == null ? null : previous.probe);
         this.names = sighting.groups();
     }
@@ -55,7 +57,8 @@ final class LagRound {
             measured.sort(Comparator.comparing(progress -> progress.group().name()));
             return completedFuture(measured);
         }
-        int end = Math.min(names.size(), first + Math.max(LEAST_GROUPS_A_STEP, names.size() / STEPS));
+        // The groups so far are the only guide to how many streams the next ones have.
+        int end = Math.min(names.size(), first + (first == 0 ? 1 : Math.max(1, STREAMS_A_STEP / mostStreams)));
         return Futures.all(names.subList(first, end).stream().map(this::measure).toList())
                 .thenCompose(done -> measureFrom(end));
     }
@@ -65,21 +68,23 @@ final class LagRound {
         Integer leader = sighting.leaderOf(shard);
         CompletableFuture<GroupStatus> status = leader == null
                 ? CompletableFuture.failedFuture(BatchedCounts.noLeader(shard))
-                : probe.show(name, leader);
-        return status.thenAccept(group -> measured.add(new GroupProgress(
-                        group.group(),
-                        group.streams().stream().map(this::withExpiry).toList(),
-                        "")))
-                .exceptionallyCompose(error -> {
-                    if (!(Futures.cause(error) instanceof BraidException why)) {
-                        return CompletableFuture.failedFuture(error);
-                    }
-                    if (why.code() != ErrorCode.NOT_FOUND) { // A follower may still list one that was dropped.
-                        GroupSummary unknown = new GroupSummary(name, Kind.CHECKPOINTS, List.of(), List.of(), "");
-                        measured.add(new GroupProgress(unknown, List.of(), why.getMessage()));
-                    }
-                    return completedFuture(null);
-                });
+                : errands.ask(leader, GroupProbe.show(shard, name)).thenCompose(probe::measure);
+        return status.thenAccept(this::record).exceptionallyCompose(error -> {
+            if (!(Futures.cause(error) instanceof BraidException why)) {
+                return CompletableFuture.failedFuture(error);
+            }
+            if (why.code() != ErrorCode.NOT_FOUND) { // A follower may still list one that was dropped.
+                GroupSummary unknown = new GroupSummary(name, Kind.CHECKPOINTS, List.of(), List.of(), "");
+                measured.add(new GroupProgress(unknown, List.of(), why.getMessage()));
+            }
+            return completedFuture(null);
+        });
+    }
+
+    private void record(GroupStatus group) {
+        mostStreams = Math.max(mostStreams, group.streams().size());
+        measured.add(new GroupProgress(
+                group.group(), group.streams().stream().map(this::withExpiry).toList(), ""));
     }
 
     private GroupProgress.Stream withExpiry(StreamStatus stream) {

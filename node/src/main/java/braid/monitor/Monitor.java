@@ -4,9 +4,13 @@ import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.control.Control;
 import braid.link.Dispatcher;
+import braid.link.Futures;
 import braid.link.Link;
 import braid.link.Request;
+import braid.monitor.ProbeProtocol.Answers;
+import braid.monitor.ProbeProtocol.AskAll;
 import braid.monitor.ProbeProtocol.GetSummary;
+import braid.monitor.ProbeProtocol.Look;
 import braid.peer.NodeContext;
 import braid.protocol.MonitorProtocol.Diagnose;
 import braid.protocol.MonitorProtocol.GetOverview;
@@ -29,6 +33,7 @@ public final class Monitor {
 
     private final NodeContext context;
     private final Probe probe;
+    private final Errands errands;
     private final Reporter reporter;
     private final Recent<Readiness> readiness;
     private final Recent<Summary> summary;
@@ -37,7 +42,8 @@ public final class Monitor {
     private Monitor(NodeContext context, Shards shards, CatalogCopy catalog, Control control) {
         this.context = context;
         this.probe = new Probe(context, shards, catalog);
-        this.reporter = new Reporter(context, catalog, control);
+        this.errands = new Errands(context, catalog);
+        this.reporter = new Reporter(context, catalog, control, errands);
         this.readiness = new Recent<>(context.loop(), new ReadinessCheck(context, shards, catalog)::run);
         this.summary = new Recent<>(context.loop(), () -> askReporter(new GetSummary(), reporter::summary));
         this.overview = new Recent<>(context.loop(), () -> askReporter(new GetOverview(), reporter::overview));
@@ -63,7 +69,15 @@ public final class Monitor {
     }
 
     private void listen(Dispatcher dispatcher) {
-        probe.start();
+        dispatcher.serve(Look.class, (link, look) -> probe.look(look.cellPartitions()));
+        dispatcher.serve(
+                AskAll.class,
+                (link, all) -> Futures.all(
+                                all.counts().stream().map(probe::count).toList())
+                        .thenCombine(
+                                Futures.all(
+                                        all.errands().stream().map(errands::run).toList()),
+                                Answers::new));
         dispatcher.serve(GetSummary.class, (link, get) -> reporter.summary());
         dispatcher.serve(
                 GetOverview.class, (link, get) -> isNode(link) ? reporter.overview() : overview.within(REUSE_MICROS));

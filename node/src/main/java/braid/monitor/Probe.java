@@ -8,10 +8,7 @@ import braid.link.LinkProtocol.Failure;
 import braid.model.Feed;
 import braid.model.Stamps;
 import braid.model.Table;
-import braid.monitor.ProbeProtocol.AllCounted;
-import braid.monitor.ProbeProtocol.CountAll;
 import braid.monitor.ProbeProtocol.Led;
-import braid.monitor.ProbeProtocol.Look;
 import braid.monitor.ProbeProtocol.Outcome;
 import braid.monitor.ProbeProtocol.Seen;
 import braid.peer.NodeContext;
@@ -56,19 +53,11 @@ final class Probe {
                 context.loop(), () -> context.host().worker("monitor").submit(this::askDisk));
     }
 
-    void start() {
-        context.dispatcher()
-                .serve(
-                        Look.class,
-                        (link, look) -> look.cellPartitions() > 0
-                                ? CompletableFuture.completedFuture(traffic(look.cellPartitions()))
-                                : freeBytes().thenApply(this::health));
-        context.dispatcher()
-                .serve(
-                        CountAll.class,
-                        (link, all) -> Futures.all(
-                                        all.counts().stream().map(this::count).toList())
-                                .thenApply(AllCounted::new));
+    /** Answers a {@link ProbeProtocol.Look}. */
+    CompletableFuture<Seen> look(int cellPartitions) {
+        return cellPartitions > 0
+                ? CompletableFuture.completedFuture(traffic(cellPartitions))
+                : freeBytes().thenApply(this::health);
     }
 
     CompletableFuture<Metrics> metrics(@Nullable Summary cluster) {
@@ -214,7 +203,7 @@ final class Probe {
         return partitions;
     }
 
-    private CompletableFuture<Outcome> count(Count count) {
+    CompletableFuture<Outcome> count(Count count) {
         CompletableFuture<Outcome> outcome = new CompletableFuture<>();
         Futures.whenDone(
                 context.loop(),

@@ -4,6 +4,7 @@ import braid.link.LinkProtocol.Failure;
 import braid.link.Request;
 import braid.protocol.MonitorProtocol.Summary;
 import braid.shard.ShardProtocol.Count;
+import braid.wire.Bytes;
 import braid.wire.Message;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;
@@ -45,11 +46,16 @@ public final class ProbeProtocol implements Vocabulary.Protocol {
     /** The rates of one table's cells or one feed's streams, without those that are 0. */
     record Tally(int id, long busyPartitions, int[] keys, long[] rates) {}
 
+    /** Asks a node for counts in the shards that it leads, and to put questions to other nodes. */
     @Tag(266)
-    record CountAll(List<Count> counts) implements Request<AllCounted> {}
+    record AskAll(List<Count> counts, List<Errand> errands) implements Request<Answers> {}
 
+    /** An encoded request for the last node of a way, to be passed along it. */
+    record Errand(List<Integer> way, Bytes request) {}
+
+    /** In the order of the questions. An errand's outcome is an encoded reply or {@link Failure}. */
     @Tag(267)
-    record AllCounted(List<Outcome> outcomes) implements Message {}
+    record Answers(List<Outcome> counts, List<Bytes> errands) implements Message {}
 
     record Outcome(long changes, long stamp, @Nullable Failure failure) {}
 

@@ -38,8 +38,12 @@ final class Reporter {
     /** Measuring costs about the same for each stream of each group, so the more there are, the rarer it gets. */
     private static final long LAG_AGE_MICROS_A_STREAM = 7_500;
 
+    /** Likewise for asking every node, which the page would otherwise do each second while anything is amiss. */
+    private static final long SURVEY_AGE_MICROS_A_NODE = 5_000;
+
     private final NodeContext context;
     private final CatalogCopy catalog;
+    private final Errands errands;
     private final Recent<ClusterStatus> status;
     private final Recent<Sighting> sighting;
     private final Recent<List<GroupProgress>> groups;
@@ -50,23 +54,27 @@ final class Reporter {
     /** The last status, unless the catalog has changed since. */
     private @Nullable ClusterStatus lastStatus;
 
-    Reporter(NodeContext context, CatalogCopy catalog, Control control) {
+    Reporter(NodeContext context, CatalogCopy catalog, Control control, Errands errands) {
         Loop loop = context.loop();
         this.context = context;
         this.catalog = catalog;
+        this.errands = errands;
         this.status = new Recent<>(loop, () -> control.status().thenApply(fresh -> lastStatus = fresh));
         catalog.onChange(() -> lastStatus = null);
-        this.sighting = new Recent<>(loop, () -> Sighting.take(context, catalog));
+        this.sighting = new Recent<>(loop, () -> Sighting.take(context, errands));
         this.groups = new Recent<>(loop, this::measureGroups);
         this.overview = new Recent<>(loop, this::gatherOverview);
     }
 
-    /** Returns the node that reports: the first of the catalog's that this one can reach, or else this one. */
+    /** Returns the node that reports: the last of the catalog's that this one can reach, since the first leads it. */
     int choose() {
-        return context.catalog().replicasOf(Catalog.SHARD).stream()
-                .filter(node -> node == context.self() || context.peers().isReachable(node))
-                .findFirst()
-                .orElse(context.self());
+        List<Integer> nodes = catalog.replicasOf(Catalog.SHARD);
+        for (int i = nodes.size() - 1; i >= 0; i--) {
+            if (nodes.get(i) == context.self() || context.peers().isReachable(nodes.get(i))) {
+                return nodes.get(i);
+            }
+        }
+        return context.self();
     }
 
     CompletableFuture<Overview> overview() {
@@ -102,25 +110,25 @@ final class Reporter {
         CompletableFuture<Optional<List<GroupProgress>>> measuring =
                 groups.withinOrLast(lagAge(PAGE_AGE_MICROS), PAGE_PATIENCE_MICROS);
         return sighting.within(CALM_AGE_MICROS)
-                .thenCompose(earlier -> Traffic.take(context, catalog, earlier)
+                .thenCompose(earlier -> Traffic.take(errands, catalog, earlier)
                         .thenCompose(traffic -> traffic.confirms(earlier)
                                 ? overviewOf(traffic, earlier, measuring)
-                                : lookAgain(traffic, measuring)));
+                                : lookAgain(traffic, earlier, measuring)));
     }
 
     /** Something is amiss or has moved, so every node is asked, and then any new leader for its traffic. */
     private CompletableFuture<Overview> lookAgain(
-            Traffic first, CompletableFuture<Optional<List<GroupProgress>>> measuring) {
-        return sighting.within(MAP_AGE_MICROS)
-                .thenCompose(seen -> first.covers(seen)
+            Traffic first, Sighting earlier, CompletableFuture<Optional<List<GroupProgress>>> measuring) {
+        return sighting.within(surveyAge(MAP_AGE_MICROS))
+                .thenCompose(seen -> seen.equals(earlier) || first.covers(seen)
                         ? overviewOf(first, seen, measuring)
-                        : Traffic.take(context, catalog, seen)
+                        : Traffic.take(errands, catalog, seen)
                                 .thenCompose(second -> overviewOf(second, seen, measuring)));
     }
 
     private CompletableFuture<Overview> overviewOf(
             Traffic traffic, Sighting seen, CompletableFuture<Optional<List<GroupProgress>>> measuring) {
-        return statusGiven(seen, PAGE_AGE_MICROS)
+        return statusGiven(seen, surveyAge(PAGE_AGE_MICROS))
                 .thenCombine(
                         measuring,
                         (cluster, measured) -> new Overview(
@@ -146,7 +154,7 @@ final class Reporter {
     private CompletableFuture<List<GroupProgress>> measureGroups() {
         return sighting.within(0)
                 .thenCompose(seen -> {
-                    lastRound = new LagRound(context, seen, lastRound);
+                    lastRound = new LagRound(context, errands, seen, lastRound);
                     return lastRound.run();
                 })
                 .thenApply(measured -> {
@@ -155,6 +163,10 @@ final class Reporter {
                             .sum();
                     return measured;
                 });
+    }
+
+    private long surveyAge(long wantedMicros) {
+        return Math.max(wantedMicros, catalog.nodes() * SURVEY_AGE_MICROS_A_NODE);
     }
 
     private long lagAge(long wantedMicros) {

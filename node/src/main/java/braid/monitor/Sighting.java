@@ -1,7 +1,6 @@
 package braid.monitor;
 
 import braid.catalog.Catalog;
-import braid.catalog.CatalogCopy;
 import braid.catalog.Schema.Member;
 import braid.link.Futures;
 import braid.monitor.ProbeProtocol.Look;
@@ -18,31 +17,35 @@ import org.jspecify.annotations.Nullable;
 
 /** What all the nodes that answered saw of their health and their groups, at about one moment. */
 final class Sighting {
-    private static final long PATIENCE_MICROS = 2_000_000;
-
     final List<Seen> nodes;
+
+    /** How long the asking took, and so how far apart the nodes may have read their clocks. */
+    final long tookMillis;
+
     private final Map<Integer, Integer> leaders;
     private final Map<Integer, Long> keptMillis = new HashMap<>();
 
-    private Sighting(List<Seen> nodes) {
+    private Sighting(List<Seen> nodes, long tookMillis) {
         this.nodes = nodes;
+        this.tookMillis = tookMillis;
         this.leaders = leadersIn(nodes);
         nodes.forEach(seen -> seen.led().forEach(led -> keptMillis.put(led.shard(), led.keptMillis())));
     }
 
-    static CompletableFuture<Sighting> take(NodeContext context, CatalogCopy catalog) {
-        return ask(context, catalog.members().stream().map(Member::node).toList(), new Look(0))
-                .thenApply(Sighting::new);
+    static CompletableFuture<Sighting> take(NodeContext context, Errands errands) {
+        long began = context.loop().nowMicros();
+        return ask(
+                        errands,
+                        context.catalog().members().stream().map(Member::node).toList(),
+                        new Look(0))
+                .thenApply(nodes -> new Sighting(nodes, (context.loop().nowMicros() - began) / 1000));
     }
 
     /** Returns the answers of those nodes that gave one in time. */
-    static CompletableFuture<List<Seen>> ask(NodeContext context, List<Integer> nodes, Look look) {
+    static CompletableFuture<List<Seen>> ask(Errands errands, List<Integer> nodes, Look look) {
         List<CompletableFuture<Seen>> answers = new ArrayList<>();
         for (int node : nodes) {
-            var link = context.peers().to(node);
-            if (link != null) {
-                answers.add(link.call(look, PATIENCE_MICROS).exceptionally(down -> null));
-            }
+            answers.add(errands.ask(node, look).exceptionally(down -> null));
         }
         return Futures.all(answers)
                 .thenApply(all -> all.stream().filter(Objects::nonNull).toList());

@@ -5,7 +5,6 @@ import braid.model.Feed;
 import braid.monitor.ProbeProtocol.Look;
 import braid.monitor.ProbeProtocol.Seen;
 import braid.monitor.ProbeProtocol.Tally;
-import braid.peer.NodeContext;
 import braid.protocol.MonitorProtocol.FeedRates;
 import braid.protocol.MonitorProtocol.NodeLoad;
 import braid.protocol.MonitorProtocol.TableMap;
@@ -35,7 +34,7 @@ final class Traffic {
     }
 
     /** Asks the nodes that led in a sighting. */
-    static CompletableFuture<Traffic> take(NodeContext context, CatalogCopy catalog, Sighting sighting) {
+    static CompletableFuture<Traffic> take(Errands errands, CatalogCopy catalog, Sighting sighting) {
         List<Feed> feeds = catalog.feeds().stream()
                 .sorted(Comparator.comparing(Feed::name))
                 .toList();
@@ -44,7 +43,7 @@ final class Traffic {
                 .mapToLong(table -> table.tables().get(0).partitions())
                 .sum();
         int cellPartitions = (int) Math.max(1, (partitions + MAX_CELLS - 1) / MAX_CELLS);
-        return Sighting.ask(context, sighting.leadingNodes(), new Look(cellPartitions))
+        return Sighting.ask(errands, sighting.leadingNodes(), new Look(cellPartitions))
                 .thenApply(nodes -> new Traffic(nodes, feeds, cellPartitions));
     }
 

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import braid.client.BraidClient;
 import braid.client.GroupWorker;
 import braid.model.Table;
-import braid.monitor.ProbeProtocol.CountAll;
+import braid.monitor.ProbeProtocol.AskAll;
 import braid.monitor.ProbeProtocol.Look;
 import braid.protocol.GroupProtocol.GroupStatus;
 import braid.protocol.MonitorProtocol.Finding;
@@ -122,7 +122,7 @@ final class MonitorTest {
         ward.runFor(20);
         List<Object> questions = new ArrayList<>();
         ward.world.network().intercept((from, to, envelope, forward) -> {
-            if (envelope.message() instanceof CountAll all) {
+            if (envelope.message() instanceof AskAll all) {
                 questions.add(all);
             }
             forward.accept(envelope, 0);
