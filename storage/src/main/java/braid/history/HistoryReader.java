@@ -25,12 +25,22 @@ final class HistoryReader {
 
     private record WindowKey(long edition, long end) {}
 
+    private record RouteKey(FileKey file, PartitionSet partitions) {}
+
+    /**
+     * What one reader needs of a summary. It stays cached when a summary of many partitions does not.
+     *
+     * @param ready a bit for each window that has changes for the reader
+     */
+    private record Route(Summary windows, long ready) {}
+
     private record ReaderKey(WindowKey window, PartitionSet partitions) {}
 
     private final Disk disk;
     private final Visits visits;
     private final LongAdder bytesRead;
     private final Cache<FileKey, Summary> summaries = new Cache<>(INDEX_CACHE_BYTES);
+    private final Cache<RouteKey, Route> routes = new Cache<>(INDEX_CACHE_BYTES);
     private final Cache<WindowKey, Window> windows = new Cache<>(INDEX_CACHE_BYTES);
     private final Cache<ReaderKey, ReadAhead> readAheads;
 
@@ -67,11 +77,11 @@ final class HistoryReader {
         if (at.stamp() == start) {
             return count;
         }
-        Summary summary = summaryAfter(shelf, at.stamp() - 1);
+        Route route = routeAfter(shelf, partitions, at.stamp() - 1);
+        Summary summary = route.windows;
         int last = summary.windowAfter(at.stamp() - 1);
-        long ready = summary.windowsOf(partitions);
         for (int index = 0; index <= last; index++) {
-            if ((ready >>> index & 1) != 0) {
+            if ((route.ready >>> index & 1) != 0) {
                 Window window = window(shelf, summary, index);
                 for (Directory.Entry entry : window.directory().entries()) {
                     count += partitions.contains(entry.partition()) ? entry.changes() : 0;
@@ -87,9 +97,10 @@ final class HistoryReader {
 
     /** Skips windows without news, or reads on in one with some. Returns the stamp up to which all is done. */
     private long step(Shelf shelf, PartitionSet partitions, Position at, Harvest harvest, int maxBytes) {
-        Summary summary = summaryAfter(shelf, at.completeStamp());
+        Route route = routeAfter(shelf, partitions, at.completeStamp());
+        Summary summary = route.windows;
         int index = summary.windowAfter(at.completeStamp());
-        long ready = summary.windowsOf(partitions) >>> index;
+        long ready = route.ready >>> index;
         if ((ready & 1) == 0) {
             return ready == 0 ? summary.through() : summary.after(index + Long.numberOfTrailingZeros(ready));
         }
@@ -132,21 +143,29 @@ final class HistoryReader {
         Bytes tips = shelf.openWindows(start) == 0
                 ? shelf.manifest().encodedTips()
                 : use(shelf, start, file -> file.header().tips());
-        return Tips.decode(tips).stream()
-                .filter(tip -> partitions.contains(tip.partition()))
-                .toList();
+        return Tips.decode(tips, partitions);
     }
 
-    /** Returns the summary of the file that holds what follows a stamp. */
-    private Summary summaryAfter(Shelf shelf, long stamp) {
+    /** Returns the way through the file that holds what follows a stamp. */
+    private Route routeAfter(Shelf shelf, PartitionSet partitions, long stamp) {
         long start = shelf.startBefore(stamp);
-        FileKey key = new FileKey(shelf.edition(), start, shelf.openWindows(start));
+        RouteKey key = new RouteKey(new FileKey(shelf.edition(), start, shelf.openWindows(start)), partitions);
+        Route route = routes.get(key);
+        if (route == null) {
+            Summary summary = summary(shelf, key.file);
+            route = new Route(summary.withoutPartitions(), summary.windowsOf(partitions));
+            routes.put(key, route, route.windows.bytes());
+        }
+        shelf.checkChain(route.windows, stamp);
+        return route;
+    }
+
+    private Summary summary(Shelf shelf, FileKey key) {
         Summary summary = summaries.get(key);
         if (summary == null) {
-            summary = use(shelf, start, file -> shelf.summary(start, file));
-            summaries.put(key, summary, 200 + 16L * (summary.ends().length + summary.partitions().length));
+            summary = use(shelf, key.start, file -> shelf.summary(key.start, file));
+            summaries.put(key, summary, summary.bytes());
         }
-        shelf.checkChain(summary, stamp);
         return summary;
     }
 

@@ -2,6 +2,7 @@ package braid.history;
 
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.model.PartitionSet;
 import braid.model.Position;
 import braid.model.Run;
 import braid.wire.Bytes;
@@ -48,7 +49,7 @@ public record Manifest(
     }
 
     public List<Position> tips() {
-        return Tips.decode(encodedTips);
+        return Tips.decode(encodedTips, PartitionSet.ALL);
     }
 
     Manifest withWindow(List<Run> runs, List<Position> tips) {

@@ -32,6 +32,15 @@ record Summary(int shard, long start, long[] ends, long[] offsets, long[] partit
                 masks.values().stream().mapToLong(mask -> mask).toArray());
     }
 
+    Summary withoutPartitions() {
+        return new Summary(shard, start, ends, offsets, new long[0], new long[0]);
+    }
+
+    /** Returns roughly the memory that it takes. */
+    long bytes() {
+        return 200 + 2L * Long.BYTES * (ends.length + partitions.length);
+    }
+
     /** Returns the stamp of the last change before a window. */
     long after(int window) {
         return window == 0 ? start : ends[window - 1];

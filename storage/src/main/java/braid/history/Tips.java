@@ -1,5 +1,6 @@
 package braid.history;
 
+import braid.model.PartitionSet;
 import braid.model.Position;
 import braid.wire.ByteReader;
 import braid.wire.ByteWriter;
@@ -23,12 +24,14 @@ final class Tips {
         return Bytes.of(out.toArray());
     }
 
-    static List<Position> decode(Bytes bytes) {
+    static List<Position> decode(Bytes bytes, PartitionSet wanted) {
         List<Position> tips = new ArrayList<>();
         Position tip = new Position(0, 0, 0);
         for (ByteReader in = bytes.reader(); in.hasRemaining(); ) {
             tip = new Position(tip.stamp() + in.readVarint(), tip.partition() + in.readSigned(), in.readVarint());
-            tips.add(tip);
+            if (wanted.contains(tip.partition())) {
+                tips.add(tip);
+            }
         }
         return tips;
     }

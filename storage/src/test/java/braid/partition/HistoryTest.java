@@ -92,6 +92,22 @@ class HistoryTest {
     }
 
     @Test
+    void smallReadsOfAFileWithTooManyPartitionsToCacheReadItsSummaryOnce() {
+        for (int entry = 0; entry < 150; entry++) {
+            shard.stamp++;
+            LongStream.range(entry * 1000L, (entry + 1) * 1000L).forEach(partition -> shard.append(partition, 1, 4));
+            if (entry % 50 == 49) {
+                shard.seal(entry == 149);
+            }
+        }
+        shard.settle();
+        shard.restart();
+
+        assertThat(shard.read(PartitionSet.ALL, Position.START, 1000)).hasSize(150_000);
+        assertThat(shard.storage.bytesRead()).isLessThanOrEqualTo(shard.storage.bytesStored());
+    }
+
+    @Test
     void moreReadersThanTheCacheHoldsEachKeepAShare() {
         int readers = 40;
         for (int entry = 0; entry < readers * 64; entry++) {
