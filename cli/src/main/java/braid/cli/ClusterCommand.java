@@ -2,6 +2,9 @@ package braid.cli;
 
 import braid.local.ClusterPlan;
 import braid.local.LocalCluster;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.model.Words;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,7 +53,7 @@ final class ClusterCommand {
 
     private abstract static class LocalCommand extends BraidCommand {
         @Mixin
-        ClusterFolder folder = new ClusterFolder();
+        FolderOption folder = new FolderOption();
 
         final int report(LocalCluster cluster, String text) {
             List<NodeRow> nodes = IntStream.range(0, cluster.size())
@@ -155,13 +158,17 @@ final class ClusterCommand {
         public Integer call() {
             LocalCluster cluster = folder.cluster();
             cluster.start(node);
+            if (cluster.turnsAway(node)) {
+                throw new BraidException(
+                        ErrorCode.CONFLICT, "Node " + node + " was removed for good. See 'braid cluster add'.");
+            }
             return report(cluster, "Node " + node + " is running at " + cluster.address(node) + ".");
         }
     }
 
     @Command(
             name = "add",
-            description = "Start more local nodes, which join the cluster.",
+            description = "Start more local nodes with the settings of node 0, and wait until they have joined.",
             footer = "  braid cluster add --nodes 3")
     static final class Add extends LocalCommand {
         @Option(names = "--nodes", paramLabel = "N", description = "How many more. Default: 1.")
@@ -171,7 +178,11 @@ final class ClusterCommand {
         public Integer call() {
             LocalCluster cluster = folder.cluster();
             cluster.add(count);
-            return report(cluster, "The cluster now has " + cluster.size() + " nodes.");
+            List<Integer> added = IntStream.range(cluster.size() - count, cluster.size())
+                    .boxed()
+                    .toList();
+            cluster.awaitMembers(added);
+            return report(cluster, (count == 1 ? "Added node " : "Added nodes ") + Words.ranges(added) + ".");
         }
     }
 

@@ -24,7 +24,7 @@ import picocli.CommandLine.Mixin;
         footer = {"  braid cluster status", "  braid cluster status --server db1:7400 --json"})
 final class StatusCommand extends ClientCommand {
     @Mixin
-    ClusterFolder folder = new ClusterFolder();
+    FolderOption folder = new FolderOption();
 
     /** The first node may be the one that hangs. */
     @Override

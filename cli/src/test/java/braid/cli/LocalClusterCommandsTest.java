@@ -15,6 +15,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -75,6 +76,21 @@ final class LocalClusterCommandsTest {
 
         assertThat(shell.run("cluster", "up", "--dir", dir).succeeded()).startsWith("3 nodes are up");
         assertThat(processes()).isEqualTo(3);
+
+        shell.run("cluster", "start", 3, "--dir", dir).failedWith(CONFLICT, "Node 3 was removed");
+        assertThat(processes()).isEqualTo(3);
+    }
+
+    @Test
+    void anAddedNodeHasJoinedAndKeepsHistoryAsLongAsTheOthers() {
+        up(1, "--set", "retention=7d", "--set", "kafka.listen=off");
+
+        assertThat(shell.run("cluster", "add", "--dir", dir).succeeded()).startsWith("Added node 1.");
+
+        assertThat(shell.run("cluster", "status").succeeded()).contains("of 2 nodes up");
+        assertThat(dir.resolve("node1/braid.conf"))
+                .content()
+                .contains("id = 1", "retention = 7d", "kafka.listen = off");
     }
 
     @Test
@@ -120,10 +136,11 @@ final class LocalClusterCommandsTest {
         assertThat(dir).doesNotExist();
     }
 
-    private void up(int nodes) {
-        JsonNode started = shell.run("cluster", "up", "--dir", dir, "--port", 0, "--nodes", nodes, "--json")
-                .jsonLines()
-                .get(0);
+    private void up(int nodes, String... more) {
+        List<Object> line =
+                new ArrayList<>(List.of("cluster", "up", "--dir", dir, "--port", 0, "--nodes", nodes, "--json"));
+        line.addAll(List.of(more));
+        JsonNode started = shell.run(line.toArray()).jsonLines().get(0);
         shell = new Shell(started.at("/nodes/0/address").asText());
     }
 

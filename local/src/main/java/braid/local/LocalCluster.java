@@ -1,31 +1,21 @@
 package braid.local;
 
 import braid.authority.Authority;
-import braid.client.BraidClient;
 import braid.host.real.Address;
 import braid.host.real.FolderLock;
 import braid.host.tls.Credentials;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
-import braid.protocol.AdminProtocol.NodeStatus;
 import braid.server.Settings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Node processes on loopback, each with a folder under the cluster's. Node {@code n} listens on port {@code P + 3n},
@@ -34,25 +24,19 @@ import java.util.stream.Stream;
 public final class LocalCluster implements AutoCloseable {
     public static final int MAX_NODES = 1000;
 
-    private static final Duration PATIENCE = Duration.ofMinutes(2);
-    private static final Duration READY_ATTEMPT = Duration.ofSeconds(1);
-    private static final String SECURITY = "local-security";
-    private static final long POLL_NANOS = 10_000_000;
+    /** Long enough to be turned away. A node that is started into a broken cluster may have nobody to ask. */
+    private static final Duration ADMISSION = Duration.ofSeconds(3);
 
-    private final Path folder;
+    private final ClusterFolder folder;
     private final ClusterPlan plan;
     private final Launcher launcher;
-    private final List<LocalNode> nodes = new CopyOnWriteArrayList<>();
     private final Thread onExit = new Thread(this::killAll);
     private boolean ending;
 
-    private LocalCluster(Path folder, ClusterPlan plan) throws IOException {
-        this.folder = folder.toRealPath();
+    private LocalCluster(ClusterFolder folder, ClusterPlan plan) {
+        this.folder = folder;
         this.plan = plan;
-        this.launcher = new Launcher(this.folder.resolve(Launcher.OPTIONS_FILE), plan.detached());
-        for (int id = 0; new LocalNode(this.folder, id).exists(); id++) {
-            nodes.add(new LocalNode(this.folder, id));
-        }
+        this.launcher = new Launcher(folder.javaOptions(), plan.detached());
     }
 
     /**
@@ -69,7 +53,7 @@ public final class LocalCluster implements AutoCloseable {
             Files.createDirectories(folder);
             FolderLock lock = FolderLock.acquire(folder);
             try (lock) {
-                LocalCluster cluster = new LocalCluster(folder, plan);
+                LocalCluster cluster = new LocalCluster(new ClusterFolder(folder), plan);
                 cluster.requireStopped();
                 try {
                     cluster.bringUp();
@@ -77,7 +61,10 @@ public final class LocalCluster implements AutoCloseable {
                 } catch (IOException | RuntimeException failure) {
                     cluster.close();
                     if (newCluster) {
-                        cluster.deleteFiles(newFolder);
+                        cluster.folder.clear();
+                    }
+                    if (newFolder) {
+                        Folders.deleteIfEmpty(folder);
                     }
                     throw failure;
                 }
@@ -95,7 +82,10 @@ public final class LocalCluster implements AutoCloseable {
                     "There is no cluster in " + folder + ". Start one with 'braid cluster up', or name its --dir.");
         }
         try {
-            return new LocalCluster(folder, ClusterPlan.of(0).detach());
+            ClusterFolder files = new ClusterFolder(folder);
+            return new LocalCluster(
+                    files,
+                    ClusterPlan.of(0).withSettings(id -> files.sharedSettings()).detach());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -115,12 +105,12 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     public Path folder() {
-        return folder;
+        return folder.path;
     }
 
     /** Returns the cluster's certificates and first token, which exist if it is secured. */
     public Authority authority() {
-        return new Authority(folder.resolve(SECURITY));
+        return folder.authority();
     }
 
     /** Returns what a client needs to do everything. */
@@ -129,12 +119,12 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     public int size() {
-        return nodes.size();
+        return folder.nodes().size();
     }
 
     /** Returns every node's address, in the form that a client takes. */
     public String servers() {
-        return addresses(size(), port());
+        return Ports.addressesOf(size(), folder.firstPort());
     }
 
     public String address(int node) {
@@ -173,9 +163,8 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Ends a node with SIGKILL, and waits until it is gone. */
     public void kill(int node) {
-        LocalNode target = node(node);
-        target.kill();
-        await("node " + node + " to end", target::hasEnded);
+        node(node).kill();
+        node(node).awaitEnd();
     }
 
     /** Starts a node unless it is running, and waits until its ports are open. */
@@ -186,27 +175,24 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     public void pause(int node) {
-        signal(node, "STOP");
+        node(node).signal("STOP");
     }
 
     public void resume(int node) {
-        signal(node, "CONT");
+        node(node).signal("CONT");
     }
 
     public void wipeDisk(int node) {
-        Folders.delete(stopped(node).data());
+        node(node).wipeDisk();
     }
 
     /** Sets a copy of a stopped node's data aside, for {@link #restoreDisk}. */
     public void copyDisk(int node) {
-        Folders.copy(stopped(node).data(), diskCopy(node));
+        node(node).copyDisk();
     }
 
     public void restoreDisk(int node) {
-        if (Files.notExists(diskCopy(node))) {
-            throw new BraidException(ErrorCode.NOT_FOUND, "The disk of node " + node + " was never copied.");
-        }
-        Folders.copy(diskCopy(node), stopped(node).data());
+        node(node).restoreDisk();
     }
 
     /** Starts empty nodes with the next numbers, which join the cluster. */
@@ -215,7 +201,7 @@ public final class LocalCluster implements AutoCloseable {
             throw invalid("From 1 to " + (MAX_NODES - size()) + " nodes can be added, not " + count + ".");
         }
         try {
-            launch(create(count, port(), node(0).configuration().require(Settings.SIZE)));
+            launch(folder.add(count, plan.settings()));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -223,134 +209,92 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Waits until every node is up and trusted, and every shard has its preferred leader. */
     public void awaitReady() {
-        retry(client -> client.await(client.admin().awaitReady()));
+        rollCall(LocalNode.PATIENCE).awaitReady();
     }
 
-    /** A node that was removed starts like any other, and ends when the cluster turns it away. */
-    private void awaitMembers() {
-        retry(client -> {
-            List<Integer> members = client.await(client.admin().status()).nodes().stream()
-                    .map(NodeStatus::id)
-                    .toList();
-            for (int id : running()) {
-                if (!members.contains(id)) {
-                    LockSupport.parkNanos(POLL_NANOS);
-                    throw new BraidException(ErrorCode.UNAVAILABLE, "Node " + id + " has not joined the cluster.");
-                }
-            }
-        });
+    /** Waits until nodes that were just started are members, or have ended because they were removed. */
+    public void awaitMembers(List<Integer> started) {
+        rollCall(LocalNode.PATIENCE).awaitMembers(started);
     }
 
-    private void retry(Consumer<BraidClient> question) {
-        try (BraidClient client = BraidClient.builder()
-                .servers(servers())
-                .credentials(credentials())
-                .timeout(READY_ATTEMPT)
-                .build()) {
-            long deadline = System.nanoTime() + PATIENCE.toNanos();
-            while (true) {
-                try {
-                    question.accept(client);
-                    return;
-                } catch (BraidException notReady) {
-                    nodes.forEach(LocalNode::requireNoCrash);
-                    if (notReady.code() == ErrorCode.UNAUTHENTICATED
-                            && authority().exists()) {
-                        return; // The first token was revoked, so there is no way to ask.
-                    }
-                    if (!notReady.isRetryable() || System.nanoTime() - deadline > 0) {
-                        throw notReady;
-                    }
-                }
+    /** Returns whether the cluster refuses a node that was just started, as far as a short wait shows. */
+    public boolean turnsAway(int node) {
+        try {
+            rollCall(ADMISSION).awaitMembers(List.of(node));
+        } catch (BraidException unanswered) {
+            if (!unanswered.isRetryable()) {
+                throw unanswered;
             }
         }
+        return pid(node).isEmpty();
     }
 
     /** Kills every node. The data stays, since a node needs no warning to keep it. */
     @Override
     public void close() {
         killAll();
-        await("the nodes to end", () -> nodes.stream().allMatch(LocalNode::hasEnded));
+        folder.nodes().forEach(LocalNode::awaitEnd);
         stayAtExit();
     }
 
     /** Kills every node, and deletes the cluster's files, and its folder unless that holds others. */
     public void delete() {
         close();
-        deleteFiles(true);
+        folder.clear();
+        Folders.deleteIfEmpty(folder.path);
+    }
+
+    private void requireStopped() {
+        if (!running().isEmpty()) {
+            throw new BraidException(
+                    ErrorCode.FOLDER_IN_USE,
+                    "A cluster is running in %s. Stop it with 'braid cluster down', or choose another folder."
+                            .formatted(folder.path));
+        }
     }
 
     private void bringUp() throws IOException {
         Runtime.getRuntime().addShutdownHook(onExit);
-        boolean isNew = nodes.isEmpty();
+        boolean isNew = size() == 0;
         if (isNew) {
-            if (plan.secured()) {
-                authority().provide(List.of(Ports.HOST), List.of("localhost"));
-            }
-            create(
-                    plan.nodes(),
-                    plan.port() == ClusterPlan.ANY_PORT ? Ports.findFree(plan.nodes()) : plan.port(),
-                    plan.nodes());
-        } else if (plan.nodes() != size() || (plan.port() != ClusterPlan.ANY_PORT && plan.port() != port())) {
+            folder.found(plan);
+        } else if (plan.nodes() != size()
+                || (plan.port() != ClusterPlan.ANY_PORT && plan.port() != folder.firstPort())) {
             throw new BraidException(
                     ErrorCode.CONFLICT,
                     "%s holds a cluster of %d nodes from port %d. Start it as it is, delete it with 'braid cluster down --delete', or choose another folder."
-                            .formatted(folder, size(), port()));
+                            .formatted(folder.path, size(), folder.firstPort()));
         }
         launcher.writeOptions(plan.nodes(), plan.javaOptions());
-        launch(nodes);
+        launch(folder.nodes());
         awaitReady();
         if (!isNew) {
-            awaitMembers();
+            awaitMembers(running());
         }
         if (plan.detached()) {
             stayAtExit();
         }
     }
 
-    private synchronized List<LocalNode> create(int count, int port, int firstSize) throws IOException {
-        int first = size();
-        Ports.requireFree(port + first * Ports.PER_NODE, count * Ports.PER_NODE);
-        for (int id = first; id < first + count; id++) {
-            Map<String, String> settings = new LinkedHashMap<>();
-            settings.put(Settings.ID.name(), Integer.toString(id));
-            settings.put(Settings.DATA.name(), LocalNode.DATA);
-            settings.put(Settings.LISTEN.name(), addressOf(id, port));
-            settings.put(Settings.FOUNDERS.name(), addresses(Settings.foundersOf(firstSize), port));
-            settings.put(Settings.SIZE.name(), Integer.toString(firstSize));
-            if (authority().exists()) {
-                Path files = folder.relativize(authority().host(Ports.HOST).path());
-                settings.put(Settings.SECURITY.name(), "../" + files);
-            }
-            settings.putAll(plan.settings().apply(id));
-            LocalNode node = new LocalNode(folder, id);
-            node.create(settings);
-            nodes.add(node);
-        }
-        return List.copyOf(nodes).subList(first, first + count);
+    private void launch(List<LocalNode> nodes) {
+        nodes.forEach(this::launchUnlessEnding);
+        nodes.forEach(LocalNode::awaitStart);
     }
 
-    private void launch(List<LocalNode> some) {
-        try {
-            for (LocalNode node : some) {
-                launchUnlessEnding(node);
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        some.forEach(node -> await("the node in " + node.folder() + " to start", node::hasStarted));
-    }
-
-    private synchronized void launchUnlessEnding(LocalNode node) throws IOException {
+    private synchronized void launchUnlessEnding(LocalNode node) {
         if (ending) {
             throw new BraidException(ErrorCode.CLOSED, "The cluster has been stopped.");
         }
-        node.launch(launcher, plan.programs().apply(nodes.indexOf(node)));
+        try {
+            node.launch(launcher, plan.programs().apply(node.id));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private synchronized void killAll() {
         ending = true;
-        nodes.forEach(LocalNode::kill);
+        folder.nodes().forEach(LocalNode::kill);
     }
 
     private void stayAtExit() {
@@ -361,88 +305,19 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
-    private void deleteFiles(boolean withFolder) {
-        nodes.forEach(node -> Folders.delete(node.folder()));
-        Stream.of(Launcher.OPTIONS_FILE, FolderLock.FILE, SECURITY)
-                .map(folder::resolve)
-                .forEach(Folders::delete);
-        if (withFolder) {
-            Folders.deleteIfEmpty(folder);
-        }
-    }
-
-    private void signal(int node, String name) {
-        long pid = pid(node).orElseThrow(() -> conflict("Node " + node + " is not running."));
-        try {
-            Process kill = new ProcessBuilder("sh", "-c", "kill -" + name + " " + pid).start();
-            if (kill.onExit().join().exitValue() != 0) {
-                throw conflict("Node " + node + " could not be sent SIG" + name + ".");
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
-
-    private void requireStopped() {
-        if (nodes.stream().anyMatch(node -> node.process().isPresent())) {
-            throw new BraidException(
-                    ErrorCode.FOLDER_IN_USE,
-                    "A cluster is running in " + folder
-                            + ". Stop it with 'braid cluster down', or choose another folder.");
-        }
+    private RollCall rollCall(Duration patience) {
+        return new RollCall(this, folder.nodes(), patience);
     }
 
     private LocalNode node(int id) {
-        if (id < 0 || id >= size()) {
-            throw new BraidException(
-                    ErrorCode.NOT_FOUND, "There is no node " + id + "; the nodes are 0 to " + (size() - 1) + ".");
-        }
-        return nodes.get(id);
-    }
-
-    private LocalNode stopped(int id) {
-        if (pid(id).isPresent()) {
-            throw conflict("Node " + id + " is running. Kill it before changing or copying its disk.");
-        }
-        return node(id);
-    }
-
-    private Path diskCopy(int node) {
-        return node(node).folder().resolve("data-copy");
+        return folder.node(id);
     }
 
     private String doorAddress(int node, Settings.DoorSettings door) {
         return door.listenIn(node(node).configuration()).map(Address::toString).orElse("");
     }
 
-    private int port() {
-        return Address.parse(address(0)).port();
-    }
-
-    private static String addresses(int count, int port) {
-        return IntStream.range(0, count).mapToObj(id -> addressOf(id, port)).collect(Collectors.joining(","));
-    }
-
-    private static String addressOf(int node, int port) {
-        return Ports.HOST + ":" + (port + node * Ports.PER_NODE);
-    }
-
-    private static void await(String what, BooleanSupplier condition) {
-        long deadline = System.nanoTime() + PATIENCE.toNanos();
-        while (!condition.getAsBoolean()) {
-            if (System.nanoTime() - deadline > 0) {
-                throw new BraidException(
-                        ErrorCode.TIMED_OUT, "Waited " + PATIENCE.toSeconds() + " s in vain for " + what + ".");
-            }
-            LockSupport.parkNanos(POLL_NANOS);
-        }
-    }
-
     private static BraidException invalid(String message) {
         return new BraidException(ErrorCode.INVALID_ARGUMENT, message);
-    }
-
-    private static BraidException conflict(String message) {
-        return new BraidException(ErrorCode.CONFLICT, message);
     }
 }

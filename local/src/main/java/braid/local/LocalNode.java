@@ -13,8 +13,11 @@ import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -23,12 +26,16 @@ import org.jspecify.annotations.Nullable;
 /** One node's folder, with {@code braid.conf}, {@code node.log}, {@code pid} and {@code data}, and its process. */
 final class LocalNode {
     static final String DATA = "data";
+    static final Duration PATIENCE = Duration.ofMinutes(2);
+    static final long POLL_NANOS = 10_000_000;
 
+    private static final String DATA_COPY = "data-copy";
     private static final String MARKER = "-Dbraid.local=";
     private static final Pattern MARKED = Pattern.compile(MARKER + "(.+?)/node\\d+/braid\\.conf");
     private static final Pattern REFUSAL = Pattern.compile("^error ([A-Z_]+): (.*)$", Pattern.MULTILINE);
 
-    private final int id;
+    final int id;
+
     private final Path folder;
     private final Path config;
     private final Path log;
@@ -111,10 +118,9 @@ final class LocalNode {
         Files.writeString(pid, Long.toString(started.pid()));
     }
 
-    /** Returns whether the launched process has opened its ports, or throws the reason why it has stopped. */
-    synchronized boolean hasStarted() {
-        requireNoCrash();
-        return outputSinceLaunch().contains(Server.STARTED);
+    /** Waits until the launched process has opened its ports, or throws the reason why it has stopped. */
+    void awaitStart() {
+        await("start", this::hasStarted);
     }
 
     /** Throws the reason if a process that was started here has ended, unless it was killed here or removed. */
@@ -139,8 +145,67 @@ final class LocalNode {
         process().ifPresent(ProcessHandle::destroyForcibly);
     }
 
-    /** Returns whether the process has ended and the system has taken back its files. */
-    boolean hasEnded() {
+    /** Waits until the process has ended and the system has taken back its files. */
+    void awaitEnd() {
+        await("end", this::hasEnded);
+    }
+
+    void signal(String name) {
+        long target = process().orElseThrow(() -> conflict("is not running.")).pid();
+        try {
+            Process kill = new ProcessBuilder("sh", "-c", "kill -" + name + " " + target).start();
+            if (kill.onExit().join().exitValue() != 0) {
+                throw conflict("could not be sent SIG" + name + ".");
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    void wipeDisk() {
+        Folders.delete(dataAtRest());
+    }
+
+    void copyDisk() {
+        Folders.copy(dataAtRest(), folder.resolve(DATA_COPY));
+    }
+
+    void restoreDisk() {
+        if (Files.notExists(folder.resolve(DATA_COPY))) {
+            throw new BraidException(ErrorCode.NOT_FOUND, "The disk of node " + id + " was never copied.");
+        }
+        Folders.copy(folder.resolve(DATA_COPY), dataAtRest());
+    }
+
+    private Path dataAtRest() {
+        if (process().isPresent()) {
+            throw conflict("is running. Kill it before changing or copying its disk.");
+        }
+        return data();
+    }
+
+    private BraidException conflict(String what) {
+        return new BraidException(ErrorCode.CONFLICT, "Node " + id + " " + what);
+    }
+
+    private void await(String what, BooleanSupplier condition) {
+        long deadline = System.nanoTime() + PATIENCE.toNanos();
+        while (!condition.getAsBoolean()) {
+            if (System.nanoTime() - deadline > 0) {
+                throw new BraidException(
+                        ErrorCode.TIMED_OUT,
+                        "Waited %d s in vain for the node in %s to %s.".formatted(PATIENCE.toSeconds(), folder, what));
+            }
+            LockSupport.parkNanos(POLL_NANOS);
+        }
+    }
+
+    private synchronized boolean hasStarted() {
+        requireNoCrash();
+        return outputSinceLaunch().contains(Server.STARTED);
+    }
+
+    private boolean hasEnded() {
         if (process().isPresent()) {
             return false;
         }

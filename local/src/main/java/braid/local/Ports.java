@@ -14,6 +14,8 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Path;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The loopback ports of a cluster: three for each node, in a row. */
@@ -32,6 +34,17 @@ final class Ports {
     private static @Nullable FileChannel reservations;
 
     private Ports() {}
+
+    static String addressOf(int node, int firstPort) {
+        return HOST + ":" + (firstPort + node * PER_NODE);
+    }
+
+    /** Returns the addresses of the first nodes, in the form that a client takes. */
+    static String addressesOf(int nodes, int firstPort) {
+        return IntStream.range(0, nodes)
+                .mapToObj(node -> addressOf(node, firstPort))
+                .collect(Collectors.joining(","));
+    }
 
     /**
      * Returns the first of enough free ports for these nodes, and for a few that may be added. No other process of

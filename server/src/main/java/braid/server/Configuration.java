@@ -7,7 +7,7 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -24,7 +24,7 @@ public final class Configuration {
     private record Line(int number, String value) {}
 
     private final Path file;
-    private final Map<String, Line> lines = new HashMap<>();
+    private final Map<String, Line> lines = new LinkedHashMap<>();
 
     private Configuration(Path file) {
         this.file = file;
@@ -50,6 +50,13 @@ public final class Configuration {
 
     public <T> T require(Setting<T> setting) {
         return get(setting).orElseThrow(() -> invalid("Add the line '" + setting.name() + " = ...'; it is required."));
+    }
+
+    /** Returns each setting's name and value as they are written, in the order of the file. */
+    public Map<String, String> text() {
+        Map<String, String> text = new LinkedHashMap<>();
+        lines.forEach((name, line) -> text.put(name, line.value));
+        return text;
     }
 
     /** Returns a path of the file, in which relative ones start at the file's own folder. */

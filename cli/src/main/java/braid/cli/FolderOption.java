@@ -5,7 +5,7 @@ import java.nio.file.Path;
 import picocli.CommandLine.Option;
 
 /** The option that names a local cluster. */
-final class ClusterFolder {
+final class FolderOption {
     @Option(
             names = "--dir",
             paramLabel = "FOLDER",
