@@ -33,9 +33,7 @@ final class Opener {
     CompletableFuture<Reader> openReader() {
         List<Integer> streams = options.selection();
         return describe(streams).thenCompose(described -> {
-            Feed feed = described.feed();
-            options.start.cursors.forEach(cursor -> checkCursor(cursor, feed, streams));
-
+            options.start.cursors.forEach(cursor -> checkStreamOf(cursor, streams));
             return openAt(described, streams, List.of());
         });
     }
@@ -60,10 +58,11 @@ final class Opener {
                 }));
     }
 
-    /** Describes the feed, and refuses unless it has these streams. */
+    /** Describes the feed, and refuses unless the cursors are its own and it has these streams. */
     CompletableFuture<Described> describe(List<Integer> streams) {
         return switchboard.nodes.call(new Describe(options.feed), options.via).thenCompose(described -> {
             Feed feed = described.feed();
+            options.start.cursors.forEach(cursor -> Intake.checkFeedOf(cursor, feed));
             for (int stream : streams) {
                 if (!new View(feed.id(), feed.identity(), stream, options.firstLayout).existsIn(feed)) {
                     return confirmExists(feed, stream).thenCompose(exists -> describe(streams));
@@ -104,8 +103,7 @@ final class Opener {
         return switchboard.nodes.call(new Locate(feed.id(), all ? List.of() : streams, edge), options.via);
     }
 
-    private static void checkCursor(Cursor cursor, Feed feed, List<Integer> streams) {
-        Intake.checkFeedOf(cursor, feed);
+    private static void checkStreamOf(Cursor cursor, List<Integer> streams) {
         if (!streams.contains(cursor.stream())) {
             throw new BraidException(
                     ErrorCode.CURSOR_FOREIGN,

@@ -314,6 +314,11 @@ class ReaderTest {
                 ErrorCode.CURSOR_FOREIGN,
                 "another feed",
                 () -> open(ReadOptions.feed("orders").from(resume)));
+        Start inAbsentStream = Start.after(new Cursor(CHANGES.identity(), 7, Position.START, 0));
+        assertRefused(
+                ErrorCode.CURSOR_FOREIGN,
+                "another feed",
+                () -> open(ReadOptions.feed("orders").from(inAbsentStream)));
         assertRefused(
                 ErrorCode.CURSOR_FOREIGN,
                 "stream 0",
