@@ -31,10 +31,12 @@ public final class Control {
         surveyor = new Surveyor(context, shards, catalog);
         handover = new Handover(context, shards.replicas(), catalog);
         Spreader spreader = new Spreader(context, shards, catalog, editor);
-        Joiner joiner = new Joiner(context, shards, catalog, spreader);
+        Greeter greeter = new Greeter(context, shards.replicas(), catalog, spreader);
+        Joiner joiner = new Joiner(context, shards, catalog, spreader, greeter);
         Keeper keeper = new Keeper(context, shards, catalog, joiner, handover);
 
         spreader.start();
+        greeter.start();
         joiner.start(keeper::startReplicas);
         keeper.start();
         new Lookout(context, shards.replicas(), catalog).start();

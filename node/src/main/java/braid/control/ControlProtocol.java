@@ -23,12 +23,13 @@ public final class ControlProtocol implements Vocabulary.Protocol {
         }
     }
 
-    /** A node that has not joined yet greets a founder. */
+    /** Says where a node is, and asks for the catalog after a version and for the cards of some nodes. */
     @Tag(160)
-    record Introduce(Card card, long version) implements Request<Introduced> {}
+    record Greet(Card card, long version, List<Integer> sought) implements Request<Greeted> {}
 
+    /** {@code others} are those of the sought nodes that have lately greeted the sender. */
     @Tag(161)
-    record Introduced(Card card, Delta delta) implements Message {}
+    record Greeted(Card card, Delta delta, List<Card> others) implements Message {}
 
     /** Asks to be recorded as a live node with this card. */
     @Tag(162)

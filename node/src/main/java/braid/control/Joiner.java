@@ -7,19 +7,14 @@ import braid.catalog.CatalogCopy;
 import braid.catalog.Schema;
 import braid.catalog.Schema.Card;
 import braid.catalog.Schema.Member;
-import braid.control.ControlProtocol.Introduce;
-import braid.control.ControlProtocol.Introduced;
 import braid.control.ControlProtocol.Join;
-import braid.host.Loop;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.peer.NodeContext;
 import braid.raft.Members;
 import braid.shard.Shards;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -38,40 +33,33 @@ final class Joiner {
     private static final long FIRST_PAUSE_MICROS = 20_000;
     private static final long LAST_PAUSE_MICROS = 500_000;
 
-    /** A node repeats its greeting until the catalog has its address, so one that has stopped can be forgotten. */
-    private static final long HEARD_MICROS = 10_000_000;
-
     private final NodeContext context;
     private final Shards shards;
     private final CatalogCopy catalog;
     private final Spreader spreader;
+    private final Greeter greeter;
     private final Card card;
     private final int founders;
     private final Set<Integer> unfounded = new TreeSet<>();
     private final Set<Integer> foreign = new TreeSet<>();
-    private final Map<Integer, Loop.Timer> expiries = new HashMap<>();
     private Runnable onJoined = () -> {};
     private long pauseMicros = FIRST_PAUSE_MICROS;
     private int attempts;
     private boolean trying;
     private boolean joined;
 
-    Joiner(NodeContext context, Shards shards, CatalogCopy catalog, Spreader spreader) {
+    Joiner(NodeContext context, Shards shards, CatalogCopy catalog, Spreader spreader, Greeter greeter) {
         this.context = context;
         this.shards = shards;
         this.catalog = catalog;
         this.spreader = spreader;
+        this.greeter = greeter;
         this.card = Card.of(context.config());
         this.founders = context.config().founders().size();
     }
 
     void start(Runnable whenJoined) {
         onJoined = whenJoined;
-        context.dispatcher().serve(Introduce.class, (link, stranger) -> {
-            note(stranger.card());
-            return completedFuture(new Introduced(card, spreader.deltaAfter(stranger.version())));
-        });
-
         catalog.onChange(() -> {
             if (!trying && catalog.member(card.node()) != null && !isRecorded()) {
                 begin();
@@ -107,7 +95,7 @@ final class Joiner {
 
     private void attempt() {
         CompletableFuture<?> attempt = catalog.cluster() == 0 || attempts > 0
-                ? introduce(Math.floorMod(card.node() + attempts + 1, founders))
+                ? greet(Math.floorMod(card.node() + attempts + 1, founders))
                 : completedFuture(null);
         attempts++;
         Futures.whenDone(context.loop(), attempt.thenCompose(met -> join()), done -> onRecorded(), refusal -> {
@@ -138,12 +126,6 @@ final class Joiner {
         if (catalog.cluster() == 0) {
             return CompletableFuture.failedFuture(Editor.noLeader(catalog));
         }
-        if (card.node() < founders && catalog.member(card.node()) == null) {
-            // The leader may need this founder and another to commit, and only a greeting tells them of each other.
-            for (int founder = 0; founder < founders; founder++) {
-                var unused = introduce(founder);
-            }
-        }
         Supplier<CompletableFuture<Void>> apply = () ->
                 context.leaders().callOnce(new Join(card, catalog.version())).thenAccept(spreader::absorb);
         return isRecorded()
@@ -152,10 +134,9 @@ final class Joiner {
     }
 
     /** Greets a founder. Fails only for good. */
-    private CompletableFuture<?> introduce(int founder) {
-        return context.peers()
-                .call(CatalogCopy.FIRST_SEED + founder, new Introduce(card, catalog.version()))
-                .thenAccept(reply -> onIntroduced(founder, reply))
+    private CompletableFuture<?> greet(int founder) {
+        return greeter.greetFounder(founder)
+                .thenAccept(other -> onGreeted(founder, other))
                 .exceptionally(error -> {
                     if (!(Futures.cause(error) instanceof BraidException refusal)) {
                         context.loop().fail(error);
@@ -166,22 +147,18 @@ final class Joiner {
                 });
     }
 
-    private void onIntroduced(int founder, Introduced reply) {
-        spreader.absorb(reply.delta());
+    private void onGreeted(int founder, Card other) {
         foreign.remove(founder);
-        note(reply.card());
         if (catalog.cluster() != 0 || card.node() >= founders) {
             return;
         }
-        if (reply.card().node() != founder) {
+        if (other.node() != founder) {
             context.loop()
                     .fail(new BraidException(
                             ErrorCode.INVALID_ARGUMENT,
                             "The founders must be listed by id from 0, but number %d in the list, %s, is node %d."
                                     .formatted(
-                                            founder,
-                                            context.config().founders().get(founder),
-                                            reply.card().node())));
+                                            founder, context.config().founders().get(founder), other.node())));
             return;
         }
         unfounded.add(founder);
@@ -201,31 +178,5 @@ final class Joiner {
                                     .formatted(
                                             catalog.cluster(), context.config().founders())));
         }
-    }
-
-    /** Lets the catalog's replicas find each other before they have a leader, also at new addresses. */
-    private void note(Card other) {
-        int node = other.node();
-        String known = catalog.addressOf(node);
-        boolean holdsCatalog = catalog.cluster() == 0
-                ? node < founders
-                : catalog.replicasOf(Catalog.SHARD).contains(node) || isInCatalogsLog(node);
-        if (holdsCatalog
-                && (known == null
-                        || known.equals(other.address())
-                        || !context.peers().isReachable(node))) {
-            catalog.hear(node, other.address());
-            Loop.Timer earlier =
-                    expiries.put(node, context.loop().schedule(HEARD_MICROS, () -> catalog.forgetHeard(node)));
-            if (earlier != null) {
-                earlier.cancel();
-            }
-        }
-    }
-
-    /** After a power cut, the log can name a member that the saved copy has not heard of. */
-    private boolean isInCatalogsLog(int node) {
-        var own = shards.replicas().status(Catalog.SHARD);
-        return own != null && own.members().all().contains(node);
     }
 }

@@ -25,7 +25,7 @@ import org.junit.jupiter.api.Test;
 class FencesTest extends Story {
     private static final List<String> IN_THE_DARK = List.of("node3", "node4", "node5");
 
-    private static final List<String> CATALOG_NEWS = List.of("Delta", "Introduced");
+    private static final List<String> CATALOG_NEWS = List.of("Delta", "Greeted");
 
     private String gained;
     private String own;
