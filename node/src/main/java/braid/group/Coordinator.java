@@ -82,7 +82,9 @@ final class Coordinator {
             return;
         }
         sessions.tick(group);
-        if (sessions.isAnyOverdue() || (++ticksSinceWrite >= CHECKPOINT_TICKS && isWorthACheckpoint(group))) {
+        if (register.wasRefused()
+                || sessions.isAnyOverdue()
+                || (++ticksSinceWrite >= CHECKPOINT_TICKS && isWorthACheckpoint(group))) {
             writeIfChanged();
         }
     }
@@ -166,7 +168,7 @@ final class Coordinator {
         }
     }
 
-    /** Answers those for whom there is news, and writes what somebody is waiting for. */
+    /** Answers those for whom there is news, and writes what somebody waits for. After a refusal, a tick does that. */
     private void react() {
         GroupRecord group = register.stored();
         if (group == null) {
@@ -174,7 +176,7 @@ final class Coordinator {
         }
         long revisionWanted = reports.revisionWanted(group);
         sessions.answerParked(sync -> sync.revision() < revisionWanted || Replies.hasNews(group, reports, sync));
-        if (!register.isWriting() && reports.areUrgent(group)) {
+        if (!register.isWriting() && !register.wasRefused() && reports.areUrgent(group)) {
             write();
         }
     }

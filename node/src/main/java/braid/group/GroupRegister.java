@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +42,7 @@ final class GroupRegister {
     private int storedBytes;
     private long revision;
     private boolean writing;
+    private boolean refused;
     private boolean closed;
 
     /** Runs {@code tidy} after the edits of every write, and {@code onWritten} after their results. */
@@ -78,6 +80,11 @@ final class GroupRegister {
 
     boolean isWriting() {
         return writing;
+    }
+
+    /** Returns whether the last write failed, as the same would most likely do again now. */
+    boolean wasRefused() {
+        return refused;
     }
 
     CompletableFuture<Void> edit(Edit edit) {
@@ -124,7 +131,7 @@ final class GroupRegister {
         List<Put> puts = Objects.equals(draft, stored)
                 ? List.of()
                 : List.of(new Put(key, revision, draft == null ? null : Records.encode(GroupRecord.class, draft)));
-        Futures.whenDone(loop, shard.update(puts), stamp -> onOutcome(answers), refusal -> {
+        Futures.whenDone(loop, shard.update(puts), stamp -> onOutcome(false, answers), refusal -> {
             if (refusal.code() == ErrorCode.TOO_LARGE) {
                 onShardFull(batch, growing, refusal);
             } else {
@@ -136,16 +143,22 @@ final class GroupRegister {
     /** Only the edits that need room are refused for good. A running worker whose commit went with them tries again. */
     private void onShardFull(List<Queued> batch, List<Queued> growing, BraidException full) {
         BraidException later = new BraidException(ErrorCode.UNAVAILABLE, full.getMessage());
-        onOutcome(List.of(() ->
-                batch.forEach(queued -> queued.result.completeExceptionally(growing.contains(queued) ? full : later))));
+        refuse(batch, queued -> growing.contains(queued) ? full : later);
     }
 
     private void onDoubt(List<Queued> batch) {
         BraidException doubt = new BraidException(ErrorCode.NOT_LEADER, "The group's coordinator has changed.");
-        onOutcome(List.of(() -> batch.forEach(queued -> queued.result.completeExceptionally(doubt))));
+        refuse(batch, queued -> doubt);
     }
 
-    private void onOutcome(List<Runnable> answers) {
+    private void refuse(List<Queued> batch, Function<Queued, BraidException> reasons) {
+        onOutcome(
+                true,
+                List.of(() -> batch.forEach(queued -> queued.result.completeExceptionally(reasons.apply(queued)))));
+    }
+
+    private void onOutcome(boolean failed, List<Runnable> answers) {
+        refused = failed;
         load();
         answers.forEach(Runnable::run);
         writing = !queue.isEmpty();

@@ -136,15 +136,9 @@ class ManagementTest {
 
     @Test
     void aShardWithNoRoomForMoreGroupsSaysSoAndCanBeEmptied() {
-        int shards = rig.feed().shards();
-        List<String> neighbours = IntStream.iterate(0, i -> i + 1)
-                .mapToObj(i -> "group" + i)
-                .filter(name -> Groups.shardOf(name, shards) == Groups.shardOf(team.name, shards))
-                .limit(7)
-                .toList();
-        KafkaGroup large = new KafkaGroup(0, List.of(), List.of(), Bytes.of(new byte[1_000_000]));
-        neighbours.subList(0, 6).forEach(name -> rig.world.await(rig.client.call(new WriteKafkaGroup(name, large))));
-        WriteKafkaGroup oneTooMany = new WriteKafkaGroup(neighbours.get(6), large);
+        List<String> neighbours = neighbours(7);
+        neighbours.subList(0, 6).forEach(name -> rig.world.await(rig.client.call(padding(name, 0, 1_000_000))));
+        WriteKafkaGroup oneTooMany = padding(neighbours.get(6), 0, 1_000_000);
 
         var innocent = rig.client.call(new ReadKafkaGroup(oneTooMany.group()));
         rig.assertRefused(ErrorCode.TOO_LARGE, "Drop some", rig.client.call(oneTooMany));
@@ -152,6 +146,26 @@ class ManagementTest {
 
         rig.world.await(groups.drop(neighbours.get(0)));
         assertThat(rig.world.await(rig.client.call(oneTooMany)).revision()).isEqualTo(1);
+    }
+
+    @Test
+    void aHandOffThatAFullShardCannotRecordIsRetriedSlowlyAndPassedOnceThereIsRoom() {
+        team.hire();
+        List<String> neighbours = neighbours(7);
+        neighbours.subList(0, 6).forEach(name -> rig.world.await(rig.client.call(padding(name, 0, 1_000_000))));
+        fillToTheLastByte(neighbours.get(6));
+        rig.writeRound();
+        rig.move(0, 1);
+        rig.writeRound();
+        rig.runFor(1000);
+
+        long before = rig.entriesInShardOf(team);
+        rig.runFor(5000);
+        assertThat(team.processed()).isLessThan(400);
+        assertThat(rig.entriesInShardOf(team) - before).isLessThan(20);
+
+        rig.world.await(groups.drop(neighbours.get(0)));
+        team.assertGetsEverythingOnceInOrder();
     }
 
     @Test
@@ -168,6 +182,32 @@ class ManagementTest {
         rig.assertRefused(ErrorCode.CURSOR_FOREIGN, "not from", groups.commit("search", Rig.FEED, List.of(foreign)));
         team.hireFor(1);
         rig.assertRefused(ErrorCode.CONFLICT, "holds stream 1", groups.commit("search", Rig.FEED, end));
+    }
+
+    /** Returns names of other groups in the team's shard. */
+    private List<String> neighbours(int count) {
+        int shards = rig.feed().shards();
+        return IntStream.iterate(0, i -> i + 1)
+                .mapToObj(i -> "group" + i)
+                .filter(name -> Groups.shardOf(name, shards) == Groups.shardOf(team.name, shards))
+                .limit(count)
+                .toList();
+    }
+
+    private void fillToTheLastByte(String group) {
+        int bytes = 0;
+        long revision = 0;
+        for (int step = 1 << 19; step > 0; step /= 2) {
+            var write = rig.client.call(padding(group, revision, bytes + step));
+            if (rig.world.await(write.handle((written, full) -> full == null))) {
+                bytes += step;
+                revision++;
+            }
+        }
+    }
+
+    private static WriteKafkaGroup padding(String group, long revision, int bytes) {
+        return new WriteKafkaGroup(group, new KafkaGroup(revision, List.of(), List.of(), Bytes.of(new byte[bytes])));
     }
 
     private static long ageOf(GroupStatus status) {

@@ -91,6 +91,11 @@ final class Rig {
                 .orElseThrow();
     }
 
+    long entriesInShardOf(Team team) {
+        int shard = Groups.shardOf(team.name, feed().shards());
+        return nodes[coordinatorOf(team)].shards().replicas().status(shard).lastIndex();
+    }
+
     Feed feed() {
         return world.await(client.describe(FEED));
     }
