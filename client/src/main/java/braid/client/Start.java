@@ -31,7 +31,7 @@ public final class Start {
         this.stamp = stamp;
     }
 
-    /** Starts at the oldest point after which retention has removed nothing. */
+    /** Starts at the oldest point after which retention has removed nothing, and is not about to. */
     public static Start earliest() {
         return new Start(List.of(), Edge.EARLIEST, NO_STAMP);
     }

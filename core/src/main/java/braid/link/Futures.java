@@ -39,6 +39,11 @@ public final class Futures {
         return wrapper && error.getCause() != null ? cause(error.getCause()) : error;
     }
 
+    /** Returns whether what went wrong is a refusal with this code. */
+    public static boolean isRefusal(Throwable error, ErrorCode code) {
+        return cause(error) instanceof BraidException refusal && refusal.code() == code;
+    }
+
     public static <T> CompletableFuture<T> refused(ErrorCode code, String message) {
         return CompletableFuture.failedFuture(new BraidException(code, message));
     }

@@ -47,7 +47,7 @@ public final class ReadProtocol implements Vocabulary.Protocol {
     public record Relay(List<Integer> streams, List<String> addresses) {}
 
     public enum Edge {
-        /** The lowest stamp after which nothing has been trimmed. */
+        /** The lowest stamp after which nothing has been trimmed, or is about to be. */
         EARLIEST,
         /** At or above every write acknowledged before the request, and below every write sent after the reply. */
         LATEST

@@ -44,6 +44,8 @@ public record NodeConfig(
      * @param ringBytes the memory for pages that wait for slower subscribers
      * @param historyBytesPerSecond how fast all readers together may read history on this node
      * @param readersTogether how many readers of the same streams share a relay while another relay is idle
+     * @param headStartMicros how long trimming waits for a reader that has asked where history begins
+     * @param catalogBytesBeforePruning the size above which the catalog drops the layouts whose changes are gone
      */
     public record Tuning(
             long tickMicros,
@@ -52,7 +54,10 @@ public record NodeConfig(
             int pageBytes,
             long ringBytes,
             long historyBytesPerSecond,
-            int readersTogether) {
-        public static final Tuning DEFAULT = new Tuning(0, 1 << 20, 64, 256 << 10, 96 << 20, 400 << 20, 16);
+            int readersTogether,
+            long headStartMicros,
+            long catalogBytesBeforePruning) {
+        public static final Tuning DEFAULT =
+                new Tuning(0, 1 << 20, 64, 256 << 10, 96 << 20, 400 << 20, 16, 5_000_000, 1 << 20);
     }
 }

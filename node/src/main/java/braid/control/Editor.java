@@ -177,7 +177,7 @@ public final class Editor {
             return CompletableFuture.failedFuture(noLeader(catalog));
         }
         return context.peers().call(node, request).exceptionallyCompose(error -> {
-            if (Futures.cause(error) instanceof BraidException no && no.code() == ErrorCode.NOT_LEADER) {
+            if (Futures.isRefusal(error, ErrorCode.NOT_LEADER)) {
                 context.leaders().refusedBy(Catalog.SHARD, node);
                 return forward(request, tries - 1);
             }

@@ -66,7 +66,7 @@ public final class Locator {
         SortedMap<Integer, PartitionSet> partitions = everOwned(feed, streams);
         return switch (request.edge()) {
             case EARLIEST ->
-                highest(partitions.keySet(), shard -> new Earliest(shard, requireNonNull(partitions.get(shard))));
+                highest(partitions.keySet(), shard -> new Earliest(shard, requireNonNull(partitions.get(shard)), true));
             case LATEST -> latest(feed, streams, partitions.keySet());
         };
     }

@@ -66,7 +66,7 @@ public final class ShardProtocol implements Vocabulary.Protocol {
     /**
      * Asks for the stamp of the last trimmed change of some partitions.
      *
-     * @param lasting asks instead for one after which none of their changes will be trimmed in the next few seconds
+     * @param lasting asks instead for one after which none of their changes is past retention, or will be trimmed in the next few seconds
      */
     @Tag(65)
     public record Earliest(int shard, PartitionSet partitions, boolean lasting) implements ToShard<Stamped> {

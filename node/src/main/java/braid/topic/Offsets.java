@@ -88,8 +88,7 @@ final class Offsets {
     }
 
     private CompletableFuture<Point> earliest(boolean lasting) {
-        return atHighest((shard, set) ->
-                leaders.call(new Earliest(shard, set, lasting)).exceptionallyCompose(Offsets::retryIfTrimmed));
+        return atHighest((shard, set) -> leaders.call(new Earliest(shard, set, lasting)));
     }
 
     /** Counting closes every shard at the highest stamp, so a later write sorts after it whatever its clock. */
@@ -155,7 +154,7 @@ final class Offsets {
 
     /** A step of a search that has just been trimmed says nothing about the offset that is looked for. */
     private static <T> CompletableFuture<T> retryIfTrimmed(Throwable failure) {
-        return Futures.cause(failure) instanceof BraidException refusal && refusal.code() == ErrorCode.CURSOR_EXPIRED
+        return Futures.isRefusal(failure, ErrorCode.CURSOR_EXPIRED)
                 ? Futures.refused(ErrorCode.BUSY, "History was trimmed while an offset was looked for.")
                 : CompletableFuture.failedFuture(failure);
     }

@@ -5,6 +5,7 @@ import braid.history.History;
 import braid.history.Manifest;
 import braid.history.StoredFile;
 import braid.link.Futures;
+import braid.model.ErrorCode;
 import braid.model.PartitionSet;
 import braid.model.Stamps;
 import braid.partition.PartitionLogs;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongFunction;
 
 /**
  * Trims history by age and by size. Each replica tells its leader what it would drop, and the leader proposes it.
@@ -27,6 +29,9 @@ import java.util.concurrent.CompletableFuture;
  * <p>Stamps say nothing of age: a slow leader's are old when written, and after a fast one they run ahead for good. So
  * a replica measures a file's age on its own clock alone, from when it saw the file end, and the leader goes by the
  * majority. One wrong clock then neither deletes fresh changes nor keeps old ones.
+ *
+ * <p>A reader that starts at the earliest change gets a head start in two ways. Its start passes over the files that are
+ * past retention, though those stay for a grace period. And no trim, not even by size, overtakes it for a few seconds.
  */
 final class Retention {
     /** Files go whole, so one takes changes for at most this part of the retention, and of a shard's share of the size. */
@@ -34,8 +39,8 @@ final class Retention {
 
     private static final long WISH_LIFE_MICROS = 5 * Upkeep.ROUND_MICROS / 2;
 
-    /** Time for a Kafka client that has asked where the history begins to come back and read from there. */
-    private static final long LASTING_MICROS = 5_000_000;
+    /** The grace is this part of the retention. */
+    private static final int GRACES_PER_RETENTION = 100;
 
     private record Heard(Wish wish, long atMicros) {}
 
@@ -68,7 +73,7 @@ final class Retention {
                 onWish(context.self(), wish);
                 continue;
             }
-            ledgerOf(shard).doomedThrough = 0;
+            ledgerOf(shard).follow();
             if (!wish.isEmpty() && shard.replica().leader() != Replica.NO_LEADER) {
                 context.peers().send(shard.replica().leader(), wish);
             }
@@ -93,7 +98,11 @@ final class Retention {
                         : logs.countThrough(partitions, trimmed)
                                 .thenCombine(
                                         logs.countThrough(partitions, doomed),
-                                        (gone, going) -> gone.equals(going) ? trimmed : doomed))
+                                        (gone, going) -> gone.equals(going) ? trimmed : doomed)
+                                .exceptionallyCompose(error -> Futures.isRefusal(error, ErrorCode.CURSOR_EXPIRED)
+                                        ? Futures.refused(
+                                                ErrorCode.BUSY, "History was trimmed while its start was looked for.")
+                                        : CompletableFuture.failedFuture(error)))
                 .thenApply(Stamped::new);
     }
 
@@ -101,19 +110,22 @@ final class Retention {
         History history = shard.logs().history();
         boolean tooLarge = policy.retentionBytes() > 0
                 && history.openFileBytes() > policy.retentionBytes() / shardCount / FILES_PER_RETENTION;
+        long retention = policy.retention().toMillis();
         return new Wish(
                 shard.id(),
-                oldThrough(history),
+                olderThan(retention + retention / GRACES_PER_RETENTION, history),
                 excessThrough,
                 tooLarge,
-                history.latest().openStart());
+                history.latest().openStart(),
+                olderThan(retention, history));
     }
 
-    private long oldThrough(History history) {
+    /** Returns the end of the last file that was ended so long ago, or 0. */
+    private long olderThan(long millis, History history) {
         long through = 0;
         for (StoredFile file : history.endedFiles()) {
             if (file.isEnded()) {
-                if (wallMillis() - file.endedAtMillis() < policy.retention().toMillis()) {
+                if (wallMillis() - file.endedAtMillis() < millis) {
                     break;
                 }
                 through = file.end();
@@ -143,10 +155,20 @@ final class Retention {
         private long trimAtMicros;
         private long promisedUntilMicros = Long.MIN_VALUE;
 
+        /** What a majority call past retention. */
+        private long lapsedThrough;
+
+        /** Forgets what it decided as leader. */
+        void follow() {
+            doomedThrough = 0;
+            lapsedThrough = 0;
+        }
+
         /** Returns the stamp after which nothing will be trimmed for a while. */
         long promise() {
-            promisedUntilMicros = context.loop().nowMicros() + LASTING_MICROS;
-            return doomedThrough;
+            promisedUntilMicros =
+                    context.loop().nowMicros() + context.config().tuning().headStartMicros();
+            return Math.max(doomedThrough, lapsedThrough);
         }
 
         /** Notes when the open file got its first change. Followers do too, since they may lead next. */
@@ -163,7 +185,9 @@ final class Retention {
             heard.put(node, new Heard(wish, now));
             heard.values().removeIf(each -> now - each.atMicros > WISH_LIFE_MICROS);
             Manifest manifest = shard.logs().history().latest();
-            long through = Math.min(manifest.openStart(), Math.max(agreedOldThrough(shard), wish.excessThrough()));
+            lapsedThrough = Math.min(manifest.openStart(), agreed(shard, Wish::lapsedThrough));
+            long through =
+                    Math.min(manifest.openStart(), Math.max(agreed(shard, Wish::oldThrough), wish.excessThrough()));
             if (doomedThrough <= manifest.trimmedThrough()) {
                 doomedThrough = through > manifest.trimmedThrough() ? through : 0;
                 trimAtMicros = promisedUntilMicros;
@@ -177,11 +201,11 @@ final class Retention {
             }
         }
 
-        /** Returns the highest stamp that a majority of the voters call old. */
-        private long agreedOldThrough(Shard shard) {
+        /** Returns the highest stamp that a majority of the voters have reached in their wishes. */
+        private long agreed(Shard shard, ToLongFunction<Wish> stamp) {
             long[] votes = shard.replica().members().voters().stream()
                     .map(heard::get)
-                    .mapToLong(each -> each == null ? 0 : each.wish.oldThrough())
+                    .mapToLong(each -> each == null ? 0 : stamp.applyAsLong(each.wish))
                     .sorted()
                     .toArray();
             return votes[(votes.length - 1) / 2];

@@ -26,16 +26,18 @@ public final class UpkeepProtocol implements Vocabulary.Protocol {
     /**
      * What a replica would have its leader trim. Sent again and again, but only while there is something.
      *
-     * @param oldThrough the end of the last file that is past retention by this replica's own clock, or 0
+     * @param oldThrough the end of the last file that is past retention and its grace by this replica's own clock, or 0
      * @param excessThrough the end of the last file that must go to keep this replica's node within its size, or 0
      * @param endFile whether the open file has grown too large a share of that size
      * @param openStart names the open file
+     * @param lapsedThrough like {@code oldThrough}, but with the files that are in their grace
      */
     @Tag(104)
-    public record Wish(int shard, long oldThrough, long excessThrough, boolean endFile, long openStart)
+    public record Wish(
+            int shard, long oldThrough, long excessThrough, boolean endFile, long openStart, long lapsedThrough)
             implements Message {
         boolean isEmpty() {
-            return oldThrough == 0 && excessThrough == 0 && !endFile;
+            return lapsedThrough == 0 && excessThrough == 0 && !endFile;
         }
     }
 }

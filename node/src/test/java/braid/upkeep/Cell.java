@@ -63,7 +63,9 @@ final class Cell {
                 16 << 10,
                 1 << 20,
                 Tuning.DEFAULT.historyBytesPerSecond(),
-                Tuning.DEFAULT.readersTogether());
+                Tuning.DEFAULT.readersTogether(),
+                Tuning.DEFAULT.headStartMicros(),
+                Tuning.DEFAULT.catalogBytesBeforePruning());
         try {
             nodes[node] = Node.start(
                     host(node),

@@ -124,7 +124,9 @@ public final class Settings {
                         Tuning.DEFAULT.pageBytes(),
                         file.get(RING).orElse(Tuning.DEFAULT.ringBytes()),
                         Math.min(Tuning.DEFAULT.historyBytesPerSecond(), HISTORY_BYTES_A_CORE * cores),
-                        Math.min(Tuning.DEFAULT.readersTogether(), READERS_A_CORE * cores)));
+                        Math.min(Tuning.DEFAULT.readersTogether(), READERS_A_CORE * cores),
+                        Tuning.DEFAULT.headStartMicros(),
+                        Tuning.DEFAULT.catalogBytesBeforePruning()));
     }
 
     /** Returns how many of a new cluster's nodes are its founders. */

@@ -160,14 +160,25 @@ public final class Simulation {
             case 2 -> new Policy(forEver, pick(8_000, 30_000), replaceAfter);
             default -> new Policy(forEver, 0, replaceAfter);
         };
-        Tuning tuning =
-                tuning(pick(600, 3_000, 20_000), pick(1, 3, 8), pick(1, 500, 256 << 10), pick(1_000, 20_000, 1 << 20));
+        Tuning tuning = tuning(
+                pick(600, 3_000, 20_000),
+                pick(1, 3, 8),
+                pick(1, 500, 256 << 10),
+                pick(1_000, 20_000, 1 << 20),
+                pick(0, 0, 0, 500_000, 5_000_000),
+                0);
         boolean large = random.nextInt(30) == 0;
         // With 200 shards there are three districts, and writers go through entrances.
         return new Plan(large ? 12 : pick(5, 5, 5, 6, 7), large ? pick(12, 12, 200) : pick(2, 3, 4, 6), policy, tuning);
     }
 
-    static Tuning tuning(int windowBytes, int windowsPerFile, int pageBytes, long ringBytes) {
+    static Tuning tuning(
+            int windowBytes,
+            int windowsPerFile,
+            int pageBytes,
+            long ringBytes,
+            long headStartMicros,
+            long catalogBytes) {
         return new Tuning(
                 0,
                 windowBytes,
@@ -175,7 +186,9 @@ public final class Simulation {
                 pageBytes,
                 ringBytes,
                 Tuning.DEFAULT.historyBytesPerSecond(),
-                Tuning.DEFAULT.readersTogether());
+                Tuning.DEFAULT.readersTogether(),
+                headStartMicros,
+                catalogBytes);
     }
 
     private int pick(int... choices) {

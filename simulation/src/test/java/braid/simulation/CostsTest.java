@@ -61,7 +61,7 @@ class CostsTest extends Story {
 
     @Test
     void aRestartReadsAboutTheSameWithTenTimesTheHistory() {
-        start(new Plan(3, 2, Policy.DEFAULT, Simulation.tuning(16_384, 16, 1_024, 64 << 10)), 833, 1);
+        start(new Plan(3, 2, Policy.DEFAULT, tuning(16_384, 16, 1_024, 64 << 10)), 833, 1);
         fillHistory(100);
         long withLittle = bytesReadByARestart(List.of());
         fillHistory(900);
@@ -80,7 +80,7 @@ class CostsTest extends Story {
 
     @Test
     void overSevenDaysASparseReaderSkipsIdleHoursAndOldCursorsResumeExactly() {
-        start(new Plan(3, 2, keeping(Duration.ofDays(8)), Simulation.tuning(4_096, 8, 1_024, 64 << 10)), 5_000, 1);
+        start(new Plan(3, 2, keeping(Duration.ofDays(8)), tuning(4_096, 8, 1_024, 64 << 10)), 5_000, 1);
         List<Write> rare = new ArrayList<>();
         List<Cursor> daily = new ArrayList<>();
         for (int hour = 0; hour < 7 * 24; hour++) {
@@ -116,7 +116,10 @@ class CostsTest extends Story {
 
     @Test
     void sixtyTeamsThatFellBehindAtDifferentTimesShareTheirHistoryReads() {
-        start(new Plan(3, 3, Policy.DEFAULT, new Tuning(0, 4_096, 4, 1_024, 64 << 10, 100_000, 16)), 500, 3);
+        start(
+                new Plan(3, 3, Policy.DEFAULT, new Tuning(0, 4_096, 4, 1_024, 64 << 10, 100_000, 16, 0, 1 << 20)),
+                500,
+                3);
         SimReader live = team().via(node(0)).fromLatest().open();
         List<SimReader> late = new ArrayList<>();
         for (int i = 0; i < 60; i++) {

@@ -53,7 +53,8 @@ class ExpiryTest extends Story {
     private void saveAndLetExpire(String key) {
         Write doomed = save(key);
         pass(10);
-        await(() -> !readToEnd(reader()).changes.contains(doomed));
+        await(() ->
+                readToEnd(reader().afterStamp(doomed.position().stamp() - 1)).failure() != null);
         pass(1); // That was one replica. Until another hears of the trim, it rightly still serves the change.
     }
 }

@@ -37,7 +37,7 @@ import org.junit.jupiter.api.AfterEach;
  * Whatever a test asserts itself, all that its clients saw is held to every promise at its end.
  */
 abstract class Story {
-    static final Tuning SMALL = Simulation.tuning(4_096, 4, 1_024, 64 << 10);
+    static final Tuning SMALL = tuning(4_096, 4, 1_024, 64 << 10);
 
     final World world = new World(1);
     final SimNetwork network = world.network();
@@ -66,6 +66,16 @@ abstract class Story {
     @AfterEach
     void everyPromiseWasKept() {
         cluster.verify();
+    }
+
+    static Tuning tuning(int windowBytes, int windowsPerFile, int pageBytes, long ringBytes) {
+        return Simulation.tuning(
+                windowBytes,
+                windowsPerFile,
+                pageBytes,
+                ringBytes,
+                Tuning.DEFAULT.headStartMicros(),
+                Tuning.DEFAULT.catalogBytesBeforePruning());
     }
 
     static Policy keeping(Duration retention) {

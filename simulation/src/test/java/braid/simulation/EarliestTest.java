@@ -1,0 +1,101 @@
+package braid.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.client.Batch;
+import braid.client.GroupOptions;
+import braid.client.GroupWorker;
+import braid.client.Start;
+import braid.config.NodeConfig.Policy;
+import braid.simulation.SimCluster.Plan;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** Whoever starts at the earliest change has a head start on retention, which is trimming all the while. */
+class EarliestTest extends Story {
+    private static final Duration RETENTION = Duration.ofMinutes(50);
+
+    @Test
+    void aReaderThatIsSlowToBeginIsNotOvertakenByTheSizeLimit() {
+        startAtTheSizeLimit();
+        for (int round = 0; round < 3; round++) {
+            SimReader reader = reader(0);
+            reader.options.bufferBytes(2);
+            reader.setStalled(true);
+            reader.untilNow().open();
+            pass(3);
+            reader.setStalled(false);
+            await(reader::isClosed);
+            assertThat(reader.failure()).isNull();
+        }
+        stopLoad();
+    }
+
+    @Test
+    void norIsANewGroup() {
+        startAtTheSizeLimit();
+        GroupWorker worker = join(GroupOptions.of("search", "changes").startingAt(Start.earliest()));
+        pass(4);
+
+        assertEveryStreamGetsAChange(worker);
+        stopLoad();
+    }
+
+    @Test
+    void aWorkerThatComesLateToANewGroupHasAHundredthOfTheRetention() {
+        startAtTheRetention();
+        GroupOptions options = GroupOptions.of("search", "changes").startingAt(Start.earliest());
+        assertEveryStreamGetsAChange(join(options.share(0, 2)));
+        leaderOf(1).stop();
+        pass(25);
+
+        assertEveryStreamGetsAChange(join(GroupOptions.of("search", "changes").share(1, 2)));
+    }
+
+    @Test
+    void soHaveTheWorkersOfAGroupThatWasMovedToEarliest() {
+        startAtTheRetention();
+        world.await(cluster.operator.groups().checkpoints("search", "changes", Start.latest()));
+        world.await(cluster.operator.groups().seek("search", Start.earliest()));
+        pass(25);
+
+        assertEveryStreamGetsAChange(join(GroupOptions.of("search", "changes")));
+    }
+
+    private void startAtTheSizeLimit() {
+        Policy policy = new Policy(Policy.DEFAULT.retention(), 20_000, Policy.DEFAULT.replaceAfter());
+        start(new Plan(3, 2, policy, SMALL), 40, 2);
+        startLoad(i -> "key" + i);
+        pass(20);
+    }
+
+    /** Ends a file every few seconds for a minute and a half, and waits until a third of those are past retention. */
+    private void startAtTheRetention() {
+        start(new Plan(3, 2, keeping(RETENTION), SMALL), 40, 2);
+        for (int second = 0; second < 90; second++) {
+            save(400, i -> "key" + i);
+            pass(1);
+        }
+        cluster.nodes.forEach(node -> node.setClockOffset(RETENTION.minusSeconds(60)));
+        pass(3);
+    }
+
+    private GroupWorker join(GroupOptions options) {
+        return world.await(cluster.operator.joinAsync(options));
+    }
+
+    /** A poll throws if a start has expired. */
+    private void assertEveryStreamGetsAChange(GroupWorker worker) {
+        Set<Integer> served = new HashSet<>();
+        await(() -> {
+            for (Batch batch = worker.poll(); batch != null; batch = worker.poll()) {
+                if (!batch.isEmpty()) {
+                    served.add(batch.stream());
+                }
+            }
+            return !served.isEmpty() && served.containsAll(worker.streams());
+        });
+    }
+}
