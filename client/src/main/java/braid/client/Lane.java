@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Lane {
     private static final long STALL_MICROS = 800_000;
+    /** Longer than a change of leader takes. */
+    private static final long PATIENCE_MICROS = 2_000_000;
+
     private static final int MAX_STALL_DOUBLINGS = 2;
     private static final int QUICK_MOVES = 8;
     private static final long MIN_PAUSE_MICROS = 10_000;
@@ -64,6 +67,7 @@ final class Lane {
     private final int shard;
     private final Loop loop;
     private final Outcomes outcomes;
+    private final Progress progress;
     private final Runnable wantsToSend;
     private final ArrayDeque<PendingWrite> waiting = new ArrayDeque<>();
     private final ArrayDeque<InFlight> inFlight = new ArrayDeque<>();
@@ -85,11 +89,12 @@ final class Lane {
     /** How many gateways have been left since the last progress. */
     private int stalls;
 
-    Lane(int shard, Loop loop, Route route, Outcomes outcomes, Runnable wantsToSend) {
+    Lane(int shard, Loop loop, Route route, Outcomes outcomes, Progress progress, Runnable wantsToSend) {
         this.shard = shard;
         this.loop = loop;
         this.route = route;
         this.outcomes = outcomes;
+        this.progress = progress;
         this.wantsToSend = wantsToSend;
     }
 
@@ -202,13 +207,16 @@ final class Lane {
         }
     }
 
-    /** Tries another gateway if nothing has been saved for a while. A gateway that is cut off still answers pings. */
+    /**
+     * Tries another gateway if nothing has been saved for a while: one that is cut off still answers pings. It waits
+     * longer with one that works for other shards.
+     */
     void watch() {
         long now = loop.nowMicros();
-        if (isIdle()) {
+        if (isIdle() || now - waitingSince <= STALL_MICROS << silentStalls) {
             return;
         }
-        if (now - waitingSince > STALL_MICROS << silentStalls) {
+        if (now - waitingSince > PATIENCE_MICROS || !progress.isMadeThrough(route.link())) {
             // Silence may be overload, which resending at a steady rate would only feed.
             silentStalls = Math.min(silentStalls + 1, MAX_STALL_DOUBLINGS);
             leaveGateway();
@@ -307,7 +315,7 @@ final class Lane {
         silentStalls = 0;
         if (why.isRetryable()) {
             // The lane may have fled from a sound gateway to the very node that is cut off. That gets no second stall.
-            if (stalls > 0 && stalls <= QUICK_MOVES) {
+            if (stalls > 0 && stalls <= QUICK_MOVES && !progress.isMade()) {
                 leaveGateway();
             }
             startOver(Math.max(MIN_PAUSE_MICROS, why.retryAfterMillis() * 1000L));

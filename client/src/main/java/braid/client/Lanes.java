@@ -15,6 +15,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,7 @@ final class Lanes {
 
     private final Nodes nodes;
     private final Outcomes outcomes;
+    private final Progress progress;
     private final Runnable wantsToSend;
     private final TreeMap<Integer, List<String>> gatewaysFromShard = new TreeMap<>();
     private final List<@Nullable Lane> byShard = new ArrayList<>();
@@ -38,29 +40,31 @@ final class Lanes {
 
     private boolean watching;
     private boolean closed;
-    private int dice;
+    private long dice;
 
     Lanes(Nodes nodes, Outcomes outcomes, Runnable wantsToSend) {
         this.nodes = nodes;
         this.outcomes = outcomes;
+        this.progress = new Progress(nodes.loop);
         this.wantsToSend = wantsToSend;
         nodes.dispatcher.on(Written.class, this::onWritten);
         nodes.dispatcher.on(Resend.class, this::onResend);
         nodes.onWritable(wantsToSend);
+        nodes.onLost((link, why) -> progress.onLost(link));
         nodes.onLost((link, why) -> all.forEach(lane -> lane.onLost(link, why)));
     }
 
-    /** Picks a gateway for each district: at random, but the same again when the routes have not changed. */
+    /** Puts each district's gateways in order: at random, but the same again when the routes have not changed. */
     void follow(Routes routes) {
         if (gatewaysFromShard.isEmpty()) {
-            dice = nodes.loop.random().nextInt(1 << 20);
+            dice = nodes.loop.random().nextLong();
         }
         gatewaysFromShard.clear();
         for (District district : routes.districts()) {
             List<String> gateways =
                     new ArrayList<>(district.gateways().isEmpty() ? nodes.known() : district.gateways());
             nodes.learn(gateways);
-            Collections.rotate(gateways, dice);
+            Collections.shuffle(gateways, new Random(dice));
             gatewaysFromShard.put(district.firstShard(), gateways);
         }
         for (int shard = 0; shard < byShard.size(); shard++) {
@@ -114,6 +118,9 @@ final class Lanes {
     }
 
     private void onWritten(Link from, Written written) {
+        if (written.acks().stream().anyMatch(ack -> ack.failure() == null)) {
+            progress.onSaved(from);
+        }
         for (Ack ack : written.acks()) {
             Lane lane = find(ack.shard());
             if (lane != null) {
@@ -156,7 +163,8 @@ final class Lanes {
     private Lane laneTo(int shard) {
         Lane lane = find(shard);
         if (lane == null) {
-            lane = new Lane(shard, nodes.loop, Route.preferring(nodes, gatewaysOf(shard)), outcomes, wantsToSend);
+            lane = new Lane(
+                    shard, nodes.loop, Route.preferring(nodes, gatewaysOf(shard)), outcomes, progress, wantsToSend);
             byShard.addAll(Collections.nCopies(Math.max(0, shard + 1 - byShard.size()), null));
             byShard.set(shard, lane);
             all.add(lane);

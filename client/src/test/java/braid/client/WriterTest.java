@@ -135,7 +135,7 @@ class WriterTest {
             world.runFor(TICK_MICROS);
         }
         answer = (node, batch) -> refusal(batch, ErrorCode.NOT_LEADER);
-        last().link.send(new Resend(List.of(0, 1, 2, 3)));
+        last().link.send(new Resend(List.of(0, 1, 2, 3), false));
         received.clear();
         world.runFor(Duration.ofMillis(500));
 

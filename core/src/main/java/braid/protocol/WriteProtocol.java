@@ -39,9 +39,13 @@ public final class WriteProtocol implements Vocabulary.Protocol {
     /** The shards from {@code firstShard} up to the next district's, and the addresses of their best gateways. */
     public record District(int firstShard, List<String> gateways) {}
 
-    /** Asks for the stamp that a new lane's batches must carry. */
+    /** Asks for the stamp that a new lane's batches must carry. Nodes pass it on by the way that a {@link Pass} takes. */
     @Tag(12)
-    public record OpenLane(int shard) implements Request<LaneOpened> {}
+    public record OpenLane(int shard, boolean toJunction) implements Request<LaneOpened> {
+        public OpenLane(int shard) {
+            this(shard, false);
+        }
+    }
 
     @Tag(13)
     public record LaneOpened(long since) implements Message {}
@@ -157,13 +161,17 @@ public final class WriteProtocol implements Vocabulary.Protocol {
         }
     }
 
-    /** The gateway lost its way to these shards, so batches sent to them may never be answered. */
+    /**
+     * A node lost its way to these shards, so batches sent to them may never be answered.
+     *
+     * @param secondHand whether the sender only heard of it; such news goes on to writers alone, so it cannot circle
+     */
     @Tag(16)
-    public record Resend(List<Integer> shards) implements Message {}
+    public record Resend(List<Integer> shards, boolean secondHand) implements Message {}
 
-    /** Writers' batches from an entrance, which a gateway takes and answers as if it were one writer. */
+    /** Writers' batches from another node, which a junction or a gateway takes and answers as if it were one writer. */
     @Tag(27)
-    public record Pass(List<Batch> batches) implements Message {
+    public record Pass(List<Batch> batches, boolean toJunction) implements Message {
         public static final int SINCE_VERSION = 2;
     }
 }

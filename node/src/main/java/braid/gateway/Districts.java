@@ -3,32 +3,21 @@ package braid.gateway;
 import braid.catalog.Catalog;
 import braid.catalog.Schema;
 import braid.catalog.Schema.Member;
-import braid.link.Link;
-import braid.link.LinkProtocol.Hello;
 import braid.link.LinkProtocol.ReadBeat;
 import braid.link.LinkProtocol.Time;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
-import braid.peer.Leaders;
 import braid.peer.NodeContext;
 import braid.peer.Tempo;
 import braid.protocol.WriteProtocol.District;
-import braid.protocol.WriteProtocol.Pass;
 import braid.protocol.WriteProtocol.Routes;
 import braid.shard.Shard;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
@@ -36,8 +25,9 @@ import org.agrona.collections.Int2ObjectHashMap;
  * sends to the leaders of one district only, however large the cluster.
  *
  * <p>A writer that sent to each of many districts would have a change or two for each message. So there it sends to
- * one <em>entrance</em>, which gathers many writers' batches and passes them to a gateway of each district. An entrance
- * serves one <em>region</em> of districts, which bounds its links in turn.
+ * one <em>entrance</em>, which gathers many writers' batches and passes them to a <em>junction</em> of each
+ * <em>province</em>, a run of five districts. That passes them to a gateway of each district. An entrance serves one
+ * <em>region</em> of five provinces, so neither has more than five nodes to send to.
  *
  * <p>All these roles go to followers, which have time to spare, and follow from the catalog alone. Nodes that disagree
  * about them only send more messages.
@@ -45,38 +35,22 @@ import org.agrona.collections.Int2ObjectHashMap;
 public final class Districts {
     static final int SHARDS = 96;
 
-    private static final int DISTRICTS_IN_A_REGION = 24;
-    /** Up to this many districts, a writer's message to each costs less than one more stop for every batch. */
+    private static final int DISTRICTS_IN_A_PROVINCE = 5;
+    private static final int DISTRICTS_IN_A_REGION = 5 * DISTRICTS_IN_A_PROVINCE;
+    /** Up to this many districts, a writer's message to each costs less than more stops for every batch. */
     private static final int MOST_WITHOUT_ENTRANCES = 2;
-    /** Each gateway costs a message a tick to every leader, and each entrance one to every district, so there are few. */
-    private static final int GATEWAYS = 3;
 
-    private static final int ENTRANCES = 3;
-    private static final int HEADS = 3;
     private static final int BEAT_FAN_OUT = 4;
-
-    /** The nodes that serve a district; {@code isOwn} if this node is one of its gateways. */
-    private record Roles(
-            List<Integer> heads,
-            List<Integer> gateways,
-            List<Integer> entrances,
-            List<Integer> relays,
-            boolean isOwn) {}
 
     private final NodeContext context;
     private final Tempo tempo = new Tempo();
     private final Catalog catalog;
     private final Int2ObjectHashMap<Roles> roles = new Int2ObjectHashMap<>();
-    /** For each district, its gateways in the order in which this node tries them. */
-    private final Map<Integer, List<Integer>> ways = new HashMap<>();
 
     public Districts(NodeContext context) {
         this.context = context;
         this.catalog = context.catalog();
-        catalog.onChange(() -> {
-            roles.clear();
-            ways.clear();
-        });
+        catalog.onChange(roles::clear);
     }
 
     static int of(int shard) {
@@ -100,27 +74,20 @@ public final class Districts {
 
     /** Returns the node that decides for a district: the first of its heads that can be reached, or else this node. */
     int headOf(int district) {
-        return rolesOf(district).heads.stream()
+        return rolesOf(district).heads().stream()
                 .filter(context.peers()::isReachable)
                 .findFirst()
                 .orElse(context.self());
     }
 
-    /** Returns whether this node sends a writer's batches for a shard to a gateway, rather than to the leader. */
-    boolean isFar(int shard) {
-        return hasEntrances() && shard >= 0 && shard < catalog.shards() && !rolesOf(of(shard)).isOwn;
+    /** Returns the junctions of a district's province. */
+    List<Integer> junctionsFor(int district) {
+        int first = district - district % DISTRICTS_IN_A_PROVINCE;
+        return at(Stop.JUNCTION, first, Math.min(first + DISTRICTS_IN_A_PROVINCE, count()));
     }
 
-    /** Returns the gateway through which this node reaches a far shard, or {@link Leaders#UNKNOWN}. */
-    int gatewayTo(int shard) {
-        return ways.computeIfAbsent(of(shard), this::waysInto).stream()
-                .filter(this::takesPasses)
-                .findFirst()
-                .orElse(Leaders.UNKNOWN);
-    }
-
-    List<Integer> relaysOf(int district) {
-        return rolesOf(district).relays;
+    List<Integer> all(Stop stop) {
+        return at(stop, 0, count());
     }
 
     Routes routes() {
@@ -131,12 +98,8 @@ public final class Districts {
         List<District> routes = new ArrayList<>();
         for (int part = 0; part < parts; part++) {
             int first = part * count() / parts;
-            List<Integer> nodes = hasEntrances()
-                    ? IntStream.range(first, (part + 1) * count() / parts)
-                            .boxed()
-                            .flatMap(district -> rolesOf(district).entrances.stream())
-                            .toList()
-                    : rolesOf(first).gateways;
+            List<Integer> nodes =
+                    at(hasEntrances() ? Stop.ENTRANCE : Stop.GATEWAY, first, (part + 1) * count() / parts);
             routes.add(new District(first * SHARDS, addresses(nodes)));
         }
         return new Routes(routes, context.tickMicros());
@@ -150,72 +113,33 @@ public final class Districts {
         return zoneOf(node).equals(zoneOf(other));
     }
 
-    private int count() {
-        return of(catalog.shards() - 1) + 1;
-    }
-
-    private boolean hasEntrances() {
+    boolean hasEntrances() {
         return count() > MOST_WITHOUT_ENTRANCES;
     }
 
-    private Roles rolesOf(int district) {
+    Roles rolesOf(int district) {
         return roles.computeIfAbsent(district, this::cast);
     }
 
-    /** Gives no node two roles, unless the district is too small for that. */
     private Roles cast(int district) {
-        Set<Integer> leaders = holders(district, 0);
-        List<Integer> gateways = holders(district, 1).stream().limit(GATEWAYS).toList();
-        List<Integer> entrances = holders(district, 2).stream()
-                .limit(hasEntrances() ? ENTRANCES : 0)
-                .toList();
-        Set<Integer> all = new LinkedHashSet<>(leaders);
-        all.addAll(holders(district, 1));
-        all.addAll(holders(district, 2));
-        List<Integer> free = all.stream()
-                .filter(node -> !leaders.contains(node) && !gateways.contains(node) && !entrances.contains(node))
-                .toList();
-        // The whole district has links to its head, so that is not one of the nodes that have many anyway.
-        List<Integer> heads =
-                Stream.concat(free.stream(), gateways.stream()).limit(HEADS).toList();
-        return new Roles(
-                heads,
-                gateways,
-                entrances,
-                free.size() < leaders.size() ? List.copyOf(all) : free,
-                gateways.contains(context.self()));
-    }
-
-    /** Returns the nodes that have this place, or else the last, among the replicas of a district's shards, last shard first. */
-    private Set<Integer> holders(int district, int place) {
-        Set<Integer> nodes = new LinkedHashSet<>();
         int end = Math.min((district + 1) * SHARDS, catalog.shards());
-        for (int shard = end - 1; shard >= district * SHARDS; shard--) {
-            List<Integer> replicas = catalog.replicasOf(shard);
-            if (!replicas.isEmpty()) {
-                nodes.add(replicas.get(Math.min(place, replicas.size() - 1)));
-            }
-        }
-        return nodes;
+        return Roles.cast(
+                IntStream.range(district * SHARDS, end)
+                        .mapToObj(catalog::replicasOf)
+                        .toList(),
+                hasEntrances());
     }
 
-    /** Stays in this node's zone if it can, so that the loss of another zone breaks no way that is in use. */
-    private List<Integer> waysInto(int district) {
-        List<Integer> gateways = new ArrayList<>(rolesOf(district).gateways);
-        int place = IntStream.range(0, count())
-                .filter(home -> rolesOf(home).entrances.contains(context.self()))
-                .map(home -> home * ENTRANCES + rolesOf(home).entrances.indexOf(context.self()))
-                .findFirst()
-                .orElse(context.self());
-        Collections.rotate(gateways, place);
-        gateways.sort(Comparator.comparing(gateway -> !shareZone(gateway, context.self())));
-        return gateways;
+    private List<Integer> at(Stop stop, int fromDistrict, int toDistrict) {
+        return IntStream.range(fromDistrict, toDistrict)
+                .boxed()
+                .flatMap(district -> rolesOf(district).at(stop).stream())
+                .distinct()
+                .toList();
     }
 
-    private boolean takesPasses(int node) {
-        Link link = context.peers().to(node);
-        Hello hello = link == null ? null : link.remote();
-        return hello == null ? context.peers().isReachable(node) : hello.version() >= Pass.SINCE_VERSION;
+    private int count() {
+        return of(catalog.shards() - 1) + 1;
     }
 
     private String zoneOf(int node) {

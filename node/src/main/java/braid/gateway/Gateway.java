@@ -27,22 +27,24 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * The first stop of every write, and in a large cluster also the second. Any node can be either; {@link Districts} says
- * which few are best. Only a client's batches are ever passed to another gateway, so none goes round in circles.
+ * Every {@link Stop} between a writer and a leader. Any node can be any of them; {@link Districts} says which few are
+ * best. A batch that finds no node for its next stop skips it.
  */
 public final class Gateway {
     private static final long KEEP_OPENINGS_MICROS = 2_000_000;
 
     private final NodeContext context;
     private final Districts districts;
+    private final Ways ways;
     private final Shards shards;
     private final Gather forwarding;
     private final Senders senders;
     private final Onward toLeaders;
     private final Onward toGateways;
+    private final Onward toJunctions;
     /** Every writer opens a lane to every shard, and any recent stamp of the shard will do for all of them. */
     private final Map<Integer, LaneOpened> recentOpenings = new HashMap<>();
 
@@ -52,12 +54,25 @@ public final class Gateway {
     public Gateway(NodeContext context, Districts districts, Shards shards) {
         this.context = context;
         this.districts = districts;
+        this.ways = new Ways(context, districts);
         this.shards = shards;
         this.forwarding = new Gather(context.loop(), context::tickMicros, 3, this::forward);
         this.senders = new Senders(context);
         this.toLeaders = new Onward(context, 1, context.leaders()::of, Write::new, this::refuse, this::answer);
-        this.toGateways =
-                new Onward(context, Districts.SHARDS, districts::gatewayTo, Pass::new, toLeaders::add, this::answer);
+        this.toGateways = new Onward(
+                context,
+                Districts.SHARDS,
+                ways::gatewayTo,
+                part -> new Pass(part, false),
+                toLeaders::add,
+                this::answer);
+        this.toJunctions = new Onward(
+                context,
+                Districts.SHARDS,
+                ways::junctionTo,
+                part -> new Pass(part, true),
+                toGateways::add,
+                this::answer);
     }
 
     public void start() {
@@ -70,14 +85,17 @@ public final class Gateway {
                         new Time(context.beat().micros(), context.tickMicros())));
         dispatcher.on(Write.class, (link, write) -> {
             if (link.node() == LinkProtocol.CLIENT) {
-                accept(link, write.batches());
+                accept(link, Stop.ENTRANCE, write.batches());
             } else {
                 shards.write(link, write.batches()); // From a gateway, which takes this node for the leader.
             }
         });
-        dispatcher.on(Pass.class, (entrance, pass) -> accept(entrance, pass.batches()));
+        dispatcher.on(Pass.class, (link, pass) -> accept(link, sentTo(link, pass.toJunction()), pass.batches()));
         dispatcher.on(Written.class, (from, written) -> written.acks().forEach(ack -> onAnswer(from.node(), ack)));
-        dispatcher.on(Resend.class, (gateway, resend) -> senders.tellWriters(resend));
+        dispatcher.on(
+                Resend.class,
+                (link, resend) -> senders.tell(
+                        resend.secondHand() ? Stop.ENTRANCE : Stop.JUNCTION, new Resend(resend.shards(), true)));
         context.peers().onLost(this::onLost);
         context.counters().add("gateway_batches_total", () -> batchesForwarded);
     }
@@ -96,8 +114,13 @@ public final class Gateway {
 
     private CompletableFuture<LaneOpened> open(Link sender, OpenLane open) {
         int shard = open.shard();
-        int gateway = isFar(sender, shard) ? districts.gatewayTo(shard) : Leaders.UNKNOWN;
-        if (gateway == Leaders.UNKNOWN) {
+        Stop stop = ways.stopFor(shard, sentTo(sender, open.toJunction()));
+        int next = switch (stop) {
+            case ENTRANCE -> ways.junctionTo(shard);
+            case JUNCTION -> ways.gatewayTo(shard);
+            case GATEWAY -> Leaders.UNKNOWN;
+        };
+        if (next == Leaders.UNKNOWN) {
             return context.leaders()
                     .callOnce(new ReadClosedStamp(shard))
                     .thenApply(closed -> new LaneOpened(closed.stamp()));
@@ -106,7 +129,9 @@ public final class Gateway {
         if (recent != null) {
             return CompletableFuture.completedFuture(recent);
         }
-        return context.peers().call(gateway, open).thenApply(opened -> keep(shard, opened));
+        return context.peers()
+                .call(next, new OpenLane(shard, stop == Stop.ENTRANCE))
+                .thenApply(opened -> keep(shard, opened));
     }
 
     private LaneOpened keep(int shard, LaneOpened opened) {
@@ -117,7 +142,7 @@ public final class Gateway {
         return opened;
     }
 
-    private void accept(Link sender, List<Batch> batches) {
+    private void accept(Link sender, Stop sentTo, List<Batch> batches) {
         for (Batch batch : batches) {
             if (batch.shard() < 0 || batch.changes().length() > Limits.BATCH_BYTES) {
                 throw new BraidException(ErrorCode.INVALID_ARGUMENT, "A batch has no shard, or is over the limit.");
@@ -126,20 +151,29 @@ public final class Gateway {
                 throw new BraidException(ErrorCode.INVALID_ARGUMENT, "Lane " + batch.lane() + " belongs to the nodes.");
             }
         }
-        senders.heard(sender, batches);
+        senders.heard(sender, sentTo, batches);
         for (Batch batch : batches) {
-            (isFar(sender, batch.shard()) ? toGateways : toLeaders).add(batch);
+            onwardFrom(ways.stopFor(batch.shard(), sentTo)).add(batch);
         }
         batchesForwarded += batches.size();
         forwarding.heard(sender);
     }
 
-    private boolean isFar(Link sender, int shard) {
-        return sender.node() == LinkProtocol.CLIENT && districts.isFar(shard);
+    private static Stop sentTo(Link sender, boolean toJunction) {
+        return sender.node() == LinkProtocol.CLIENT ? Stop.ENTRANCE : toJunction ? Stop.JUNCTION : Stop.GATEWAY;
+    }
+
+    private Onward onwardFrom(Stop stop) {
+        return switch (stop) {
+            case ENTRANCE -> toJunctions;
+            case JUNCTION -> toGateways;
+            case GATEWAY -> toLeaders;
+        };
     }
 
     private void forward() {
-        toGateways.flush(); // First, since what finds no gateway goes straight to its leader.
+        toJunctions.flush(); // In this order, since each hands what it cannot send to the next.
+        toGateways.flush();
         toLeaders.flush();
     }
 
@@ -163,11 +197,12 @@ public final class Gateway {
     }
 
     private void onLost(int node) {
-        List<Integer> affected = IntStream.concat(toLeaders.takeShardsSentTo(node), toGateways.takeShardsSentTo(node))
+        List<Integer> affected = Stream.of(toLeaders, toGateways, toJunctions)
+                .flatMapToInt(onward -> onward.takeShardsSentTo(node))
                 .boxed()
                 .toList();
         if (!affected.isEmpty()) {
-            senders.tellAll(new Resend(affected));
+            senders.tell(Stop.GATEWAY, new Resend(affected, false));
         }
     }
 }

@@ -1,7 +1,6 @@
 package braid.gateway;
 
 import braid.link.Link;
-import braid.link.LinkProtocol;
 import braid.link.Pacer;
 import braid.peer.NodeContext;
 import braid.protocol.WriteProtocol.Ack;
@@ -14,13 +13,9 @@ import java.util.List;
 import java.util.Map;
 import org.agrona.collections.Long2ObjectHashMap;
 
-/** The writers and entrances that send to this node, and the way back to them: one message each a tick. */
+/** The writers and nodes that send to this node, and the way back to them: one message each a tick. */
 final class Senders {
     private static final long FORGET_LANES_MICROS = 30_000_000;
-    /** Answers go when they delay no batch: to writers just before their next ones, and to entrances in time for that. */
-    private static final int WRITERS_PERCENT_OF_TICK = 90;
-
-    private static final int ENTRANCES_PERCENT_OF_TICK = 70;
 
     private final NodeContext context;
     private final Pacer pacer;
@@ -31,6 +26,9 @@ final class Senders {
 
     private static final class Sender {
         final Link link;
+        /** The first stop that this node has been for it. */
+        Stop stop = Stop.GATEWAY;
+
         List<Ack> answers = new ArrayList<>();
 
         Sender(Link link) {
@@ -48,8 +46,9 @@ final class Senders {
     }
 
     /** Notes that the answers on these batches' lanes go to this link from now on. */
-    void heard(Link link, List<Batch> batches) {
+    void heard(Link link, Stop stop, List<Batch> batches) {
         Sender sender = byLink.computeIfAbsent(link, this::follow);
+        sender.stop = stop.compareTo(sender.stop) < 0 ? stop : sender.stop;
         for (Batch batch : batches) {
             long key = key(batch.lane(), batch.shard());
             if (byLane.get(key) != sender) { // Storing what is there already would make work for the collector.
@@ -57,8 +56,7 @@ final class Senders {
             }
         }
         long tick = context.tickMicros();
-        int percent = link.node() == LinkProtocol.CLIENT ? WRITERS_PERCENT_OF_TICK : ENTRANCES_PERCENT_OF_TICK;
-        pacer.setTick(tick, tick * percent / 100);
+        pacer.setTick(tick, tick * stop.answersAtPercent / 100);
     }
 
     void answer(Ack ack) {
@@ -75,14 +73,11 @@ final class Senders {
         sender.answers.add(ack);
     }
 
-    void tellWriters(Message message) {
-        byLink.keySet().stream()
-                .filter(link -> link.node() == LinkProtocol.CLIENT)
-                .forEach(link -> link.send(message));
-    }
-
-    void tellAll(Message message) {
-        byLink.keySet().forEach(link -> link.send(message));
+    /** Tells those for whom this node is this stop, or an earlier one. */
+    void tell(Stop last, Message message) {
+        byLink.values().stream()
+                .filter(sender -> sender.stop.compareTo(last) <= 0)
+                .forEach(sender -> sender.link.send(message));
     }
 
     private Sender follow(Link link) {

@@ -68,7 +68,8 @@ public final class Usher {
             seating = new Seating(context.config().tuning().readersTogether());
         }
         seatedAt = now;
-        List<Integer> relays = new ArrayList<>(districts.relaysOf(districtOf(feed, streams.get(0))));
+        List<Integer> relays = new ArrayList<>(
+                districts.rolesOf(districtOf(feed, streams.get(0))).relays());
         if (relays.isEmpty()) {
             return new Relays(List.of(new Relay(streams, List.of())));
         }

@@ -29,6 +29,7 @@ class DistrictsTest extends Story {
 
     enum Stop {
         ENTRANCE,
+        JUNCTION,
         GATEWAY,
         LEADER
     }
@@ -42,11 +43,39 @@ class DistrictsTest extends Story {
 
         Set<String> entrances = writes.remove(writer.host.name());
         assertThat(entrances).hasSize(1);
-        assertThat(passes.keySet()).isEqualTo(entrances);
-        assertThat(passes.values()).singleElement().isEqualTo(writes.keySet());
+        String junction = only(passes, entrances.iterator().next());
+        assertThat(passes).hasSize(2).containsEntry(junction, writes.keySet());
         assertThat(writes.values())
                 .hasSize(DISTRICTS)
                 .allSatisfy(leaders -> assertThat(leaders).hasSize(4));
+    }
+
+    @Test
+    void anEntranceSendsToOneJunctionOfEachProvinceAndThatToItsDistricts() {
+        start(84, 7 * 96, 5_000, 12);
+        Map<String, Set<String>> writes = watch(WriteProtocol.Write.class);
+        Map<String, Set<String>> passes = watch(WriteProtocol.Pass.class);
+        save(4_000, i -> "key" + i);
+
+        Set<String> junctions = passes.remove(only(writes, writer.host.name()));
+        assertThat(passes.keySet()).isEqualTo(junctions);
+        assertThat(passes.values()).map(Set::size).containsExactlyInAnyOrder(5, 2);
+    }
+
+    @Test
+    void aBusyWriterKeepsToItsEntranceWhileALeaderIsReplaced() {
+        start(36, SHARDS, 5_000, 12);
+        List<String> keys = List.of(keyIn(0), keyIn(100));
+        keys.forEach(this::save);
+        Map<String, Set<String>> writes = watch(WriteProtocol.Write.class);
+        network.isolate(leaderOf(100).name());
+        for (int tenth = 0; tenth < 30; tenth++) {
+            keys.forEach(key -> writer.write(orders, key, "value"));
+            world.runFor(100_000);
+        }
+
+        assertThat(await(writer::isDone)).isLessThan(Duration.ofMillis(200));
+        assertThat(writes.get(writer.host.name())).hasSize(1);
     }
 
     @ParameterizedTest
@@ -59,10 +88,12 @@ class DistrictsTest extends Story {
         String key = keyIn(100);
         save(key);
         String entrance = only(writes, writer.host.name());
-        String gateway = only(passes, entrance);
+        String junction = only(passes, entrance);
+        String gateway = only(passes, junction);
         network.isolate(
                 switch (stop) {
                     case ENTRANCE -> entrance;
+                    case JUNCTION -> junction;
                     case GATEWAY -> gateway;
                     case LEADER -> only(writes, gateway);
                 });
@@ -112,13 +143,15 @@ class DistrictsTest extends Story {
     @Test
     void aDistrictTakesWritesWithAllItsGatewaysDead() {
         start(36, SHARDS, 5_000, 12);
+        Map<String, Set<String>> writes = watch(WriteProtocol.Write.class);
         Map<String, Set<String>> passes = watch(WriteProtocol.Pass.class);
         String key = keyIn(100);
         for (int dead = 0; dead < 3; dead++) {
             save(key);
+            writes.clear();
             passes.clear();
             save(key);
-            String gateway = only(passes, passes.keySet().iterator().next());
+            String gateway = only(passes, only(passes, only(writes, writer.host.name())));
             cluster.nodes.stream().filter(node -> node.name().equals(gateway)).forEach(node -> node.host.kill());
         }
         Write late = writer.write(orders, key, "value");
