@@ -148,8 +148,13 @@ final class DoorTarget implements Target {
     }
 
     @Override
-    public Map<String, Map<String, Long>> counters() {
-        return braid.counters();
+    public List<String> servers() {
+        return braid.servers();
+    }
+
+    @Override
+    public Map<String, Map<String, Long>> counters(List<String> servers) {
+        return braid.counters(servers);
     }
 
     @Override

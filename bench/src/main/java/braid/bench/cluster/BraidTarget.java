@@ -66,7 +66,6 @@ public final class BraidTarget implements Target {
     private final Feed mainFeed;
     private final Map<String, Feed> ownFeeds = new ConcurrentHashMap<>();
     private final CompletableFuture<Throwable> bug = new CompletableFuture<>();
-    private @Nullable List<String> distantNodes;
 
     /** Makes the tables and the main feed. The caller keeps {@code local}, and closes it after this. */
     public BraidTarget(Workload workload, Access access, @Nullable LocalNodes local) {
@@ -147,9 +146,18 @@ public final class BraidTarget implements Target {
     }
 
     @Override
-    public Map<String, Map<String, Long>> counters() {
+    public List<String> servers() {
+        return local != null
+                ? List.of(local.servers().split(",", -1))
+                : client.await(admin.status()).nodes().stream()
+                        .map(NodeStatus::address)
+                        .toList();
+    }
+
+    @Override
+    public Map<String, Map<String, Long>> counters(List<String> servers) {
         Map<String, CompletableFuture<Stats>> asked = new TreeMap<>();
-        addresses().forEach(address -> asked.put(address, nodeCalls.call(address, new GetStats())));
+        servers.forEach(address -> asked.put(address, nodeCalls.call(address, new GetStats())));
         Map<String, Map<String, Long>> counters = new TreeMap<>();
         asked.forEach((address, reply) -> {
             Stats stats = reply.exceptionally(down -> new Stats(-1, List.of())).join();
@@ -270,18 +278,6 @@ public final class BraidTarget implements Target {
         return joined.size() == nodes.size()
                 && joined.stream().anyMatch(node -> node.replicas() > 0)
                 && status.shards().stream().allMatch(shard -> shard.movingTo().isEmpty());
-    }
-
-    private synchronized List<String> addresses() {
-        if (local != null) {
-            return List.of(local.servers().split(",", -1));
-        }
-        if (distantNodes == null) {
-            distantNodes = client.await(admin.status()).nodes().stream()
-                    .map(NodeStatus::address)
-                    .toList();
-        }
-        return distantNodes;
     }
 
     private LocalNodes owned() {

@@ -1,6 +1,8 @@
 package braid.bench.crew;
 
 import braid.bench.workload.Workload;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /** The part of a workload that falls to generator {@code index} of {@code count}. Generator 0 also runs the events. */
 public record Share(int index, int count) {
@@ -12,6 +14,14 @@ public record Share(int index, int count) {
 
     public boolean hasWriter(int writer) {
         return writer % count == index;
+    }
+
+    /** Returns the servers whose counters this generator samples. */
+    public List<String> of(List<String> servers) {
+        return IntStream.range(0, servers.size())
+                .filter(server -> server % count == index)
+                .mapToObj(servers::get)
+                .toList();
     }
 
     /**

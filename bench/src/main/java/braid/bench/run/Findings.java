@@ -13,7 +13,8 @@ record Findings(
         Timeline acknowledgements,
         long[] orderSample,
         long clockErrorMicros,
-        Usage.Figures usage) {
+        Usage.Figures usage,
+        Usage.Figures servers) {
 
     /** One set of teams: what its feed must hold of this generator's writes, and what its workers here got. */
     record OfSet(Tally acknowledged, List<OfTeam> teams, Timeline waits) {}

@@ -50,7 +50,10 @@ final class ReportWriter {
                 .put("measure_s", workload.measure())
                 .put("ended_at_s", round(endedAt));
         writeWrites(last);
-        Usage.Figures servers = usage.ofServers();
+        Usage.Figures servers = parts.stream()
+                .map(Findings::servers)
+                .reduce(Usage.Figures::plus)
+                .orElseThrow();
         ObjectNode teams = report.putObject("teams");
         for (int set = 0; set < workload.teams().size(); set++) {
             writeSet(set, teams.putObject(workload.teams().get(set).name()), ranToEnd, usage.historyReads);

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 
@@ -49,7 +50,7 @@ public final class Run {
     private final List<Team> teams = new ArrayList<>();
     private final List<CompletableFuture<Void>> scripts = new ArrayList<>();
 
-    private Run(Stage stage, List<Writers.Writer> clients, Observer observer) {
+    private Run(Stage stage, List<Writers.Writer> clients, Supplier<List<String>> servers, Observer observer) {
         this.stage = stage;
         this.observer = observer;
         workload = stage.workload();
@@ -59,7 +60,7 @@ public final class Run {
                 stage,
                 clients,
                 (int) (workload.peakRate() / share.count() / stage.target().writesPerThread()) + 1);
-        usage = new Usage(stage);
+        usage = new Usage(stage, servers);
         events = new Events(stage, share.isLeader() ? workload.events() : List.of(), usage, observer::onEvent);
         workload.teams().forEach(this::addTeams);
     }
@@ -90,16 +91,27 @@ public final class Run {
                 .filter(crew.share()::hasWriter)
                 .mapToObj(writer -> new Writers.Writer(target.sender(writer), schedule.of(writer)))
                 .toList();
+        Supplier<List<String>> servers = serversToSample(target, crew);
         long lead = Schedule.micros(workload.warmup() + LEAD_SECONDS);
         long zero = crew.pool(true, Boolean.class, ready -> crew.nowMicros() + lead, Long.class);
         Stage stage = new Stage(
                 workload, target, new RunClock(crew, zero), new Violations(), Executors.newCachedThreadPool());
         try {
-            return new Run(stage, clients, observer).conduct();
+            return new Run(stage, clients, servers, observer).conduct();
         } finally {
             stage.threads().shutdownNow();
             stage.threads().awaitTermination(10, TimeUnit.SECONDS);
         }
+    }
+
+    /** Local servers may be added during the run. Distant ones are listed once, and divided among the generators. */
+    private static Supplier<List<String>> serversToSample(Target target, Crew crew) {
+        if (target.processes().isPresent()) {
+            return target::servers;
+        }
+        String[] all = crew.pool(true, Boolean.class, ready -> target.servers().toArray(String[]::new), String[].class);
+        List<String> own = crew.share().of(List.of(all));
+        return () -> own;
     }
 
     private void addTeams(TeamSet set) {
@@ -124,7 +136,7 @@ public final class Run {
 
     private Report conduct() throws InterruptedException {
         stage.target().onFailure(cause -> stage.fail("A thread of the clients", cause));
-        scripts.add(usage.start(crew.share().isLeader()));
+        scripts.add(usage.start());
         teams.forEach(team -> scripts.add(stage.spawn("Team " + team.name, new TeamScript(stage, team)::run)));
         scripts.add(stage.spawn("The events", events::run));
         writers.start();
@@ -229,7 +241,8 @@ public final class Run {
                 writers.acknowledgements,
                 writers.sample.toArray(),
                 crew.clockErrorMicros(),
-                usage.ofGenerator());
+                usage.ofGenerator(),
+                usage.ofServers());
     }
 
     private Findings.OfTeam findings(Team team, BitSet feed, int ranges) {

@@ -9,11 +9,13 @@ import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.BinaryOperator;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 
@@ -33,7 +35,22 @@ final class Usage {
      * @param maxima the highest value of any one process
      */
     record Figures(
-            Map<String, Long> measured, Map<String, Long> whole, Map<String, Long> last, Map<String, Long> maxima) {}
+            Map<String, Long> measured, Map<String, Long> whole, Map<String, Long> last, Map<String, Long> maxima) {
+        /** Joins the figures of different processes. */
+        Figures plus(Figures other) {
+            return new Figures(
+                    merge(measured, other.measured, Long::sum),
+                    merge(whole, other.whole, Long::sum),
+                    merge(last, other.last, Long::sum),
+                    merge(maxima, other.maxima, Long::max));
+        }
+
+        private static Map<String, Long> merge(Map<String, Long> a, Map<String, Long> b, BinaryOperator<Long> both) {
+            Map<String, Long> merged = new TreeMap<>(a);
+            b.forEach((name, value) -> merged.merge(name, value, both));
+            return merged;
+        }
+    }
 
     final HistoryReads historyReads = new HistoryReads();
 
@@ -44,20 +61,18 @@ final class Usage {
     /** For each of the last few samples, oldest first: the CPU time of each running process, by its id. */
     private final Deque<Map<Long, Long>> recentCpu = new ArrayDeque<>();
 
-    Usage(Stage stage) {
+    Usage(Stage stage, Supplier<List<String>> addresses) {
         this.stage = stage;
-        servers = new Meter(() -> stage.target().counters(), this::noteHistory);
+        servers = new Meter(() -> stage.target().counters(addresses.get()), this::noteHistory);
     }
 
     /** Starts sampling; the result completes after the measured span. */
-    CompletableFuture<Void> start(boolean watchesServers) {
-        CompletableFuture<Void> own = generator.start(Integer.MAX_VALUE);
-        if (!watchesServers) {
-            return own;
-        }
+    CompletableFuture<Void> start() {
         boolean isLocal = stage.target().processes().isPresent();
         return CompletableFuture.allOf(
-                own, processes.start(1), servers.start(isLocal ? ASK_SERVERS_SECONDS : ASK_DISTANT_SERVERS_SECONDS));
+                generator.start(Integer.MAX_VALUE),
+                processes.start(1),
+                servers.start(isLocal ? ASK_SERVERS_SECONDS : ASK_DISTANT_SERVERS_SECONDS));
     }
 
     /** Takes the last reading of a process that is about to be killed. */
@@ -95,14 +110,14 @@ final class Usage {
         return processes.finish();
     }
 
-    /** Returns what the servers say of themselves. */
+    /** Returns what this generator's share of the servers say of themselves. */
     Figures ofServers() {
         return servers.finish();
     }
 
     private void noteHistory(long askedAt, Map<String, Long> sums) {
         Long read = sums.get(Counter.HISTORY_READ_BYTES);
-        if (read != null) {
+        if (read != null && stage.clock().crew().share().count() == 1) { // Several generators each see only a part.
             historyReads.add(askedAt, stage.clock().now(), read, sums.getOrDefault(Counter.HISTORY_STORED_BYTES, 0L));
         }
     }

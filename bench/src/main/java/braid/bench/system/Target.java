@@ -41,11 +41,16 @@ public interface Target extends AutoCloseable {
     /** Returns the servers' processes, if they run on this machine for this run. */
     Optional<Processes> processes();
 
+    /** Returns the addresses of the servers that have counters. */
+    default List<String> servers() {
+        return List.of();
+    }
+
     /**
-     * Returns the counters of each server that answers, under the server's name. The report has every counter; {@link
-     * Counter} lists those that it understands.
+     * Returns the counters of each of these servers that answers. The report has every counter; {@link Counter} lists
+     * those that it understands.
      */
-    default Map<String, Map<String, Long>> counters() {
+    default Map<String, Map<String, Long>> counters(List<String> servers) {
         return Map.of();
     }
 

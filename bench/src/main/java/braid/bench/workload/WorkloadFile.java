@@ -117,7 +117,7 @@ public final class WorkloadFile {
                 top.get("loads").list(load -> load.object(this::load)),
                 top.get("teams").list(set -> set.object(this::teamSet)),
                 top.has("events") ? top.get("events").list(event -> event.object(this::event)) : List.of());
-        top.get("loads").require(workload.loads().size() <= 32, "may have 32 entries at most");
+        top.get("loads").require(workload.loads().size() <= 256, "may have 256 entries at most");
         long names = workload.teams().stream().map(TeamSet::name).distinct().count();
         top.get("teams").require(names == workload.teams().size(), "must have different names");
         EventOrder.validate(workload);

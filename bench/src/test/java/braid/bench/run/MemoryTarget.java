@@ -16,6 +16,7 @@ import braid.model.ErrorCode;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -23,6 +24,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** A correct system in memory, in which each stream is one log, with places to plant faults. */
@@ -150,6 +152,17 @@ final class MemoryTarget implements Target, Logs {
     @Override
     public Optional<Processes> processes() {
         return Optional.empty();
+    }
+
+    @Override
+    public List<String> servers() {
+        return List.of("1", "20", "300", "4000", "50000");
+    }
+
+    /** Each server's one counter is its name. */
+    @Override
+    public Map<String, Map<String, Long>> counters(List<String> servers) {
+        return servers.stream().collect(Collectors.toMap(name -> name, name -> Map.of("size", Long.valueOf(name))));
     }
 
     @Override

@@ -143,6 +143,8 @@ class RunTest {
         assertThat(crew.get("violations")).isEmpty();
         assertThat(crew.at("/generators/count").asInt()).isEqualTo(3);
         assertThat(crew.at("/generators/wait_error_ms").asDouble()).isPositive();
+        assertThat(crew.at("/server_counters/size/at_end").asLong()).isEqualTo(54_321);
+        assertThat(crew.at("/server_counters/size/largest_server").asLong()).isEqualTo(50_000);
         for (String field : List.of("/writes/acknowledged", "/teams/live/deliveries", "/teams/live/wait_ms/count")) {
             assertThat(crew.at(field).asLong()).isEqualTo(alone.at(field).asLong());
         }
