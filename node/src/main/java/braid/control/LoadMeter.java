@@ -1,6 +1,8 @@
 package braid.control;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
 
 import braid.link.Futures;
 import braid.model.BraidException;
@@ -8,6 +10,7 @@ import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.PartitionSet;
 import braid.model.Stamps;
+import braid.model.View;
 import braid.peer.Leaders;
 import braid.peer.NodeContext;
 import braid.reshape.Grain;
@@ -15,68 +18,113 @@ import braid.reshape.Layouts;
 import braid.reshape.Slots;
 import braid.shard.ShardProtocol.Count;
 import braid.shard.ShardProtocol.Earliest;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
-/** Measures how many changes the parts of a feed had lately. It counts from history, so writing pays nothing for it. */
+/**
+ * Measures how many changes the parts of a feed had lately. It counts from history, so writing pays nothing for it. A
+ * count goes over all of a shard's partitions, so one count serves all the grains of a shard.
+ */
 final class LoadMeter {
     /** A grain is measured again in halves while it has more than this share of a stream's load. */
     private static final int FINEST_SHARE = 8;
 
-    private final NodeContext context;
+    private final Leaders leaders;
     private final Feed feed;
     private final Slots slots;
+    private final Map<Integer, PartitionSet> partitionsByShard;
     private final long since;
 
     LoadMeter(NodeContext context, Feed feed, int windowSeconds) {
-        this.context = context;
+        this.leaders = context.leaders();
         this.feed = feed;
         this.slots = new Slots(feed);
+        this.partitionsByShard = feed.partitionsOf(View.WHOLE_FEED, feed.layout());
         this.since = Stamps.ofMillis(context.loop().wallMicros() / 1000 - windowSeconds * 1000L);
     }
 
     /** Returns grains that cover all slots in order, weighed by their changes. */
     CompletableFuture<List<Grain>> measure() {
-        return Futures.all(
-                        Layouts.grainsToMeasure(feed).stream().map(this::weigh).toList())
-                .thenCompose(coarse -> {
-                    long total = coarse.stream().mapToLong(Grain::weight).sum();
-                    return refine(coarse, Math.max(1, total / feed.streams() / FINEST_SHARE));
-                });
-    }
-
-    private CompletableFuture<List<Grain>> refine(List<Grain> grains, long heaviest) {
-        return Futures.all(grains.stream().map(grain -> refine(grain, heaviest)).toList())
-                .thenApply(parts -> parts.stream().flatMap(List::stream).toList());
-    }
-
-    private CompletableFuture<List<Grain>> refine(Grain grain, long heaviest) {
-        long partitions = slots.grain(grain.from(), grain.to()).weight();
-        Grain tail = grain.weight() > heaviest ? slots.tail(grain, partitions / 2) : grain;
-        if (tail.from() == grain.from() || tail.weight() == 0) {
-            return completedFuture(List.of(grain));
-        }
-        return weigh(tail).thenCompose(weighed -> {
-            Grain head = new Grain(grain.from(), tail.from(), Math.max(0, grain.weight() - weighed.weight()));
-            return refine(List.of(head, weighed), heaviest);
+        return weigh(Layouts.grainsToMeasure(feed)).thenCompose(coarse -> {
+            long total = coarse.stream().mapToLong(Grain::weight).sum();
+            return refine(coarse, Math.max(1, total / feed.streams() / FINEST_SHARE));
         });
     }
 
-    /** Where retention has cut into the window, what is left of it counts. */
-    private CompletableFuture<Grain> weigh(Grain grain) {
-        PartitionSet partitions = slots.partitionsIn(grain);
-        if (partitions.isEmpty()) {
-            return completedFuture(grain.weighing(0));
+    private CompletableFuture<List<Grain>> refine(List<Grain> grains, long heaviest) {
+        List<Grain> whole = new ArrayList<>();
+        List<Grain> halves = new ArrayList<>();
+        for (Grain grain : grains) {
+            List<Grain> parts = grain.weight() > heaviest ? slots.halves(grain) : List.of(grain);
+            (parts.size() == 1 ? whole : halves).addAll(parts);
         }
-        Leaders leaders = context.leaders();
-        return leaders.call(new Earliest(grain.shard(), partitions))
-                .thenCompose(earliest ->
-                        leaders.call(new Count(grain.shard(), partitions, Math.max(since, earliest.stamp()))))
-                .thenCompose(then -> leaders.call(new Count(grain.shard(), partitions, Long.MAX_VALUE))
-                        .thenApply(now -> grain.weighing(Math.max(0, now.changes() - then.changes()))))
-                .exceptionallyCompose(error ->
-                        Futures.cause(error) instanceof BraidException no && no.code() == ErrorCode.CURSOR_EXPIRED
-                                ? weigh(grain) // A trim came between the questions.
-                                : CompletableFuture.failedFuture(error));
+        if (halves.isEmpty()) {
+            return completedFuture(whole);
+        }
+        return weigh(halves)
+                .thenCompose(weighed -> refine(weighed, heaviest))
+                .thenApply(fine -> Stream.concat(whole.stream(), fine.stream())
+                        .sorted(Comparator.comparingLong(Grain::from))
+                        .toList());
+    }
+
+    private CompletableFuture<List<Grain>> weigh(List<Grain> grains) {
+        Map<Integer, List<Grain>> byShard = grains.stream().collect(groupingBy(Grain::shard, TreeMap::new, toList()));
+        return Futures.all(byShard.entrySet().stream()
+                        .map(each -> weigh(each.getKey(), each.getValue()))
+                        .toList())
+                .thenApply(shards -> shards.stream().flatMap(List::stream).toList());
+    }
+
+    /** Where retention has cut into the window, what is left of it counts. */
+    private CompletableFuture<List<Grain>> weigh(int shard, List<Grain> grains) {
+        PartitionSet partitions = partitionsByShard.get(shard);
+        if (partitions == null) {
+            return completedFuture(
+                    grains.stream().map(grain -> grain.weighing(0)).toList());
+        }
+        long[] cuts = grains.stream()
+                .flatMapToLong(grain -> Arrays.stream(slots.partitionsIn(grain).bounds()))
+                .sorted()
+                .distinct()
+                .toArray();
+        return leaders.call(new Earliest(shard, partitions))
+                .thenCompose(earliest -> count(new Count(shard, partitions, Math.max(since, earliest.stamp()), cuts)))
+                .thenCompose(then -> count(new Count(shard, partitions, Long.MAX_VALUE, cuts))
+                        .thenApply(now -> grains.stream()
+                                .map(grain ->
+                                        grain.weighing(Math.max(0, sum(grain, cuts, now) - sum(grain, cuts, then))))
+                                .toList()))
+                .exceptionallyCompose(error -> Futures.isRefusal(error, ErrorCode.CURSOR_EXPIRED)
+                        ? weigh(shard, grains) // A trim came between the questions.
+                        : CompletableFuture.failedFuture(error));
+    }
+
+    private CompletableFuture<long[]> count(Count request) {
+        return leaders.call(request).thenApply(counted -> {
+            if (request.cuts().length > 0 && counted.sums().length == 0) {
+                throw new BraidException(
+                        ErrorCode.UNSUPPORTED_VERSION,
+                        "The leader of shard %d runs an older release. Rebalance once all nodes are upgraded."
+                                .formatted(request.shard()));
+            }
+            return counted.sums();
+        });
+    }
+
+    /** Grains do not overlap, so each range of a grain's partitions reaches from one cut to the next. */
+    private long sum(Grain grain, long[] cuts, long[] sums) {
+        long[] bounds = slots.partitionsIn(grain).bounds();
+        long sum = 0;
+        for (int i = 0; i < bounds.length; i += 2) {
+            sum += sums[Arrays.binarySearch(cuts, bounds[i]) + 1];
+        }
+        return sum;
     }
 }

@@ -82,6 +82,14 @@ public final class Slots {
         return low == grain.to() ? new Grain(low, low, 0) : grain(low, grain.to());
     }
 
+    /** Cuts a grain into two with about as many partitions each, or returns it as it is if that cannot be done. */
+    public List<Grain> halves(Grain grain) {
+        Grain tail = tail(grain, grain(grain.from(), grain.to()).weight() / 2);
+        return tail.from() == grain.from() || tail.weight() == 0
+                ? List.of(grain)
+                : List.of(grain(grain.from(), tail.from()), tail);
+    }
+
     /** Returns into how many parts to cut shards so that streams come out even: a power of two, and 1 if it will do. */
     public int partsOfShardFor(int streams, int grainsPerStream) {
         int parts = 1;

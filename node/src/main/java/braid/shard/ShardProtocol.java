@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What nodes ask of each other's shards. Tags 60 to 79. */
 public final class ShardProtocol implements Vocabulary.Protocol {
+    /** No cuts. It is one array, so that equal counts are equal records. */
+    private static final long[] WHOLE = {};
+
     /**
      * Registers a merger's partitions with one replica, which then sends their changes under credit.
      *
@@ -75,13 +78,25 @@ public final class ShardProtocol implements Vocabulary.Protocol {
         }
     }
 
-    /** Asks how many changes some partitions have had up to a stamp, or up to now if that is not closed yet. */
+    /**
+     * Asks how many changes some partitions have had up to a stamp, or up to now if that is not closed yet.
+     *
+     * @param cuts rising partition ids, if the answer is also wanted in parts that begin at these
+     */
     @Tag(66)
-    public record Count(int shard, PartitionSet partitions, long stamp) implements ToShard<Counted> {}
+    public record Count(int shard, PartitionSet partitions, long stamp, long[] cuts) implements ToShard<Counted> {
+        public Count(int shard, PartitionSet partitions, long stamp) {
+            this(shard, partitions, stamp, WHOLE);
+        }
+    }
 
-    /** The sum of the sequence numbers at the end of {@code stamp}. */
+    /** The sum of the sequence numbers at the end of {@code stamp}; with cuts, also before the first and after each. */
     @Tag(67)
-    public record Counted(long changes, long stamp) implements Message {}
+    public record Counted(long changes, long stamp, long[] sums) implements Message {
+        public Counted(long changes, long stamp) {
+            this(changes, stamp, WHOLE);
+        }
+    }
 
     /** Sets registers, all or none: {@code CONFLICT} if any is not as expected. Answers with their new stamp. */
     @Tag(68)

@@ -32,6 +32,7 @@ import braid.wire.Bytes;
 import braid.wire.Message;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -185,12 +186,16 @@ public final class Shards {
                 ReadRegisters.class,
                 (shard, read) -> shard.close(Stamps.NONE)
                         .thenApply(stamp -> new RegistersRead(shard.registers().under(read.prefix()))));
-        serve(Count.class, (shard, count) -> {
-            long stamp = Math.min(count.stamp(), shard.closedStamp());
-            return shard.logs()
-                    .countThrough(count.partitions(), stamp)
-                    .thenApply(changes -> new Counted(changes, stamp));
-        });
+        serve(Count.class, Shards::count);
+    }
+
+    private static CompletableFuture<Counted> count(Shard shard, Count count) {
+        long stamp = Math.min(count.stamp(), shard.closedStamp());
+        return count.cuts().length == 0
+                ? shard.logs().countThrough(count.partitions(), stamp).thenApply(changes -> new Counted(changes, stamp))
+                : shard.logs()
+                        .countThrough(count.partitions(), stamp, count.cuts())
+                        .thenApply(sums -> new Counted(Arrays.stream(sums).sum(), stamp, sums));
     }
 
     private void raise(Link link, Raise raise) {

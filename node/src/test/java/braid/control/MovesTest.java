@@ -15,11 +15,14 @@ import braid.protocol.AdminProtocol.Reshape;
 import braid.protocol.AdminProtocol.Reshaped;
 import braid.protocol.AdminProtocol.Shape;
 import braid.protocol.AdminProtocol.Span;
+import braid.protocol.AdminProtocol.StreamChange;
 import braid.reshape.Transition;
 import braid.shard.Fences;
 import braid.shard.Registers;
+import braid.shard.ShardProtocol.Count;
 import braid.shard.ShardProtocol.ReadRegisters;
 import braid.wire.Bytes;
+import braid.wire.Message;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -190,6 +193,21 @@ class MovesTest {
         assertThat(cluster.await(admin.reshape("orders", new Shape.Rebalance(60)))
                         .partitionsMoved())
                 .isZero();
+    }
+
+    @Test
+    void rebalanceOfManyStreamsAsksEachShardOnlyAFewTimes() {
+        cluster.await(admin.resize("orders", 100));
+        cluster.write("orders", "k", 6_000);
+        List<Message> counts = cluster.record(Count.class::isInstance);
+
+        Reshaped preview = cluster.await(admin.previewReshape("orders", new Shape.Rebalance(60)));
+
+        assertThat(preview.streams().stream()
+                        .mapToLong(StreamChange::changesBefore)
+                        .sum())
+                .isEqualTo(6_000);
+        assertThat(counts.size()).isBetween(2, 8 * feed.shards());
     }
 
     @Test

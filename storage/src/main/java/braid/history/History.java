@@ -132,8 +132,8 @@ public final class History {
                 : ask((reader, shelf) -> reader.earliest(shelf, partitions));
     }
 
-    public CompletableFuture<Long> countThrough(PartitionSet partitions, long stamp) {
-        return ask((reader, shelf) -> reader.countThrough(shelf, partitions, stamp));
+    public CompletableFuture<long[]> countThrough(PartitionSet partitions, long stamp, long[] cuts) {
+        return ask((reader, shelf) -> reader.countThrough(shelf, partitions, stamp, cuts));
     }
 
     public Copies copies() {

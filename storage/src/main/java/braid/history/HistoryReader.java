@@ -9,6 +9,7 @@ import braid.model.Position;
 import braid.model.Run;
 import braid.model.Stamps;
 import braid.readiness.Harvest;
+import braid.readiness.Tally;
 import braid.readiness.Visits;
 import braid.wire.Bytes;
 import java.util.List;
@@ -67,15 +68,14 @@ final class HistoryReader {
         return tips.isEmpty() ? Stamps.NONE : tips.get(tips.size() - 1).stamp();
     }
 
-    /** Returns the sum of these partitions' sequence numbers at the end of a stamp. */
-    long countThrough(Shelf shelf, PartitionSet partitions, long stamp) {
+    /** Returns the {@link Tally} of these partitions' sequence numbers at the end of a stamp. */
+    long[] countThrough(Shelf shelf, PartitionSet partitions, long stamp, long[] cuts) {
         Position at = skipTrimmed(shelf, partitions, Position.endOf(stamp));
         long start = shelf.startBefore(at.stamp());
-        long count = tipsAt(shelf, start, partitions).stream()
-                .mapToLong(Position::sequence)
-                .sum();
+        Tally tally = new Tally(cuts);
+        tipsAt(shelf, start, partitions).forEach(tip -> tally.add(tip.partition(), tip.sequence()));
         if (at.stamp() == start) {
-            return count;
+            return tally.sums();
         }
         Route route = routeAfter(shelf, partitions, at.stamp() - 1);
         Summary summary = route.windows;
@@ -84,15 +84,15 @@ final class HistoryReader {
             if ((route.ready >>> index & 1) != 0) {
                 Window window = window(shelf, summary, index);
                 for (Directory.Entry entry : window.directory().entries()) {
-                    count += partitions.contains(entry.partition()) ? entry.changes() : 0;
+                    tally.add(entry.partition(), partitions.contains(entry.partition()) ? entry.changes() : 0);
                 }
                 if (index == last) {
                     List<Run> later = use(shelf, start, file -> window.read(file, partitions, at, visits));
-                    count -= later.stream().mapToLong(Run::count).sum();
+                    later.forEach(run -> tally.add(run.partition(), -run.count()));
                 }
             }
         }
-        return count;
+        return tally.sums();
     }
 
     /** Skips windows without news, or reads on in one with some. Returns the stamp up to which all is done. */

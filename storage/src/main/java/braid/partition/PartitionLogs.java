@@ -10,6 +10,7 @@ import braid.model.Position;
 import braid.readiness.Activity;
 import braid.readiness.Harvest;
 import braid.readiness.LiveLogs;
+import braid.readiness.Tally;
 import braid.readiness.Visits;
 import braid.readiness.Watchers;
 import braid.wire.Bytes;
@@ -81,7 +82,14 @@ public final class PartitionLogs {
     public CompletableFuture<Long> countThrough(PartitionSet partitions, long stamp) {
         return live.covers(partitions, Position.endOf(stamp))
                 ? completedFuture(live.countThrough(partitions, stamp))
-                : history.countThrough(partitions, stamp);
+                : history.countThrough(partitions, stamp, new long[0]).thenApply(sums -> sums[0]);
+    }
+
+    /** Does the same in one pass for the parts between some cuts, as a {@link Tally} has them. */
+    public CompletableFuture<long[]> countThrough(PartitionSet partitions, long stamp, long[] cuts) {
+        return live.covers(partitions, Position.endOf(stamp))
+                ? completedFuture(live.countThrough(partitions, stamp, cuts))
+                : history.countThrough(partitions, stamp, cuts);
     }
 
     /**

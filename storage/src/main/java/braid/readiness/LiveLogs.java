@@ -88,6 +88,16 @@ public final class LiveLogs {
         return count;
     }
 
+    /** Does the same for the parts between some cuts. It visits every partition that was ever written. */
+    public long[] countThrough(PartitionSet partitions, long stamp, long[] cuts) {
+        Tally tally = new Tally(cuts);
+        long first = runs.firstAfter(Position.endOf(stamp));
+        for (PartitionLog log : readiness.readyAfter(Position.START, partitions)) {
+            tally.add(log.partition, log.lastSequence - runs.changesFrom(first, log));
+        }
+        return tally.sums();
+    }
+
     /** Returns the partitions that have changed after a stamp, at no cost for the others. */
     public Activity activityAfter(long stamp) {
         List<PartitionLog> ready = readiness.readyAfter(Position.endOf(stamp), PartitionSet.ALL);

@@ -11,6 +11,7 @@ import braid.model.PartitionSet;
 import braid.model.Position;
 import braid.model.Run;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -141,6 +142,16 @@ class PlainTwinTest {
             long stamp = random.nextLong(shard.stamp + 1);
             Long count = answer(wanted, Position.endOf(stamp), () -> shard.logs.countThrough(wanted, stamp));
             assertThat(count).isIn(null, shard.twin.countThrough(wanted, stamp));
+            if (count != null) {
+                long cut = partitions[(int) (stamp % partitions.length)];
+                long[] sums = answer(
+                        wanted, Position.endOf(stamp), () -> shard.logs.countThrough(wanted, stamp, new long[] {cut}));
+                PartitionSet below = PartitionSet.of(Arrays.stream(partitions)
+                        .filter(id -> id < cut && wanted.contains(id))
+                        .toArray());
+                long expected = shard.twin.countThrough(below, stamp);
+                assertThat(sums).isIn(null, new long[] {expected, count - expected});
+            }
             return;
         }
         Position after = position();
