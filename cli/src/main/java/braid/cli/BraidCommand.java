@@ -12,7 +12,7 @@ import picocli.CommandLine.Spec;
 
 /**
  * A command that does something, rather than only holding others. It returns its exit code, or throws a
- * {@link BraidException}, which may be wrapped by a future's {@code join}.
+ * {@link BraidException}.
  */
 abstract class BraidCommand implements Callable<Integer> {
     private static final String DEFAULT_SERVER = "127.0.0.1:7400";

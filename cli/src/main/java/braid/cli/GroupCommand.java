@@ -30,7 +30,7 @@ final class GroupCommand {
     static final class ListAll extends ClientCommand {
         @Override
         void run(BraidClient client) {
-            List<GroupView.Summary> groups = client.groups().list().join().stream()
+            List<GroupView.Summary> groups = client.await(client.groups().list()).stream()
                     .map(GroupView.Summary::of)
                     .toList();
             List<List<?>> rows = new ArrayList<>();
@@ -58,7 +58,7 @@ final class GroupCommand {
 
         @Override
         void run(BraidClient client) {
-            GroupView group = GroupView.of(client.groups().show(name).join());
+            GroupView group = GroupView.of(client.await(client.groups().show(name)));
             List<List<?>> rows = new ArrayList<>();
             for (GroupView.Stream stream : group.streams()) {
                 if (!stream.retired() || !Objects.equals(stream.lagChanges(), 0L)) {
@@ -105,12 +105,12 @@ final class GroupCommand {
         void run(BraidClient client) {
             Start start = Starts.parse(to);
             Groups groups = client.groups();
-            GroupView before = GroupView.of(groups.show(name).join());
-            GroupView after = GroupView.of((force ? groups.seek(name, start) : groups.previewSeek(name, start)).join());
+            GroupView before = GroupView.of(client.await(groups.show(name)));
+            GroupView after =
+                    GroupView.of(client.await(force ? groups.seek(name, start) : groups.previewSeek(name, start)));
             List<List<?>> rows = new ArrayList<>();
-            for (int i = 0;
-                    i < Math.min(before.streams().size(), after.streams().size());
-                    i++) {
+            int streams = Math.min(before.streams().size(), after.streams().size());
+            for (int i = 0; i < streams; i++) {
                 GroupView.Stream moved = after.streams().get(i);
                 rows.add(List.of(
                         i, count(before.streams().get(i).lagChanges()), count(moved.lagChanges()), note(moved)));
@@ -143,7 +143,7 @@ final class GroupCommand {
         @Override
         void run(BraidClient client) {
             Groups groups = client.groups();
-            GroupView group = GroupView.of((force ? groups.drop(name) : groups.previewDrop(name)).join());
+            GroupView group = GroupView.of(client.await(force ? groups.drop(name) : groups.previewDrop(name)));
             String verdict = force ? "Dropped it." : "Nothing has changed. Add --force to drop it and its checkpoints.";
             output().print(new Dropped(force, group), headline(group) + "\n" + verdict);
         }
@@ -180,10 +180,10 @@ final class GroupCommand {
             return "?";
         }
         long seconds = millis / 1000;
-        return seconds < 60
-                ? String.format(Locale.ROOT, "%.1fs", millis / 1000.0)
-                : seconds < 3600
-                        ? seconds / 60 + "m" + seconds % 60 + "s"
-                        : seconds / 3600 + "h" + seconds / 60 % 60 + "m";
+        if (seconds < 60) {
+            return String.format(Locale.ROOT, "%.1fs", millis / 1000.0);
+        }
+        long minutes = seconds / 60;
+        return minutes < 60 ? minutes + "m" + seconds % 60 + "s" : minutes / 60 + "h" + minutes % 60 + "m";
     }
 }

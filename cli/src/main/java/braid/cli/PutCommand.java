@@ -1,20 +1,15 @@
 package braid.cli;
 
 import braid.client.BraidClient;
-import braid.client.Saved;
-import braid.json.ChangeInput;
 import braid.json.ChangeLines;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.model.Words;
 import braid.server.Values;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -81,71 +76,11 @@ final class PutCommand extends WriteCommand {
     }
 
     private void load(BraidClient client, InputStream in) throws IOException {
-        Window window = new Window(patience());
+        Loader loader = new Loader(client, table, patience());
         if (!client.await(client.describe(table)).isTable()) {
             throw invalid("'" + table + "' is a feed, which can only be read. Write to one of its tables.");
         }
-        ChangeLines lines = new ChangeLines(in);
-        for (ChangeInput change = next(lines, window); change != null; change = next(lines, window)) {
-            window.add(client.writer().write(table, change.key(), change.value(), change.headers()), change.bytes());
-        }
-        window.drainTo(0);
-        output().print(new Summary(table, window.saved), "Saved " + changes(window.saved) + " in " + table + ".");
-    }
-
-    private static @Nullable ChangeInput next(ChangeLines lines, Window window) throws IOException {
-        try {
-            return lines.next();
-        } catch (BraidException bad) {
-            window.drainTo(0);
-            throw new BraidException(
-                    bad.code(),
-                    bad.getMessage()
-                            + (window.saved == 0
-                                    ? " Nothing was saved."
-                                    : " Saved the " + changes(window.saved) + " before it, and no more."));
-        }
-    }
-
-    private static String changes(long count) {
-        return count + (count == 1 ? " change" : " changes");
-    }
-
-    /** The writes in flight: fewer than fill the client's buffer, where a write would wait with no timeout. */
-    private static final class Window {
-        private static final long BYTES = 16 << 20;
-        private static final int OVERHEAD_BYTES = 256;
-
-        private record Write(CompletableFuture<Saved> result, int weight) {}
-
-        private final Duration patience;
-        private final Queue<Write> writes = new ArrayDeque<>();
-        private long weight;
-        private long saved;
-
-        Window(Duration patience) {
-            this.patience = patience;
-        }
-
-        void add(CompletableFuture<Saved> result, int bytes) {
-            writes.add(new Write(result, bytes + OVERHEAD_BYTES));
-            weight += bytes + OVERHEAD_BYTES;
-            drainTo(BYTES);
-        }
-
-        void drainTo(long bytes) {
-            while (weight > bytes) {
-                Write oldest = writes.remove();
-                try {
-                    await(oldest.result, patience);
-                } catch (BraidException refusal) {
-                    String progress = " Saved the first " + changes(saved) + ", and perhaps some later ones.";
-                    throw new BraidException(
-                            refusal.code(), refusal.getMessage() + progress, refusal.retryAfterMillis());
-                }
-                weight -= oldest.weight;
-                saved++;
-            }
-        }
+        long saved = loader.load(in);
+        output().print(new Summary(table, saved), "Saved " + Words.count(saved, "change") + " in " + table + ".");
     }
 }

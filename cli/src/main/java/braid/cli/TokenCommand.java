@@ -22,7 +22,7 @@ import picocli.CommandLine.Parameters;
         name = "token",
         description = "Create, list and revoke the tokens of a secured cluster.",
         footer = {"  braid token create search --read changes --out search.token", "  braid token revoke search"},
-        subcommands = {TokenCommand.Create.class, TokenCommand.Listing.class, TokenCommand.Revoke.class})
+        subcommands = {TokenCommand.Create.class, TokenCommand.ListAll.class, TokenCommand.Revoke.class})
 final class TokenCommand {
     private record Row(String name, String owner, List<String> rights, boolean revoked) {
         static Row of(Token token) {
@@ -109,7 +109,7 @@ final class TokenCommand {
     }
 
     @Command(name = "list", description = "List the tokens and their rights.", footer = "  braid token list")
-    static final class Listing extends ClientCommand {
+    static final class ListAll extends ClientCommand {
         @Override
         void run(BraidClient client) {
             List<Row> rows =
