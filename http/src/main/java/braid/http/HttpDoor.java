@@ -10,6 +10,8 @@ import braid.json.ChangeWriter;
 import braid.json.Json;
 import braid.json.Receipt;
 import braid.server.Door;
+import braid.server.DoorSettings;
+import braid.server.Settings;
 import braid.wire.Bytes;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.PooledByteBufAllocator;
@@ -35,8 +37,8 @@ public final class HttpDoor implements Door {
     private static final WriteBufferWaterMark WATER_MARKS = new WriteBufferWaterMark(128 << 10, 256 << 10);
 
     @Override
-    public String name() {
-        return "http";
+    public DoorSettings settings() {
+        return Settings.HTTP;
     }
 
     @Override

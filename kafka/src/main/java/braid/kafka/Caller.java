@@ -39,14 +39,6 @@ final class Caller implements Callers.Caller {
         client.abort();
     }
 
-    static boolean isTopic(Feed feed) {
-        return feed.prefixes().isEmpty();
-    }
-
-    static int partitionsOf(Feed feed) {
-        return feed.layouts().get(0).streams();
-    }
-
     /** Finds the feed behind a topic. */
     CompletableFuture<Feed> topic(String name) {
         Known known = topics.get(name);
@@ -55,7 +47,7 @@ final class Caller implements Callers.Caller {
         }
         topics.remove(name);
         return client.describe(name).thenApply(feed -> {
-            if (!isTopic(feed)) {
+            if (!Topics.isTopic(feed)) {
                 throw new BraidException(
                         ErrorCode.INVALID_ARGUMENT, "'" + name + "' is a prefix feed, which has no Kafka topic.");
             }
@@ -67,7 +59,7 @@ final class Caller implements Callers.Caller {
     /** Finds the feed behind a topic that has this partition. */
     CompletableFuture<Feed> topic(String name, int partition) {
         return topic(name).thenApply(feed -> {
-            if (partition < 0 || partition >= partitionsOf(feed)) {
+            if (partition < 0 || partition >= Topics.partitionsOf(feed)) {
                 throw new BraidException(ErrorCode.NOT_FOUND, "Topic " + name + " has no partition " + partition + ".");
             }
             return feed;

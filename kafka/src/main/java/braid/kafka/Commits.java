@@ -155,13 +155,15 @@ final class Commits {
             String topic, long identity, List<Integer> partitions, Map<Integer, KafkaOffset> stored) {
         OffsetFetchResponseTopic answers = new OffsetFetchResponseTopic().setName(topic);
         for (int partition : partitions) {
+            var answer = new OffsetFetchResponsePartition()
+                    .setPartitionIndex(partition)
+                    .setCommittedOffset(NO_OFFSET);
             KafkaOffset offset = stored.get(partition);
-            answers.partitions()
-                    .add(new OffsetFetchResponsePartition()
-                            .setPartitionIndex(partition)
-                            .setCommittedOffset(
-                                    offset == null ? NO_OFFSET : offset.identity() == identity ? offset.offset() : 0)
-                            .setMetadata(offset == null ? "" : offset.metadata()));
+            if (offset != null) {
+                answer.setCommittedOffset(offset.identity() == identity ? offset.offset() : 0)
+                        .setMetadata(offset.metadata());
+            }
+            answers.partitions().add(answer);
         }
         return answers;
     }

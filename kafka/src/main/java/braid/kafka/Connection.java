@@ -166,7 +166,9 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
                 return;
             }
             exchange.reply = reply;
-            exclusive = exclusive == exchange ? null : exclusive;
+            if (exclusive == exchange) {
+                exclusive = null;
+            }
             advance();
         });
     }

@@ -6,6 +6,8 @@ import braid.host.real.Sockets;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.server.Door;
+import braid.server.DoorSettings;
+import braid.server.Settings;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
@@ -34,8 +36,8 @@ public final class KafkaDoor implements Door {
     private static final WriteBufferWaterMark UNSENT_BYTES = new WriteBufferWaterMark(1 << 20, 2 << 20);
 
     @Override
-    public String name() {
-        return "kafka";
+    public DoorSettings settings() {
+        return Settings.KAFKA;
     }
 
     @Override

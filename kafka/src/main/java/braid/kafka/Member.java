@@ -35,7 +35,7 @@ final class Member {
         }
     }
 
-    Profile profile;
+    final Profile profile;
     Bytes assignment = Bytes.EMPTY;
     long heardAt;
 

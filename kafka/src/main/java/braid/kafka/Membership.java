@@ -60,7 +60,9 @@ final class Membership {
             return completedFuture(Member.joinRefusal(id, Errors.MEMBER_ID_REQUIRED));
         }
         boolean isNew = !hasId || id.equals(call.connection().offeredMemberId);
-        call.connection().offeredMemberId = isNew ? "" : call.connection().offeredMemberId;
+        if (isNew) {
+            call.connection().offeredMemberId = "";
+        }
         Profile profile = new Profile(
                 id,
                 request.groupInstanceId(),

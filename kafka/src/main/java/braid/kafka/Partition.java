@@ -78,12 +78,16 @@ final class Partition {
     }
 
     void onAsked(Fetch fetch) {
-        hurried += waiting.add(fetch) && !fetch.isPatient() ? 1 : 0;
+        if (waiting.add(fetch) && !fetch.isPatient()) {
+            hurried++;
+        }
     }
 
     /** Notes what a consumer will ask for next. */
     void onAnswered(Fetch fetch, Connection consumer, long position) {
-        hurried -= waiting.remove(fetch) && !fetch.isPatient() ? 1 : 0;
+        if (waiting.remove(fetch) && !fetch.isPatient()) {
+            hurried--;
+        }
         places.put(consumer, new Place(position, cache.loop.nowMicros()));
         flows.forEach(Flow::resumeSoon);
     }

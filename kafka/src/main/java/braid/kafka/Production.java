@@ -15,6 +15,7 @@ import braid.wire.ByteReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.ProduceRequestData;
@@ -90,18 +91,15 @@ final class Production {
 
     /** Completes once the batch has its place in the order of writes, or is refused. */
     private CompletableFuture<Void> handOver(String topic, PartitionProduceData data, PartitionProduceResponse answer) {
+        Function<BraidException, Void> refuse = why -> {
+            refuse(topic, answer, why);
+            return null;
+        };
         return Refusals.orElse(
-                call.caller().topic(topic, data.index()).thenAccept(feed -> {
-                    CompletableFuture<Void> saved = save(feed, data);
-                    outcomes.add(Refusals.orElse(saved, why -> {
-                        refuse(topic, answer, why);
-                        return null;
-                    }));
-                }),
-                why -> {
-                    refuse(topic, answer, why);
-                    return null;
-                });
+                call.caller()
+                        .topic(topic, data.index())
+                        .thenAccept(feed -> outcomes.add(Refusals.orElse(save(feed, data), refuse))),
+                refuse);
     }
 
     private CompletableFuture<Void> save(Feed feed, PartitionProduceData data) {

@@ -64,7 +64,7 @@ final class TopicAdmin {
                         .client
                         .admin()
                         .createTable(topic.name(), TABLE_PARTITIONS, "", streams)
-                        .thenApply(feed -> result.setNumPartitions(Caller.partitionsOf(feed))
+                        .thenApply(feed -> result.setNumPartitions(Topics.partitionsOf(feed))
                                 .setReplicationFactor((short) 1));
         return Refusals.orElse(
                 created,

@@ -21,6 +21,14 @@ import org.apache.kafka.common.utils.Utils;
 final class Topics {
     private Topics() {}
 
+    static boolean isTopic(Feed feed) {
+        return feed.prefixes().isEmpty();
+    }
+
+    static int partitionsOf(Feed feed) {
+        return feed.layouts().get(0).streams();
+    }
+
     static CompletableFuture<MetadataResponseData> metadata(Call<MetadataRequestData> call) {
         return call.broker().directory.refresh().thenCompose(brokers -> {
             MetadataResponseData reply = new MetadataResponseData()
@@ -56,7 +64,7 @@ final class Topics {
                     .admin()
                     .list()
                     .thenApply(feeds -> feeds.stream()
-                            .filter(Caller::isTopic)
+                            .filter(Topics::isTopic)
                             .map(feed -> describe(feed, leaderOfSection))
                             .toList());
         }
@@ -83,7 +91,7 @@ final class Topics {
     private static MetadataResponseTopic describe(Feed feed, IntUnaryOperator leaderOfSection) {
         return describe(
                 feed.name(),
-                Caller.partitionsOf(feed),
+                partitionsOf(feed),
                 stream -> leaderOfSection.applyAsInt(Directory.sectionOf(feed, stream)));
     }
 

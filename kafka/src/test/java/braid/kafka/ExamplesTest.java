@@ -7,27 +7,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** The programs that the manual shows. */
-class ExamplesTest {
-    @TempDir
-    static Path folder;
-
-    static TestCluster cluster;
-
+class ExamplesTest extends ClusterFixture {
     @BeforeAll
-    static void start() {
-        cluster = new TestCluster(folder);
+    void createOrders() {
         cluster.createTable("orders", 4);
-    }
-
-    @AfterAll
-    static void stop() {
-        cluster.close();
     }
 
     @Test
@@ -45,7 +32,7 @@ class ExamplesTest {
         check("examples/Example.java", Programs.java("examples/Example.java", cluster.servers()));
     }
 
-    private static void check(String source, List<String> command) throws Exception {
+    private void check(String source, List<String> command) throws Exception {
         assertThat(Files.readString(Path.of("../docs/kafka.md"))).contains(Files.readString(Path.of(source)));
         int before = cluster.readAll("orders").size();
         Process process = new ProcessBuilder(command).redirectErrorStream(true).start();

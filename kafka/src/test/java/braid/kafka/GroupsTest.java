@@ -10,7 +10,6 @@ import braid.protocol.GroupProtocol.Kind;
 import braid.protocol.KafkaProtocol.Brokers;
 import braid.protocol.KafkaProtocol.FindBrokers;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -29,31 +28,18 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.GroupNotEmptyException;
 import org.apache.kafka.common.protocol.Errors;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class GroupsTest {
+class GroupsTest extends ClusterFixture {
     private static final TopicPartition FIRST = new TopicPartition("orders", 0);
 
-    @TempDir
-    static Path folder;
-
-    static TestCluster cluster;
-
     @BeforeAll
-    static void start() {
-        cluster = new TestCluster(folder);
+    void createOrders() {
         cluster.createTable("orders", 4);
         cluster.write("orders", 0, 200);
-    }
-
-    @AfterAll
-    static void stop() {
-        cluster.close();
     }
 
     @Test
@@ -190,7 +176,7 @@ class GroupsTest {
         }
     }
 
-    private static KafkaConsumer<String, String> member(String group, String topic, Object... more) {
+    private KafkaConsumer<String, String> member(String group, String topic, Object... more) {
         var consumer = cluster.consumer(Stream.concat(
                         Stream.of(
                                 "group.id",
@@ -207,7 +193,7 @@ class GroupsTest {
         return consumer;
     }
 
-    private static void awaitShares(int partitions, List<KafkaConsumer<String, String>> members) {
+    private void awaitShares(int partitions, List<KafkaConsumer<String, String>> members) {
         TestCluster.await(partitions + " partitions each", () -> {
             members.forEach(member -> member.poll(Duration.ofMillis(20)));
             return members.stream().allMatch(member -> member.assignment().size() == partitions);

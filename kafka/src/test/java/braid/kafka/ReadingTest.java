@@ -32,27 +32,10 @@ import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.utils.Utils;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class ReadingTest {
-    @TempDir
-    static Path folder;
-
-    static TestCluster cluster;
-
-    @BeforeAll
-    static void start() {
-        cluster = new TestCluster(folder);
-    }
-
-    @AfterAll
-    static void stop() {
-        cluster.close();
-    }
-
+class ReadingTest extends ClusterFixture {
     @Test
     void recordHasTheChangeItsTimeAndItsPlace() {
         cluster.createTable("stock", 1);
@@ -263,7 +246,7 @@ class ReadingTest {
     }
 
     /** Fetches from one offset up to another, and checks that no batch leaves a gap. */
-    private static long readOn(String topic, long from, long end) throws IOException {
+    private long readOn(String topic, long from, long end) throws IOException {
         long next = from;
         try (Wire wire = new Wire(cluster.nodes.kafkaAddress(1))) {
             while (next < end) {
@@ -277,7 +260,7 @@ class ReadingTest {
         return next;
     }
 
-    private static void keepEverythingFromNowOn(TestCluster brief) throws IOException {
+    private void keepEverythingFromNowOn(TestCluster brief) throws IOException {
         for (int node = 0; node < 3; node++) {
             brief.nodes.kill(node);
             Path file = brief.nodes.log(node).resolveSibling("braid.conf");

@@ -6,6 +6,7 @@ import braid.host.real.FolderLock;
 import braid.host.tls.Credentials;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.server.DoorSettings;
 import braid.server.Settings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -313,7 +314,7 @@ public final class LocalCluster implements AutoCloseable {
         return folder.node(id);
     }
 
-    private String doorAddress(int node, Settings.DoorSettings door) {
+    private String doorAddress(int node, DoorSettings door) {
         return door.listenIn(node(node).configuration()).map(Address::toString).orElse("");
     }
 

@@ -14,8 +14,8 @@ import java.util.function.Supplier;
  * its door in {@code META-INF/services}. Every node opens every door, so one that nobody uses should cost little.
  */
 public interface Door {
-    /** Returns the prefix of the door's settings, as in {@code http.listen}. */
-    String name();
+    /** Returns the settings that say where it listens. */
+    DoorSettings settings();
 
     /**
      * Runs what is slow the first time, such as the start of libraries. The node joins its cluster only afterwards, so

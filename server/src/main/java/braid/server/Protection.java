@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 /** A process's security, or its lack of any, for its node and its doors. */
 public final class Protection {
     private static final Logger LOG = LoggerFactory.getLogger(Protection.class);
-    private static final List<Settings.DoorSettings> DOORS = List.of(Settings.HTTP, Settings.KAFKA);
+    private static final List<DoorSettings> DOORS = List.of(Settings.HTTP, Settings.KAFKA);
 
     private final @Nullable NodeTls tls;
     private final @Nullable Security security;

@@ -119,12 +119,8 @@ public final class Server implements AutoCloseable {
     private List<Door> wantedDoors() {
         return ServiceLoader.load(Door.class, Door.class.getClassLoader()).stream()
                 .map(ServiceLoader.Provider::get)
-                .filter(door -> settingsOf(door).listenIn(file).isPresent())
+                .filter(door -> door.settings().listenIn(file).isPresent())
                 .toList();
-    }
-
-    private static Settings.DoorSettings settingsOf(Door door) {
-        return door.name().equals(Settings.HTTP.name()) ? Settings.HTTP : Settings.KAFKA;
     }
 
     private void open(Door door, Node node) {
@@ -132,8 +128,8 @@ public final class Server implements AutoCloseable {
         String own = (listen.isWildcard() ? new Address("127.0.0.1", listen.port()) : listen).toString();
         doors.add(door.open(new Door.Context(
                 config.id(),
-                settingsOf(door).listenIn(file).orElseThrow(),
-                settingsOf(door).advertisedIn(file).orElseThrow(),
+                door.settings().listenIn(file).orElseThrow(),
+                door.settings().advertisedIn(file).orElseThrow(),
                 own,
                 file,
                 protection,

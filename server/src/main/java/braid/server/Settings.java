@@ -10,7 +10,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Function;
 
 /** Every setting of a node, and what they come to. The release's {@code conf/braid.conf} explains each to users. */
@@ -48,32 +47,6 @@ public final class Settings {
     private static final long HISTORY_BYTES_A_CORE = 20 << 20;
 
     private static final int READERS_A_CORE = 8;
-
-    /** A door's two settings. By default it is at the node's own addresses, a fixed number of ports further. */
-    public record DoorSettings(
-            String name, int portOffset, Setting<Optional<Address>> listen, Setting<Address> advertise) {
-        public Optional<Address> listenIn(Configuration file) {
-            return file.get(listen).orElseGet(() -> Optional.of(shifted(Settings.listenIn(file), file)));
-        }
-
-        public Optional<Address> advertisedIn(Configuration file) {
-            return listenIn(file)
-                    .map(local -> file.get(advertise)
-                            .orElseGet(() -> file.get(listen).isEmpty()
-                                    ? shifted(Settings.advertisedIn(file), file)
-                                    : local.isWildcard()
-                                            ? new Address(
-                                                    Settings.advertisedIn(file).host(), local.port())
-                                            : local));
-        }
-
-        private Address shifted(Address own, Configuration file) {
-            if (own.port() + portOffset > 65_535) {
-                throw file.invalid("There is no port left above " + own + ". Set " + listen.name() + ".");
-            }
-            return new Address(own.host(), own.port() + portOffset);
-        }
-    }
 
     private Settings() {}
 
@@ -155,7 +128,6 @@ public final class Settings {
 
     private static DoorSettings defineDoor(String name, int portOffset) {
         return new DoorSettings(
-                name,
                 portOffset,
                 define(name + ".listen", Values::addressOrOff),
                 define(name + ".advertise", Address::parse));
