@@ -245,7 +245,7 @@ final class NettyConnection implements Connection {
     }
 
     private void receive(ByteBuf in) {
-        while (state == State.OPEN && listener != null && !deaf) {
+        while (state == State.OPEN && listener != null && !deaf && loop.isRunning()) {
             Envelope envelope;
             try {
                 envelope = decoder.next(in);
@@ -256,8 +256,7 @@ final class NettyConnection implements Connection {
             if (envelope == null || (envelope.message() instanceof Hello hello && !believes(hello))) {
                 return;
             }
-            Listener heard = listener;
-            loop.run(() -> heard.onMessage(envelope));
+            listener.onMessage(envelope);
         }
     }
 
@@ -293,7 +292,11 @@ final class NettyConnection implements Connection {
         public void channelRead(ChannelHandlerContext context, Object input) {
             ByteBuf in = (ByteBuf) input;
             bytesRead += in.readableBytes();
-            loop.run(() -> receive(in));
+            try {
+                receive(in);
+            } catch (Throwable bug) {
+                loop.fail(bug);
+            }
             in.release();
         }
 

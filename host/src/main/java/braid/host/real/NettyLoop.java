@@ -83,7 +83,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
     @Override
     public void execute(Runnable task) {
         try {
-            thread.execute(() -> run(task));
+            thread.execute(new Guarded(task));
         } catch (RejectedExecutionException afterTheEnd) {
             // Other threads cannot know that the loop has just ended.
         }
@@ -91,7 +91,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
     @Override
     public Timer schedule(long delayMicros, Runnable task) {
-        Future<?> scheduled = thread.schedule(() -> run(task), delayMicros, MICROSECONDS);
+        Future<?> scheduled = thread.schedule(new Guarded(task), delayMicros, MICROSECONDS);
         return () -> scheduled.cancel(false);
     }
 
@@ -116,7 +116,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
     /** Runs a task now. Netty would log what it throws and carry on, with the state half changed. */
     void run(Runnable task) {
-        if (!stopped.get()) {
+        if (isRunning()) {
             try {
                 task.run();
             } catch (Throwable bug) {
@@ -125,11 +125,29 @@ public final class NettyLoop implements Loop, AutoCloseable {
         }
     }
 
+    boolean isRunning() {
+        return !stopped.get();
+    }
+
     private boolean stop() {
         boolean first = stopped.compareAndSet(false, true);
         network.close();
         Future<?> unused = thread.shutdownGracefully(0, 1, SECONDS);
         return first;
+    }
+
+    /** No lambda, since without the optimising compiler making one is a call into the JVM. */
+    private final class Guarded implements Runnable {
+        private final Runnable task;
+
+        Guarded(Runnable task) {
+            this.task = task;
+        }
+
+        @Override
+        public void run() {
+            NettyLoop.this.run(task);
+        }
     }
 
     private final class Turns extends SingleThreadIoEventLoop {
@@ -149,6 +167,12 @@ public final class NettyLoop implements Loop, AutoCloseable {
         protected void afterRunningAllTasks() {
             super.afterRunningAllTasks();
             NettyLoop.this.run(flush);
+        }
+
+        @Override
+        protected void run() {
+            super.run();
+            network.readBuffer.release();
         }
     }
 }

@@ -13,7 +13,6 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -30,13 +29,10 @@ import java.util.function.Function;
 
 /** TCP for one loop. */
 final class NettyNetwork implements Network {
-    /** Larger than a tick's traffic, because a read that fills its buffer costs a second system call. */
-    private static final int READ_BYTES = 256 << 10;
-
-    private static final int READS_PER_TURN = 4;
     private static final long ACCEPT_PAUSE_MICROS = 1_000_000;
     private static final Executor LOOK_UPS = Executors.newCachedThreadPool(new DefaultThreadFactory("look-up", true));
 
+    final ReadBuffer readBuffer = new ReadBuffer();
     private final NettyLoop loop;
     private final NetworkOptions options;
     private final Frames.Encoder encoder = new Frames.Encoder();
@@ -135,7 +131,6 @@ final class NettyNetwork implements Network {
     }
 
     private void accept(SocketChannel channel, Function<Connection, Connection.Listener> acceptor) {
-        configure(channel);
         if (options.socketThreads() == 0) {
             adopt(channel, this, connection -> connection.setListener(acceptor.apply(connection)));
             return;
@@ -151,6 +146,7 @@ final class NettyNetwork implements Network {
 
     /** Starts an accepted connection on the thread of the network that is to have its socket. */
     private void adopt(SocketChannel channel, NettyNetwork home, Consumer<NettyConnection> start) {
+        home.configure(channel);
         options.onAccept().accept(channel);
         NettyConnection connection = home.newConnection();
         connection.attach(channel);
@@ -170,10 +166,10 @@ final class NettyNetwork implements Network {
         socketThreads.forEach(thread -> thread.loop.execute(thread.loop::close));
     }
 
-    private static void configure(SocketChannel channel) {
+    private void configure(SocketChannel channel) {
         channel.config()
                 .setTcpNoDelay(true)
                 .setAllocator(PooledByteBufAllocator.DEFAULT)
-                .setRecvByteBufAllocator(new FixedRecvByteBufAllocator(READ_BYTES).maxMessagesPerRead(READS_PER_TURN));
+                .setRecvByteBufAllocator(readBuffer);
     }
 }
