@@ -51,19 +51,6 @@ final class Leadership {
                 .toList();
     }
 
-    boolean owesCommitNotice() {
-        for (Progress follower : followers) {
-            if (follower.isOwedCommit()) {
-                return true;
-            }
-        }
-        return false;
-    }
-
-    void onNoticeTimer() {
-        followers.forEach(Progress::onNoticeTimer);
-    }
-
     /** Returns the node that is about to lead, during which time there are no proposals, or else this node. */
     int proposer() {
         return transfer != null && transfer.isDraining() ? transfer.successor.node : self.node;

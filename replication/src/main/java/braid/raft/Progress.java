@@ -128,6 +128,9 @@ final class Progress {
     }
 
     void tick() {
+        // A commit waits for the next append, but not if none has gone out for a whole tick.
+        noticeDue = !sentLately;
+        sentLately = false;
         installPause = Math.max(0, installPause - 1);
         if (!probing && trusted && saved >= sent) {
             ticksWaited = 0;
@@ -135,16 +138,6 @@ final class Progress {
             ticksWaited = 0;
             probeDue = true;
         }
-    }
-
-    boolean isOwedCommit() {
-        return sentCommit < self.commit() && self.reaches(node);
-    }
-
-    /** A commit waits for the next append, but not if none has gone out since the last call. */
-    void onNoticeTimer() {
-        noticeDue = !sentLately;
-        sentLately = false;
     }
 
     /** Returns whether entries flow to it as they come, and nothing there waits for them. */
@@ -163,7 +156,7 @@ final class Progress {
         while (mayStream()) {
             send(self.log.after(sent, self.budgets.appendBytes()), inTouch, spare && inTouch == sentInTouch);
         }
-        if (probeDue || inTouch != sentInTouch || (isOwedCommit() && (wantsCommits || noticeDue))) {
+        if (probeDue || inTouch != sentInTouch || (sentCommit < self.commit() && (wantsCommits || noticeDue))) {
             send(List.of(), inTouch, false);
         }
     }

@@ -164,18 +164,6 @@ public final class Raft {
         return leadership != null && self.commit() < log.lastIndex();
     }
 
-    /** Returns whether some follower has yet to hear of a commit, so that {@link #onNoticeTimer} should be called. */
-    public boolean owesCommitNotice() {
-        return leadership != null && leadership.owesCommitNotice();
-    }
-
-    /** Releases the commit notices for followers that have been sent nothing since the last call. */
-    public void onNoticeTimer() {
-        if (leadership != null) {
-            leadership.onNoticeTimer();
-        }
-    }
-
     public void onFetched(Checkpoint checkpoint) {
         self.install(checkpoint);
     }

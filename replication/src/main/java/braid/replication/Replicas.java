@@ -21,7 +21,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,9 +31,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class Replicas {
     private static final Logger LOG = LoggerFactory.getLogger(Replicas.class);
-    /** A commit notice that no append has carried goes alone after two of these at most. */
-    private static final long NOTICE_MICROS = 25_000;
-
     /** A commit that takes longer than this gets the help of the spare followers. */
     private static final long HEDGE_MICROS = 4_000;
 
@@ -53,7 +49,6 @@ public final class Replicas {
 
     private long electionsWon;
     private boolean flushDue;
-    private boolean noticeTimerSet;
     private Loop.@Nullable Timer hedge;
 
     private Replicas(
@@ -253,11 +248,7 @@ public final class Replicas {
         contacts.flush();
         commits.flush();
         all.forEach(HostedReplica::flushMachine);
-        if (!noticeTimerSet && any(Raft::owesCommitNotice)) {
-            noticeTimerSet = true;
-            loop.schedule(NOTICE_MICROS, this::onNoticeTimer);
-        }
-        boolean hedged = contacts.isHolding() && any(Raft::awaitsCommit);
+        boolean hedged = contacts.isHolding() && awaitsCommit();
         if (hedged && hedge == null) {
             hedge = loop.schedule(HEDGE_MICROS, this::onSlowCommit);
         } else if (!hedged && hedge != null) {
@@ -266,9 +257,9 @@ public final class Replicas {
         }
     }
 
-    private boolean any(Predicate<Raft> test) {
+    private boolean awaitsCommit() {
         for (HostedReplica replica : all) {
-            if (test.test(replica.raft())) {
+            if (replica.raft().awaitsCommit()) {
                 return true;
             }
         }
@@ -279,11 +270,6 @@ public final class Replicas {
         hedge = null;
         contacts.hurry();
         wake();
-    }
-
-    private void onNoticeTimer() {
-        noticeTimerSet = false;
-        all.forEach(replica -> replica.touch().onNoticeTimer());
     }
 
     private final class ContactEvents implements Contact.Listener {

@@ -5,6 +5,7 @@ import static braid.replication.Cluster.B;
 import static braid.replication.Cluster.C;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.raft.Raft;
 import braid.wire.Bytes;
 import java.time.Duration;
 import java.util.List;
@@ -97,7 +98,7 @@ class CostTest {
         assertThat(cluster.millisUntil(() -> cluster.ledger(B).applied == index))
                 .isZero();
         assertThat(cluster.millisUntil(() -> cluster.ledger(C).applied == index))
-                .isBetween(20L, 50L);
+                .isBetween(Raft.TICK_MICROS / 1000, 2 * Raft.TICK_MICROS / 1000);
     }
 
     @Test
