@@ -58,6 +58,6 @@ public record NodeConfig(
             long headStartMicros,
             long catalogBytesBeforePruning) {
         public static final Tuning DEFAULT =
-                new Tuning(0, 1 << 20, 64, 256 << 10, 96 << 20, 400 << 20, 16, 5_000_000, 1 << 20);
+                new Tuning(0, 1 << 20, 64, 256 << 10, 96 << 20, 400 << 20, 32, 5_000_000, 1 << 20);
     }
 }

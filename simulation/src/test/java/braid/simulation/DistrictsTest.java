@@ -166,11 +166,11 @@ class DistrictsTest extends Story {
         openTeams(4);
         assertThat(readersByRelay(pages).values()).containsExactly(4L);
 
-        openTeams(204);
+        openTeams(412);
         Map<String, Long> readers = readersByRelay(pages);
         assertThat(readers.values())
                 .hasSize(13)
-                .allSatisfy(count -> assertThat(count).isBetween(15L, 17L));
+                .allSatisfy(count -> assertThat(count).isBetween(31L, 33L));
         assertThat(readers)
                 .doesNotContainKeys(IntStream.range(0, 48)
                         .mapToObj(shard -> leaderOf(shard).name())
