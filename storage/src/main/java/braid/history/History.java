@@ -13,7 +13,6 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -66,11 +65,11 @@ public final class History {
     }
 
     /** Adds a window, unless there are no runs, and perhaps ends the file. Completes in order, when durable. */
-    public CompletableFuture<Manifest> seal(List<Run> runs, Supplier<List<Position>> tips, boolean endFile) {
+    public CompletableFuture<Manifest> seal(List<Run> runs, boolean endFile) {
         Manifest before = latest;
         if (!runs.isEmpty()) {
             inventory.onWriting(latest.openStart());
-            latest = latest.withWindow(runs, tips.get());
+            latest = latest.withWindow(runs);
         }
         if (endFile || latest.openWindows() >= archive.windowsPerFile()) {
             latest = latest.withFileEnded();

@@ -52,10 +52,11 @@ public record Manifest(
         return Tips.decode(encodedTips, PartitionSet.ALL);
     }
 
-    Manifest withWindow(List<Run> runs, List<Position> tips) {
+    Manifest withWindow(List<Run> runs) {
         long last = runs.get(runs.size() - 1).stamp();
         long first = openWindows == 0 ? runs.get(0).stamp() : openFirstStamp;
-        return new Manifest(version, last, openStart, openWindows + 1, first, trimmedThrough, Tips.encode(tips));
+        return new Manifest(
+                version, last, openStart, openWindows + 1, first, trimmedThrough, Tips.advance(encodedTips, runs));
     }
 
     Manifest withFileEnded() {

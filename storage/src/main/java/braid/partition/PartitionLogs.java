@@ -101,7 +101,7 @@ public final class PartitionLogs {
         check(stamp >= live.lastStamp(), "a seal is behind the log", stamp, live.lastStamp());
         sealedAt = stamp;
         long windowAfter = history.latest().through();
-        return history.seal(live.runsAfter(windowAfter), live::tips, endFile).thenApply(manifest -> {
+        return history.seal(live.runsAfter(windowAfter), endFile).thenApply(manifest -> {
             live.forgetThrough(Math.max(windowAfter, history.trimmedThrough()));
             return manifest.encode();
         });

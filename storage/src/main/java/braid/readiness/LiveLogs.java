@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** What memory holds of a shard's partition logs: where each one ends, and their recent runs. */
 public final class LiveLogs {
@@ -26,7 +27,7 @@ public final class LiveLogs {
     private long lastPartition;
     private long forgottenThrough;
 
-    /** Continues logs that end at these {@link #tips()}, with none of their runs in memory. */
+    /** Continues logs that end at these positions, in stream order, with none of their runs in memory. */
     public LiveLogs(List<Position> tips, Visits visits) {
         this(tips, visits, new ReadinessSet());
     }
@@ -53,7 +54,8 @@ public final class LiveLogs {
     public boolean covers(PartitionSet partitions, Position after) {
         long stamp = after.completeStamp();
         return stamp >= forgottenThrough
-                || !readiness.anyReadyAfter(after, partitions, log -> runs.lastDroppedStamp(log) > stamp);
+                || !ReadinessSet.anyReadyAfter(
+                        newestInTablesOf(partitions), after, partitions, log -> runs.lastDroppedStamp(log) > stamp);
     }
 
     /** Offers the runs after a position that memory {@link #covers}, visiting only the partitions that have some. */
@@ -122,11 +124,6 @@ public final class LiveLogs {
         return window;
     }
 
-    /** Returns the position of each partition's last change, in stream order. */
-    public List<Position> tips() {
-        return readiness.tips();
-    }
-
     /** Returns the stamp of the last change. */
     public long lastStamp() {
         return lastStamp;
@@ -153,6 +150,18 @@ public final class LiveLogs {
         return count;
     }
 
+    /** A reader of history asks before each read, and must not walk through all that other tables have had since. */
+    private @Nullable PartitionLog newestInTablesOf(PartitionSet partitions) {
+        PartitionLog newest = null;
+        for (TableCount table : tables.values()) {
+            PartitionLog last = table.newest;
+            if (last != null && table.mayMeet(partitions) && (newest == null || last.changedAfter(newest.tip()))) {
+                newest = last;
+            }
+        }
+        return newest;
+    }
+
     private PartitionLog logOf(long partition) {
         PartitionLog log = logs.get(partition);
         if (log == null) {
@@ -172,6 +181,7 @@ public final class LiveLogs {
         lastPartition = log.partition;
         log.lastStamp = stamp;
         log.table.changes += sequence - log.lastSequence;
+        log.table.newest = log;
         log.lastSequence = sequence;
         readiness.onChanged(log);
     }

@@ -3,7 +3,6 @@ package braid.readiness;
 import braid.model.PartitionSet;
 import braid.model.Position;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -44,24 +43,15 @@ final class ReadinessSet {
         return ready;
     }
 
-    /** Returns whether any of those passes a test, without walking further than it must. */
-    boolean anyReadyAfter(Position position, PartitionSet wanted, Predicate<PartitionLog> test) {
-        for (PartitionLog log = newest; log != null && log.changedAfter(position); log = log.older) {
+    /** Returns whether any of those, from {@code first} on, passes a test, without walking further than it must. */
+    static boolean anyReadyAfter(
+            @Nullable PartitionLog first, Position position, PartitionSet wanted, Predicate<PartitionLog> test) {
+        for (PartitionLog log = first; log != null && log.changedAfter(position); log = log.older) {
             if (wanted.contains(log.partition) && test.test(log)) {
                 return true;
             }
         }
         return false;
-    }
-
-    /** Returns the position of each partition's last change, in stream order. */
-    List<Position> tips() {
-        List<Position> tips = new ArrayList<>();
-        for (PartitionLog log = newest; log != null; log = log.older) {
-            tips.add(log.tip());
-        }
-        Collections.reverse(tips);
-        return tips;
     }
 
     /** Takes a partition out of the list, if it is there. */

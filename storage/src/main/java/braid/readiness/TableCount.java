@@ -1,10 +1,16 @@
 package braid.readiness;
 
 import braid.model.PartitionSet;
+import org.jspecify.annotations.Nullable;
 
 /** How many changes one table has had in a shard. Most streams take all of those, and are then counted without a walk. */
 final class TableCount {
     long changes;
+
+    /** The partition that changed last. */
+    @Nullable
+    PartitionLog newest;
+
     private long lowest = Long.MAX_VALUE;
     private long highest = Long.MIN_VALUE;
 
@@ -21,6 +27,10 @@ final class TableCount {
             }
         }
         return false;
+    }
+
+    boolean mayMeet(PartitionSet set) {
+        return set.contains(lowest) || isSplitBy(set);
     }
 
     /** Returns the changes in a set that does not split the table. */

@@ -13,6 +13,8 @@ import braid.model.Run;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -66,6 +68,16 @@ class PlainTwinTest {
         assertThat(shard.files())
                 .hasSize((int) fileEnds.stream().filter(end -> end > trimmedEnd).count() + Math.min(1, openWindows));
         assertThat(shard.disk().openFiles()).isZero();
+        assertTipsAreTheLastSealedRuns();
+    }
+
+    private void assertTipsAreTheLastSealedRuns() {
+        Map<Long, Position> tips = new TreeMap<>();
+        shard.twin
+                .read(PartitionSet.ALL, Position.START, lastSealed)
+                .forEach(run -> tips.put(run.partition(), run.end()));
+        assertThat(shard.logs.history().durable().tips())
+                .isEqualTo(tips.values().stream().sorted().toList());
     }
 
     private void start(long seed) {
