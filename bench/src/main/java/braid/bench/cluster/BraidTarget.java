@@ -43,6 +43,8 @@ import org.jspecify.annotations.Nullable;
 /** A Braid cluster with a workload's tables and feeds. */
 public final class BraidTarget implements Target {
     private static final Duration PATIENCE = Duration.ofSeconds(60);
+    /** Distant servers are sampled seldom, so one lost answer would move many seconds into or out of the span. */
+    private static final long DISTANT_RETRY_MICROS = 2_000_000;
 
     /**
      * How to reach the cluster.
@@ -157,7 +159,8 @@ public final class BraidTarget implements Target {
     @Override
     public Map<String, Map<String, Long>> counters(List<String> servers) {
         Map<String, CompletableFuture<Stats>> asked = new TreeMap<>();
-        servers.forEach(address -> asked.put(address, nodeCalls.call(address, new GetStats())));
+        long retryMicros = local == null ? DISTANT_RETRY_MICROS : 0;
+        servers.forEach(address -> asked.put(address, nodeCalls.call(address, new GetStats(), retryMicros)));
         Map<String, Map<String, Long>> counters = new TreeMap<>();
         asked.forEach((address, reply) -> {
             Stats stats = reply.exceptionally(down -> new Stats(-1, List.of())).join();
@@ -173,7 +176,7 @@ public final class BraidTarget implements Target {
         var request = new FaultProtocol.Cut(nodes, addresses, cut.clients(), Schedule.micros(cut.seconds()));
         client.await(Futures.all(nodes.stream()
                 .filter(node -> owned().pid(node).isPresent())
-                .map(node -> nodeCalls.call(owned().address(node), request))
+                .map(node -> nodeCalls.call(owned().address(node), request, 0))
                 .toList()));
     }
 

@@ -2,6 +2,7 @@ package braid.bench.cluster;
 
 import braid.host.real.NettyLoop;
 import braid.link.Dispatcher;
+import braid.link.Futures;
 import braid.link.Link;
 import braid.link.LinkProtocol;
 import braid.link.LinkProtocol.Hello;
@@ -10,7 +11,7 @@ import braid.link.Request;
 import braid.wire.Message;
 import java.util.concurrent.CompletableFuture;
 
-/** Asks one particular node, once: the client library would try again, and try others. */
+/** Asks one particular node: the client library would try others. */
 final class NodeCalls {
     private static final long TIMEOUT_MICROS = 2_000_000;
 
@@ -24,12 +25,12 @@ final class NodeCalls {
                 loop);
     }
 
-    <R extends Message> CompletableFuture<R> call(String address, Request<R> request) {
+    <R extends Message> CompletableFuture<R> call(String address, Request<R> request, long retryMicros) {
         return links.thenComposeAsync(
-                dialler -> {
+                dialler -> Futures.retrying(loop, retryMicros, () -> {
                     Link link = dialler.dial(address);
                     return link.call(request, TIMEOUT_MICROS).whenComplete((reply, failure) -> link.close());
-                },
+                }),
                 loop);
     }
 }

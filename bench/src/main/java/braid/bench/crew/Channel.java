@@ -21,12 +21,9 @@ final class Channel implements Closeable {
     Channel(Socket socket) throws IOException {
         this.socket = socket;
         socket.setTcpNoDelay(true);
+        socket.setSoTimeout(Greeting.PATIENCE_MILLIS);
         in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
         out = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
-    }
-
-    void waitAtMost(int millis) throws IOException {
-        socket.setSoTimeout(millis);
     }
 
     void send(Object value) throws IOException {

@@ -8,8 +8,10 @@ final class ClockEstimate {
     /** Twice the tolerance of a cheap crystal, as each clock may err in its own direction. */
     private static final double MAX_DRIFT = 200e-6;
 
+    private static final long UNKNOWN = Long.MAX_VALUE / 2;
+
     private volatile long offset;
-    private long errorWhenTaken = Long.MAX_VALUE / 2;
+    private long errorWhenTaken = UNKNOWN;
     private long takenAt;
     private long worstError;
 
@@ -17,6 +19,7 @@ final class ClockEstimate {
     synchronized void offer(long sent, long theirs, long received) {
         long error = (received - sent) / 2 + 1;
         if (error < errorAt(received)) {
+            worstError = errorWhenTaken == UNKNOWN ? 0 : Math.max(worstError, errorAt(received));
             offset = theirs - (sent + received) / 2;
             errorWhenTaken = error;
             takenAt = received;
@@ -27,10 +30,11 @@ final class ClockEstimate {
         return offset;
     }
 
-    /** Notes that the estimate is in use at this time, and returns the highest bound on its error at any such time. */
-    synchronized long worstErrorUpTo(long now) {
-        worstError = Math.max(worstError, errorAt(now));
-        return worstError;
+    /** Returns the highest bound on the error since the last call. */
+    synchronized long takeWorstError(long now) {
+        long worst = Math.max(worstError, errorAt(now));
+        worstError = 0;
+        return worst;
     }
 
     private long errorAt(long now) {

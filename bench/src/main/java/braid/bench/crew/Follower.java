@@ -12,7 +12,10 @@ import java.util.function.LongSupplier;
 
 /** A generator other than the first: keeps its clock set to the leader's, and sends the leader its figures. */
 final class Follower implements Crew {
-    private static final int TRIPS_EACH_ROUND = 8;
+    private static final int FIRST_TRIPS = 16;
+    /** Few, since one machine answers every follower. The best trip of many rounds stands until it has aged. */
+    private static final int TRIPS_EACH_ROUND = 2;
+
     private static final int ROUND_MILLIS = 500;
 
     private final Share share;
@@ -27,7 +30,7 @@ final class Follower implements Crew {
         this.ownClock = ownClock;
         figures = connect(leader, new Greeting(share.index(), share.count(), Greeting.hashOf(workload), false));
         clock = connect(leader, new Greeting(share.index(), share.count(), Greeting.hashOf(workload), true));
-        compareClocks();
+        compareClocks(FIRST_TRIPS);
         Thread keeper = new Thread(this::keepTime, "crew-clock");
         keeper.setDaemon(true);
         keeper.start();
@@ -44,8 +47,8 @@ final class Follower implements Crew {
     }
 
     @Override
-    public long clockErrorMicros() {
-        return estimate.worstErrorUpTo(ownClock.getAsLong());
+    public long takeClockErrorMicros() {
+        return estimate.takeWorstError(ownClock.getAsLong());
     }
 
     @Override
@@ -67,7 +70,6 @@ final class Follower implements Crew {
     private static Channel connect(InetSocketAddress leader, Greeting greeting)
             throws IOException, InterruptedException {
         Channel channel = new Channel(dial(leader));
-        channel.waitAtMost(Greeting.PATIENCE_MILLIS);
         channel.send(greeting);
         String objection = channel.receive(String.class);
         if (!objection.isEmpty()) {
@@ -99,16 +101,15 @@ final class Follower implements Crew {
         try {
             while (true) {
                 Thread.sleep(ROUND_MILLIS);
-                estimate.worstErrorUpTo(ownClock.getAsLong());
-                compareClocks();
+                compareClocks(TRIPS_EACH_ROUND);
             }
         } catch (IOException | InterruptedException closed) {
             // The run is over, or the next exchange of figures will say that the leader is gone.
         }
     }
 
-    private void compareClocks() throws IOException {
-        for (int trip = 0; trip < TRIPS_EACH_ROUND; trip++) {
+    private void compareClocks(int trips) throws IOException {
+        for (int trip = 0; trip < trips; trip++) {
             long sent = ownClock.getAsLong();
             clock.sendTime(sent);
             long theirs = clock.receiveTime();

@@ -1,65 +1,47 @@
 package braid.bench.measure;
 
-import com.fasterxml.jackson.annotation.JsonCreator;
-import com.fasterxml.jackson.annotation.JsonValue;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Map;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import org.HdrHistogram.Histogram;
 
 /** Delays in microseconds, to within 1%, by the second in which their writes were due. Thread-safe. */
 public final class Timeline {
-    private static final int DIGITS = 2;
-
     private final TreeMap<Integer, Histogram> bySecond = new TreeMap<>();
-    private Histogram recent = new Histogram(DIGITS);
+    private final Histogram recent = Delays.newHistogram();
 
-    @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
-    static Timeline decode(Map<Integer, byte[]> encoded) {
-        Timeline timeline = new Timeline();
-        encoded.forEach(
-                (second, bytes) -> timeline.add(second, Histogram.decodeFromByteBuffer(ByteBuffer.wrap(bytes), 0)));
-        return timeline;
-    }
-
-    @JsonValue
-    synchronized SortedMap<Integer, byte[]> encode() {
-        SortedMap<Integer, byte[]> encoded = new TreeMap<>();
-        bySecond.forEach((second, delays) -> {
-            ByteBuffer buffer = ByteBuffer.allocate(delays.getNeededByteBufferCapacity());
-            int length = delays.encodeIntoByteBuffer(buffer);
-            encoded.put(second, Arrays.copyOf(buffer.array(), length));
-        });
-        return encoded;
+    /** Returns the delays of each second, in the form that {@link #add(Map)} takes. */
+    public synchronized Map<Integer, Delays> pack() {
+        Map<Integer, Delays> packed = new TreeMap<>();
+        bySecond.forEach((second, delays) -> packed.put(second, Delays.of(delays)));
+        return packed;
     }
 
     public Recorder recorder() {
         return new Recorder();
     }
 
-    public void add(Timeline other) {
-        other.bySecond.forEach(this::add);
+    public void add(Map<Integer, Delays> packed) {
+        packed.forEach((second, delays) -> add(second, delays.unpack()));
     }
 
     /** Returns the delays of the writes due from one second until before another. */
     public synchronized Histogram between(int from, int to) {
-        Histogram sum = new Histogram(DIGITS);
+        Histogram sum = Delays.newHistogram();
         bySecond.subMap(from, to).values().forEach(sum::add);
         return sum;
     }
 
     /** Returns the delays that have been added since the last call. */
-    public synchronized Histogram takeRecent() {
-        Histogram taken = recent;
-        recent = new Histogram(DIGITS);
+    public synchronized Delays takeRecent() {
+        Delays taken = Delays.of(recent);
+        recent.reset();
         return taken;
     }
 
     private synchronized void add(int second, Histogram delays) {
         recent.add(delays);
-        bySecond.computeIfAbsent(second, key -> new Histogram(DIGITS)).add(delays);
+        bySecond.computeIfAbsent(second, key -> Delays.newHistogram()).add(delays);
     }
 
     /** Collects the delays of a few recent seconds with no lock and no garbage. One thread at a time uses it. */
@@ -70,7 +52,7 @@ public final class Timeline {
         private final int[] seconds = new int[SLOTS];
 
         private Recorder() {
-            Arrays.setAll(slots, slot -> new Histogram(DIGITS));
+            Arrays.setAll(slots, slot -> Delays.newHistogram());
         }
 
         /** Records something that was due at one time and happened at another. */

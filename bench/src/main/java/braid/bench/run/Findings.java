@@ -2,22 +2,23 @@ package braid.bench.run;
 
 import braid.bench.check.Tally;
 import braid.bench.measure.CatchUps.CatchUp;
-import braid.bench.measure.Timeline;
+import braid.bench.measure.Delays;
 import java.util.List;
+import java.util.Map;
 
 /** All that one generator has seen, to be merged with the others'. Its size does not grow with the rate. */
 record Findings(
         List<String> violations,
         List<OfSet> sets,
-        Timeline lateness,
-        Timeline acknowledgements,
+        Map<Integer, Delays> lateness,
+        Map<Integer, Delays> acknowledgements,
         long[] orderSample,
         long clockErrorMicros,
         Usage.Figures usage,
         Usage.Figures servers) {
 
     /** One set of teams: what its feed must hold of this generator's writes, and what its workers here got. */
-    record OfSet(Tally acknowledged, List<OfTeam> teams, Timeline waits) {}
+    record OfSet(Tally acknowledged, List<OfTeam> teams, Map<Integer, Delays> waits) {}
 
     /** {@code expiredAt} has the time, in seconds, if the team was stopped by an expired cursor. */
     record OfTeam(

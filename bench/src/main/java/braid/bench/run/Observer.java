@@ -1,6 +1,6 @@
 package braid.bench.run;
 
-/** Hears how a run is going, from any thread. Figures are those of this generator alone. */
+/** Hears how a run is going, from any thread. Figures are those of all generators, but for {@code busyLogs}. */
 public interface Observer {
     /** The second that ended at {@code second}. The waits are those of the first set's deliveries in it. */
     record Second(

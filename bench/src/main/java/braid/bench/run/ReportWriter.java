@@ -3,6 +3,7 @@ package braid.bench.run;
 import braid.bench.check.OrderSample;
 import braid.bench.check.Tally;
 import braid.bench.measure.CatchUps.CatchUp;
+import braid.bench.measure.Delays;
 import braid.bench.measure.HistoryReads;
 import braid.bench.measure.Timeline;
 import braid.bench.system.Counter;
@@ -164,6 +165,7 @@ final class ReportWriter {
         report.putObject("partition_reads")
                 .put("total", servers.whole().get(Counter.PARTITION_READS))
                 .put("empty", servers.whole().get(Counter.EMPTY_PARTITION_READS));
+        report.put("silent_servers", servers.silent());
         ObjectNode counters = report.putObject("server_counters");
         servers.last()
                 .forEach((name, value) -> counters.putObject(name)
@@ -218,7 +220,7 @@ final class ReportWriter {
                 .put("max", micros.getMaxValue() / 1e3);
     }
 
-    private Timeline merge(Function<Findings, Timeline> which) {
+    private Timeline merge(Function<Findings, Map<Integer, Delays>> which) {
         Timeline merged = new Timeline();
         parts.forEach(part -> merged.add(which.apply(part)));
         return merged;

@@ -5,6 +5,7 @@ import braid.bench.check.Violations;
 import braid.bench.crew.Crew;
 import braid.bench.crew.Share;
 import braid.bench.load.Schedule;
+import braid.bench.measure.Delays;
 import braid.bench.measure.Timeline;
 import braid.bench.system.Logs;
 import braid.bench.system.Processes;
@@ -94,6 +95,7 @@ public final class Run {
         Supplier<List<String>> servers = serversToSample(target, crew);
         long lead = Schedule.micros(workload.warmup() + LEAD_SECONDS);
         long zero = crew.pool(true, Boolean.class, ready -> crew.nowMicros() + lead, Long.class);
+        crew.takeClockErrorMicros(); // The first trips over a cold path may have taken seconds, and timed nothing.
         Stage stage = new Stage(
                 workload, target, new RunClock(crew, zero), new Violations(), Executors.newCachedThreadPool());
         try {
@@ -153,7 +155,8 @@ public final class Run {
 
     /** Follows the run until it is over, and returns the last status of the whole crew. */
     private Status watch() throws InterruptedException {
-        Status before = status();
+        Status before = poolStatus();
+        Histogram waits = Delays.newHistogram();
         int second = (int) Math.floor(-workload.warmup()) + 1;
         while (true) {
             boolean isEndgame = second > workload.measure();
@@ -162,17 +165,22 @@ public final class Run {
             } else {
                 stage.clock().sleepUntilSecond(second);
             }
-            Status own = status();
+            Status all = poolStatus();
+            waits.add(all.newWaits().unpack());
             if (stage.clock().seconds() >= second) {
                 second = (int) Math.floor(stage.clock().seconds());
-                observer.onSecond(describe(second++, before, own));
-                before = own;
+                observer.onSecond(describe(second++, before, all, waits));
+                before = all;
+                waits.reset();
             }
-            Status all = crew.pool(own, Status.class, this::judge, Status.class);
             if (all.failed() || (all.settled() && hasEveryTeamEverything(all))) {
                 return all;
             }
         }
+    }
+
+    private Status poolStatus() {
+        return crew.pool(status(), Status.class, this::judge, Status.class);
     }
 
     private Status judge(List<Status> parts) {
@@ -182,7 +190,7 @@ public final class Run {
             stage.violations()
                     .add("The run was not over %.0f s after the last write was due%s."
                             .formatted(Workload.GRACE_SECONDS, writers.isDone() ? "" : ": writes are unacknowledged"));
-            return new Status(all.settled(), true, all.saved(), all.covered());
+            return new Status(all.settled(), true, all.saved(), all.covered(), all.newWaits());
         }
         return all;
     }
@@ -201,11 +209,11 @@ public final class Run {
         Arrays.setAll(saved, writers.ledger::saved);
         long[] covered = new long[setOfTeam.size()];
         teams.forEach(team -> covered[team.number] += team.flush() + (team.expiry() == null ? 0 : Status.STOPPED));
-        return new Status(settled, !stage.violations().isEmpty(), saved, covered);
+        Delays newWaits = (waitsBySet.isEmpty() ? new Timeline() : waitsBySet.get(0)).takeRecent();
+        return new Status(settled, !stage.violations().isEmpty(), saved, covered, newWaits);
     }
 
-    private Observer.Second describe(int second, Status before, Status now) {
-        Histogram waits = (waitsBySet.isEmpty() ? new Timeline() : waitsBySet.get(0)).takeRecent();
+    private Observer.Second describe(int second, Status before, Status now, Histogram waits) {
         long deliveries = IntStream.range(0, setOfTeam.size())
                 .mapToLong(team -> Math.max(0, now.covered()[team] - before.covered()[team]) % Status.STOPPED)
                 .sum();
@@ -231,16 +239,16 @@ public final class Run {
                             .filter(team -> team.set.equals(set))
                             .map(team -> findings(team, feed, ranges))
                             .toList(),
-                    waitsBySet.get(sets.size())));
+                    waitsBySet.get(sets.size()).pack()));
         }
         writers.flush();
         return new Findings(
                 stage.violations().list(),
                 sets,
-                writers.lateness,
-                writers.acknowledgements,
+                writers.lateness.pack(),
+                writers.acknowledgements.pack(),
                 writers.sample.toArray(),
-                crew.clockErrorMicros(),
+                crew.takeClockErrorMicros(),
                 usage.ofGenerator(),
                 usage.ofServers());
     }

@@ -1,5 +1,6 @@
 package braid.bench.run;
 
+import braid.bench.measure.Delays;
 import java.util.Arrays;
 import java.util.List;
 
@@ -10,8 +11,9 @@ import java.util.List;
  * @param failed a check has already failed
  * @param saved by table, the writes acknowledged
  * @param covered by team, the changes that it has; {@link #STOPPED} or more for one whose cursor expired
+ * @param newWaits those of the first set's deliveries since the last status
  */
-record Status(boolean settled, boolean failed, long[] saved, long[] covered) {
+record Status(boolean settled, boolean failed, long[] saved, long[] covered, Delays newWaits) {
     static final long STOPPED = 1L << 50;
 
     static Status sum(List<Status> parts) {
@@ -24,7 +26,11 @@ record Status(boolean settled, boolean failed, long[] saved, long[] covered) {
 
     private Status plus(Status other) {
         return new Status(
-                settled && other.settled, failed || other.failed, add(saved, other.saved), add(covered, other.covered));
+                settled && other.settled,
+                failed || other.failed,
+                add(saved, other.saved),
+                add(covered, other.covered),
+                newWaits.plus(other.newWaits));
     }
 
     private static long[] add(long[] a, long[] b) {

@@ -11,9 +11,11 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.BinaryOperator;
 import java.util.function.IntPredicate;
@@ -33,16 +35,22 @@ final class Usage {
      * @param whole the rise over the whole run
      * @param last the sums at the end
      * @param maxima the highest value of any one process
+     * @param silent how many processes did not answer at the start or at the end of the measured span
      */
     record Figures(
-            Map<String, Long> measured, Map<String, Long> whole, Map<String, Long> last, Map<String, Long> maxima) {
+            Map<String, Long> measured,
+            Map<String, Long> whole,
+            Map<String, Long> last,
+            Map<String, Long> maxima,
+            int silent) {
         /** Joins the figures of different processes. */
         Figures plus(Figures other) {
             return new Figures(
                     merge(measured, other.measured, Long::sum),
                     merge(whole, other.whole, Long::sum),
                     merge(last, other.last, Long::sum),
-                    merge(maxima, other.maxima, Long::max));
+                    merge(maxima, other.maxima, Long::max),
+                    silent + other.silent);
         }
 
         private static Map<String, Long> merge(Map<String, Long> a, Map<String, Long> b, BinaryOperator<Long> both) {
@@ -158,6 +166,8 @@ final class Usage {
         private final Supplier<Map<String, Map<String, Long>>> source;
         private final BiConsumer<Long, Map<String, Long>> onSample;
         private final Totals totals = new Totals();
+        private final Set<String> silent = ConcurrentHashMap.newKeySet();
+        private final Set<String> silentAtEdges = ConcurrentHashMap.newKeySet();
         private volatile Map<String, Long> atStart = Map.of();
         private volatile Map<String, Long> measured = Map.of();
 
@@ -176,7 +186,7 @@ final class Usage {
 
         Figures finish() {
             SortedMap<String, Long> last = sample();
-            return new Figures(measured, Totals.rise(atStart, last), last, totals.maxima());
+            return new Figures(measured, Totals.rise(atStart, last), last, totals.maxima(), silentAtEdges.size());
         }
 
         private SortedMap<String, Long> sampleUntil(double end, int everySeconds) throws InterruptedException {
@@ -185,12 +195,20 @@ final class Usage {
                 sample();
             }
             stage.clock().sleepUntilSecond(end);
-            return sample();
+            SortedMap<String, Long> sums = sample();
+            silentAtEdges.addAll(silent);
+            return sums;
         }
 
         private synchronized SortedMap<String, Long> sample() {
             long askedAt = stage.clock().now();
-            source.get().forEach(totals::update);
+            silent.clear();
+            source.get().forEach((process, counters) -> {
+                totals.update(process, counters);
+                if (counters.isEmpty()) {
+                    silent.add(process);
+                }
+            });
             SortedMap<String, Long> sums = totals.sums();
             onSample.accept(askedAt, sums);
             return sums;

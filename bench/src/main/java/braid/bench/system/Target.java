@@ -47,7 +47,7 @@ public interface Target extends AutoCloseable {
     }
 
     /**
-     * Returns the counters of each of these servers that answers. The report has every counter; {@link Counter} lists
+     * Returns the counters of each of these servers, which are empty if it does not answer. The report has every counter; {@link Counter} lists
      * those that it understands.
      */
     default Map<String, Map<String, Long>> counters(List<String> servers) {

@@ -6,13 +6,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import braid.bench.workload.Overrides;
 import braid.bench.workload.Workload;
 import braid.bench.workload.WorkloadFile;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class CrewTest {
@@ -21,12 +26,8 @@ class CrewTest {
 
     @Test
     void aFollowerWhoseClockIsAnHourOffKnowsTheLeadersTimeWithinItsStatedError() throws Exception {
-        InetSocketAddress address;
-        try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            address = new InetSocketAddress(free.getInetAddress(), free.getLocalPort());
-        }
-        FutureTask<Crew> meeting = new FutureTask<>(() -> Crew.meet(new Share(0, 2), address, WORKLOAD));
-        new Thread(meeting).start();
+        InetSocketAddress address = freeAddress();
+        Future<Crew> meeting = meet(new Share(0, 2), address);
         Workload other = WorkloadFile.read(TIDEWELL, new Overrides(List.of("seed=2"), 1, 1));
         assertThatThrownBy(() -> Crew.meet(new Share(1, 2), address, other)).hasMessageContaining("different workload");
 
@@ -36,7 +37,7 @@ class CrewTest {
             long before = leader.nowMicros();
             long estimate = follower.nowMicros();
             long after = leader.nowMicros();
-            long error = follower.clockErrorMicros();
+            long error = follower.takeClockErrorMicros();
 
             assertThat(estimate).isBetween(before - error, after + error);
             assertThat(error).isLessThan(60_000_000);
@@ -50,8 +51,41 @@ class CrewTest {
         estimate.offer(1000, 9000, 9000); // A slow trip is ignored.
 
         assertThat(estimate.offset()).isEqualTo(4800);
-        assertThat(estimate.worstErrorUpTo(400)).isEqualTo(201);
-        assertThat(estimate.worstErrorUpTo(1_000_400)).isEqualTo(401);
+        assertThat(estimate.takeWorstError(400)).isEqualTo(201);
+        assertThat(estimate.takeWorstError(1_000_400)).isEqualTo(401);
+    }
+
+    @Test
+    void aSlowFirstTripCountsOnlyForTheTimeInWhichItWasUsed() {
+        ClockEstimate estimate = new ClockEstimate();
+        estimate.offer(0, 0, 4_000_000);
+        estimate.offer(4_000_000, 0, 4_000_400);
+
+        assertThat(estimate.takeWorstError(4_000_400)).isEqualTo(2_000_001);
+        assertThat(estimate.takeWorstError(4_000_400)).isEqualTo(201);
+    }
+
+    @Test
+    void aConnectionThatIsSlowToGreetHoldsUpNoOtherAndIsStillHeard() throws Exception {
+        InetSocketAddress address = freeAddress();
+        Future<Crew> meeting = meet(new Share(0, 4), address);
+        try (Crew first = Crew.meet(new Share(1, 4), address, WORKLOAD);
+                Channel slow = new Channel(new Socket(address.getAddress(), address.getPort()));
+                Crew second = Crew.meet(new Share(2, 4), address, WORKLOAD)) {
+            slow.send(new Greeting(2, 4, Greeting.hashOf(WORKLOAD), false));
+            assertThat(slow.receive(String.class)).contains("generator 2 already");
+
+            try (Crew third = Crew.meet(new Share(3, 4), address, WORKLOAD);
+                    Crew leader = meeting.get()) {
+                List<Future<String>> pooled = Stream.of(third, second, first, leader)
+                        .map(crew -> start(
+                                () -> crew.pool(crew.share().index(), Integer.class, List::toString, String.class)))
+                        .toList();
+                for (Future<String> result : pooled) {
+                    assertThat(result.get()).isEqualTo("[0, 1, 2, 3]");
+                }
+            }
+        }
     }
 
     @Test
@@ -65,5 +99,21 @@ class CrewTest {
                         .hasSize(1);
             }
         }
+    }
+
+    private static InetSocketAddress freeAddress() throws IOException {
+        try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            return new InetSocketAddress(free.getInetAddress(), free.getLocalPort());
+        }
+    }
+
+    private static Future<Crew> meet(Share share, InetSocketAddress address) {
+        return start(() -> Crew.meet(share, address, WORKLOAD));
+    }
+
+    private static <T> Future<T> start(Callable<T> work) {
+        FutureTask<T> task = new FutureTask<>(work);
+        new Thread(task).start();
+        return task;
     }
 }

@@ -156,13 +156,15 @@ final class MemoryTarget implements Target, Logs {
 
     @Override
     public List<String> servers() {
-        return List.of("1", "20", "300", "4000", "50000");
+        return List.of("1", "20", "300", "4000", "50000", "dead");
     }
 
-    /** Each server's one counter is its name. */
+    /** Each live server's one counter is its name. */
     @Override
     public Map<String, Map<String, Long>> counters(List<String> servers) {
-        return servers.stream().collect(Collectors.toMap(name -> name, name -> Map.of("size", Long.valueOf(name))));
+        return servers.stream()
+                .collect(Collectors.toMap(
+                        name -> name, name -> name.equals("dead") ? Map.of() : Map.of("size", Long.valueOf(name))));
     }
 
     @Override

@@ -145,6 +145,7 @@ class RunTest {
         assertThat(crew.at("/generators/wait_error_ms").asDouble()).isPositive();
         assertThat(crew.at("/server_counters/size/at_end").asLong()).isEqualTo(54_321);
         assertThat(crew.at("/server_counters/size/largest_server").asLong()).isEqualTo(50_000);
+        assertThat(crew.at("/silent_servers").asInt()).isEqualTo(1);
         for (String field : List.of("/writes/acknowledged", "/teams/live/deliveries", "/teams/live/wait_ms/count")) {
             assertThat(crew.at(field).asLong()).isEqualTo(alone.at(field).asLong());
         }
