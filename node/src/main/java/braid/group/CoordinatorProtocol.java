@@ -9,9 +9,14 @@ import braid.wire.Vocabulary;
 
 /** How a client's request gets from the node that it asked to the leader of a group's shard. Tags 200 to 209. */
 public final class CoordinatorProtocol implements Vocabulary.Protocol {
-    /** Answered as the request itself is. {@code caller} is the owner of the client's token, or empty. */
+    /**
+     * Answered as the request itself is.
+     *
+     * @param caller the owner of the client's token, or empty
+     * @param fromMemory a group is shown without the write which proves that this node still leads
+     */
     @Tag(200)
-    public record Forward(int shard, String caller, ToGroup request) implements ToShard<Message> {}
+    public record Forward(int shard, String caller, ToGroup request, boolean fromMemory) implements ToShard<Message> {}
 
     @Tag(201)
     public record ListInShard(int shard) implements ToShard<GroupList> {}

@@ -77,7 +77,7 @@ public final class Groups {
     private <R extends Message, Q extends Request<R> & ToGroup> CompletableFuture<R> forward(Link link, Q request) {
         Edits.checkName("group", request.group());
         return (CompletableFuture<R>) context.leaders()
-                .call(new Forward(shardOf(request.group(), shards()), owners.apply(link, request), request));
+                .call(new Forward(shardOf(request.group(), shards()), owners.apply(link, request), request, false));
     }
 
     private CompletableFuture<GroupList> list() {

@@ -89,7 +89,7 @@ final class Requests {
                     .edit(group -> Edits.writeKafka(group, name, write.value(), caller))
                     .thenApply(written -> write.value().at(write.value().revision() + 1));
         }
-        return show(coordinator, caller);
+        return show(coordinator, caller, forward.fromMemory());
     }
 
     /** A consumer can see a resize before this node's copy of the catalog does. */
@@ -138,13 +138,17 @@ final class Requests {
                 .thenApply(written -> status.get(0));
     }
 
-    private CompletableFuture<GroupStatus> show(Coordinator coordinator, String caller) {
+    private CompletableFuture<GroupStatus> show(Coordinator coordinator, String caller, boolean fromMemory) {
         CompletableFuture<Void> reported = new CompletableFuture<>();
         coordinator.askForReports();
         context.loop().schedule(coordinator.isIdle() ? 0 : REPORT_MICROS, () -> reported.complete(null));
         return reported.thenCompose(done -> {
             Coordinator present = coordinators.of(shards.led(coordinator.shard.id()), coordinator.name);
-            return read(present, caller, group -> statusOf(present, Edits.existing(group, present.name)));
+            Function<@Nullable GroupRecord, GroupStatus> status =
+                    group -> statusOf(present, Edits.existing(group, present.name));
+            return fromMemory
+                    ? CompletableFuture.completedFuture(status.apply(present.register.stored()))
+                    : read(present, caller, status);
         });
     }
 

@@ -114,6 +114,17 @@ final class MonitorTest {
     }
 
     @Test
+    void measuringLagAddsNothingToAShardsLog() {
+        ward.hire("search", "stuck", 0, 1, 2, 3);
+        ward.write(400);
+        ward.runFor(20);
+        long entries = ward.logEntries();
+
+        assertThat(ward.ask(new GetOverview()).groups().get(0).changes()).isEqualTo(400);
+        assertThat(ward.logEntries()).isEqualTo(entries);
+    }
+
+    @Test
     void theOldestChangeOfAStoppedGroupIsSoughtOnlyOnce() {
         ward.hire("search", "stuck", 0, 1, 2, 3);
         ward.write(400);

@@ -2,6 +2,7 @@ package braid.monitor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.catalog.Catalog;
 import braid.client.Batch;
 import braid.client.BraidClient;
 import braid.client.GroupOptions;
@@ -15,6 +16,7 @@ import braid.node.Node;
 import braid.protocol.MonitorProtocol.Ailment;
 import braid.protocol.MonitorProtocol.Diagnose;
 import braid.protocol.MonitorProtocol.Finding;
+import braid.replication.ReplicaStatus;
 import braid.testing.SimHost;
 import braid.testing.World;
 import braid.wire.Message;
@@ -36,7 +38,7 @@ final class Ward {
     final World world = new World(1);
     final BraidClient client;
     private final List<String> addresses;
-    private final Map<Integer, Monitor> monitors = new HashMap<>();
+    private final Map<Integer, Node> nodes = new HashMap<>();
 
     Ward(int nodes) {
         this(nodes, nodes);
@@ -87,7 +89,7 @@ final class Ward {
                             "",
                             policy,
                             NodeConfig.Tuning.DEFAULT));
-            monitors.put(node, started.monitor());
+            nodes.put(node, started);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -102,8 +104,18 @@ final class Ward {
     }
 
     <T> T askMonitor(int node, Function<Monitor, CompletableFuture<T>> question) {
-        return world.await(CompletableFuture.completedFuture(monitors.get(node))
+        return world.await(CompletableFuture.completedFuture(nodes.get(node).monitor())
                 .thenComposeAsync(question, host(node).loop()));
+    }
+
+    /** Returns the length of all shards' logs together, without the catalog's, which a status asks to be current. */
+    long logEntries() {
+        return nodes.values().stream()
+                .map(node -> node.shards().replicas())
+                .flatMap(replicas -> replicas.shards().stream().map(replicas::status))
+                .filter(replica -> replica.shard() != Catalog.SHARD)
+                .mapToLong(ReplicaStatus::lastIndex)
+                .sum();
     }
 
     void runFor(int seconds) {
