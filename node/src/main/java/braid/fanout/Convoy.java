@@ -72,7 +72,7 @@ final class Convoy {
     void join(Flow flow) {
         if (flows.size() > 1) {
             for (Flow other : List.copyOf(flows)) {
-                if (other != flow && other.isOpen() && flow.isOpen()) {
+                if (other != flow && other.hasSubscribers() && flow.hasSubscribers()) {
                     join(flow, other);
                 }
             }

@@ -21,6 +21,9 @@ final class Flow implements PageSource.Sink {
     /** Pages that everyone has had are kept this long, for those who reconnect. */
     private static final long KEEP_PAGES_MICROS = 250_000;
 
+    /** One that is slow to open keeps them longer, and itself too. A reader of HTTP pages leaves after each. */
+    private static final long KEEP_SLOW_MICROS = 2_000_000;
+
     private static final long MAX_PATIENCE_MICROS = 5_000_000;
 
     final Topic topic;
@@ -35,7 +38,9 @@ final class Flow implements PageSource.Sink {
 
     private long takenAt;
     private long answeredAt = Long.MAX_VALUE;
+    private long leftAt;
     private boolean advanced;
+    private boolean failed;
     /** The weight of taken pages for which the source has not been released. */
     private int withheld;
 
@@ -74,7 +79,7 @@ final class Flow implements PageSource.Sink {
         return answeredAt < moment;
     }
 
-    boolean isOpen() {
+    boolean hasSubscribers() {
         return !subscribers.isEmpty();
     }
 
@@ -88,9 +93,22 @@ final class Flow implements PageSource.Sink {
 
     void remove(Subscriber subscriber) {
         if (subscribers.remove(subscriber) && subscribers.isEmpty()) {
-            source.close();
-            flows.forget(this);
+            leftAt = flows.now();
+            boolean mayComeBack = !subscriber.isOpen(); // An open one has found a better flow, or has stalled.
+            if (!mayComeBack || failed || !topic.isSlowToOpen() || flows.hasTooManyUnattended()) {
+                close();
+            }
         }
+    }
+
+    /** Returns whether it has waited long enough for a reader to come back. */
+    boolean isAbandoned() {
+        return !hasSubscribers() && flows.now() - leftAt >= KEEP_SLOW_MICROS;
+    }
+
+    void close() {
+        source.close();
+        flows.forget(this);
     }
 
     void await(long stamp) {
@@ -146,7 +164,8 @@ final class Flow implements PageSource.Sink {
         Position start = ring.start();
         boolean trailing = isTrailing();
         Position slowest = slowest();
-        ring.dropThrough(slowest, Long.MAX_VALUE, flows.now() - KEEP_PAGES_MICROS);
+        long keepMicros = topic.isSlowToOpen() ? KEEP_SLOW_MICROS : KEEP_PAGES_MICROS;
+        ring.dropThrough(slowest, Long.MAX_VALUE, flows.now() - keepMicros);
         ring.dropThrough(trailing && isPatient() ? slowest : taken, flows.ringBytes(trailing), Long.MIN_VALUE);
         if (start.isBefore(ring.start())) {
             for (Subscriber subscriber : subscribers()) {
@@ -179,6 +198,10 @@ final class Flow implements PageSource.Sink {
 
     @Override
     public void onFailed(BraidException reason) {
+        failed = true;
+        if (!hasSubscribers()) {
+            close();
+        }
         for (Subscriber subscriber : subscribers()) {
             if (reason.isRetryable() || subscriber.position().equals(ring.head())) {
                 subscriber.end(reason);

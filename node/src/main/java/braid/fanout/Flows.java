@@ -19,10 +19,11 @@ import java.util.Set;
  * {@link Convoy}.
  *
  * <p>Memory stays bounded however many readers stall: the rings have a budget, a flow that nobody takes from is closed,
- * and those that trail another of their topic are limited in number.
+ * and those that trail another of their topic, or wait for a reader to come back, are limited in number.
  */
 final class Flows {
     private static final int MAX_TRAILING = 48;
+    private static final int MAX_UNATTENDED = 8;
     private static final long MAX_RING_BYTES = 8 << 20;
     private static final long MAX_TRAILING_RING_BYTES = 1 << 20;
     private static final long TURN_MICROS = 1_000_000;
@@ -110,6 +111,11 @@ final class Flows {
         List<Subscriber> subscribers = new ArrayList<>(queued);
         all.forEach(flow -> subscribers.addAll(flow.subscribers()));
         subscribers.forEach(subscriber -> subscriber.end(reason));
+        unattended().forEach(Flow::close);
+    }
+
+    boolean hasTooManyUnattended() {
+        return unattended().size() > MAX_UNATTENDED;
     }
 
     /** Returns a ring's share of the budget. Readers who are behind take none of it from those who are live. */
@@ -129,6 +135,10 @@ final class Flows {
 
     long now() {
         return context.loop().nowMicros();
+    }
+
+    private List<Flow> unattended() {
+        return all.stream().filter(flow -> !flow.hasSubscribers()).toList();
     }
 
     private Convoy convoyOf(Topic topic) {
@@ -190,6 +200,7 @@ final class Flows {
     }
 
     private void sweep() {
+        unattended().stream().filter(Flow::isAbandoned).forEach(Flow::close);
         laggards = 0;
         for (Flow flow : all) {
             laggards += flow.isTrailing() ? flow.subscribers().size() : 0;
