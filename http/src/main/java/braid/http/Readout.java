@@ -42,6 +42,7 @@ final class Readout {
     private final Answer answer;
     private @Nullable Open open;
     private @Nullable Place place;
+    private @Nullable PageEnd pageEnd;
     private long count;
     private boolean ended;
 
@@ -84,6 +85,9 @@ final class Readout {
         if (query.format() != Query.Format.PAGE) {
             after(FIRST_WORD_MICROS, this::beat);
             exchange.onEnd(loop.every(HEARTBEAT_MICROS, () -> exchange.attempt(this::beat))::cancel);
+        } else if (!query.untilNow()) {
+            pageEnd = new PageEnd(loop, () -> exchange.attempt(() -> end(false)));
+            exchange.onEnd(pageEnd::cancel);
         }
         exchange.onWritable(this::pump);
         reader.onReady(() -> exchange.attempt(this::pump));
@@ -107,11 +111,12 @@ final class Readout {
         }
         if (batch != null) {
             take(batch, open);
+            if (pageEnd != null && count > 0 && !ended) {
+                pageEnd.onBatch(batch.completeStamp());
+            }
             exchange.resume();
         } else if (open.source.isFinished() && (place == null || place.handOff() == null)) {
             end(true);
-        } else if (query.format() == Query.Format.PAGE && count > 0 && !query.untilNow()) {
-            end(false);
         }
     }
 

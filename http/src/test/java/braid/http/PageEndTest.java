@@ -1,0 +1,63 @@
+package braid.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.host.Loop;
+import braid.model.Stamps;
+import braid.testing.World;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** When a long poll is answered, on a simulated clock. */
+final class PageEndTest {
+    private final World world = new World(1);
+    private final Loop loop = world.host("door").loop();
+    private boolean sent;
+    private final PageEnd end = new PageEnd(loop, () -> sent = true);
+
+    @Test
+    void aChangeThatComesWhileThePageWaitsGoesAtOnce() {
+        batchAfter(10_000, 300);
+
+        assertThat(isSentAfter(1)).isTrue();
+    }
+
+    @Test
+    void aReaderThatIsBehindGetsBatchAfterBatchUpToTheTimeOfItsRequest() {
+        batchAfter(200, 20_000);
+        batchAfter(20, 10_000);
+        batchAfter(20, 5_000);
+        assertThat(isSentAfter(1)).isFalse();
+
+        batchAfter(20, 250);
+        assertThat(isSentAfter(1)).isTrue();
+    }
+
+    @Test
+    void anOldChangeWithNothingAfterItWaitsOnlyAMoment() {
+        batchAfter(5, 60_000);
+
+        assertThat(isSentAfter(20)).isFalse();
+        assertThat(isSentAfter(10)).isTrue();
+    }
+
+    @Test
+    void aClockThatIsAheadHoldsAChangeForAFifthOfASecondAtMost() {
+        for (int batch = 0; batch < 20; batch++) {
+            batchAfter(10, 3_600_000);
+        }
+
+        assertThat(sent).isFalse();
+        assertThat(isSentAfter(11)).isTrue();
+    }
+
+    private void batchAfter(int millis, long ageMillis) {
+        assertThat(isSentAfter(millis)).isFalse();
+        end.onBatch(Stamps.ofMillis(loop.wallMicros() / 1000 - ageMillis));
+    }
+
+    private boolean isSentAfter(int millis) {
+        world.runFor(Duration.ofMillis(millis));
+        return sent;
+    }
+}
