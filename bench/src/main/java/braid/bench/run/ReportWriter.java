@@ -40,8 +40,9 @@ final class ReportWriter {
     }
 
     ObjectNode write(Status last, double endedAt, List<Events.Outcome> events, Usage usage) {
-        // A run that stopped at a failed check has writes in flight, so its tallies differ for no fault of their own.
         boolean ranToEnd = !last.failed() || endedAt > workload.measure() + Workload.GRACE_SECONDS;
+        // A run that failed with writes in flight has tallies that differ for no fault of their own.
+        boolean isComparable = ranToEnd && last.settled();
         report.put("ok", false);
         ArrayNode reasons = report.putArray("violations");
         report.put("about", workload.about())
@@ -57,7 +58,7 @@ final class ReportWriter {
                 .orElseThrow();
         ObjectNode teams = report.putObject("teams");
         for (int set = 0; set < workload.teams().size(); set++) {
-            writeSet(set, teams.putObject(workload.teams().get(set).name()), ranToEnd, usage.historyReads);
+            writeSet(set, teams.putObject(workload.teams().get(set).name()), isComparable, usage.historyReads);
         }
         report.put(
                 "cursor_bytes_max",
@@ -85,7 +86,7 @@ final class ReportWriter {
         writeBySecond(acknowledgements, writes.putArray("acknowledged_ms_by_second"));
     }
 
-    private void writeSet(int set, ObjectNode out, boolean ranToEnd, HistoryReads reads) {
+    private void writeSet(int set, ObjectNode out, boolean isComparable, HistoryReads reads) {
         List<Findings.OfTeam> shares = parts.stream()
                 .flatMap(part -> part.sets().get(set).teams().stream())
                 .toList();
@@ -103,7 +104,7 @@ final class ReportWriter {
                     team.stream().flatMap(share -> share.expiredAt().stream()).toList();
             if (!expiries.isEmpty()) {
                 expired.put(first.name(), round(expiries.get(0)));
-            } else if (ranToEnd) {
+            } else if (isComparable) {
                 delivered
                         .differenceFrom(acknowledged, stage.target().logs())
                         .ifPresent(difference -> violations.add("Team " + first.name() + " " + difference + "."));

@@ -188,8 +188,10 @@ public final class Run {
         boolean isDone = all.settled() && hasEveryTeamEverything(all);
         if (!isDone && stage.clock().seconds() > workload.measure() + Workload.GRACE_SECONDS) {
             stage.violations()
-                    .add("The run was not over %.0f s after the last write was due%s."
-                            .formatted(Workload.GRACE_SECONDS, writers.isDone() ? "" : ": writes are unacknowledged"));
+                    .add("The run was not over %.0f s after the last write was due: %s."
+                            .formatted(
+                                    Workload.GRACE_SECONDS,
+                                    all.settled() ? "a team lacks changes" : "a write or an event is unfinished"));
             return new Status(all.settled(), true, all.saved(), all.covered(), all.newWaits());
         }
         return all;
