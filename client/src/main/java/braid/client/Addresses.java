@@ -16,7 +16,7 @@ final class Addresses {
                 Arrays.stream(text.split(",", -1)).map(String::strip).distinct().toList();
         for (String address : addresses) {
             Matcher parts = ADDRESS.matcher(address);
-            ReadOptions.require(
+            Arguments.require(
                     parts.matches() && Integer.parseInt(parts.group(1)) <= 0xFFFF,
                     "'" + address + "' is not a node's address. Write HOST:PORT, with commas between several.");
         }

@@ -203,14 +203,14 @@ public final class BraidClient implements AutoCloseable {
 
         /** Sets how long a request is retried; 15 s by default. Writes and open readers retry for ever. */
         public Builder timeout(Duration retryFor) {
-            ReadOptions.require(!retryFor.isNegative(), "The timeout cannot be negative.");
+            Arguments.require(!retryFor.isNegative(), "The timeout cannot be negative.");
             timeout = retryFor.compareTo(Duration.ofDays(365)) < 0 ? retryFor : Duration.ofDays(365);
             return this;
         }
 
         /** Bounds the writes that are not saved yet; 64 MiB by default. One shard may take half. */
         public Builder writeBufferBytes(long bytes) {
-            ReadOptions.require(bytes > 0, "The buffer must have a positive size.");
+            Arguments.require(bytes > 0, "The buffer must have a positive size.");
             writeBufferBytes = bytes;
             return this;
         }
@@ -229,7 +229,7 @@ public final class BraidClient implements AutoCloseable {
         }
 
         public BraidClient build() {
-            ReadOptions.require(!servers.isEmpty(), "Name at least one node of the cluster.");
+            Arguments.require(!servers.isEmpty(), "Name at least one node of the cluster.");
             if (loop != null && network != null) {
                 return new BraidClient(this, loop, network, null);
             }

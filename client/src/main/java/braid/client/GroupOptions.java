@@ -47,7 +47,7 @@ public final class GroupOptions {
 
     /** Takes the streams whose number modulo {@code workers} is {@code index}, also those that a resize makes. */
     public GroupOptions share(int index, int workers) {
-        ReadOptions.require(
+        Arguments.require(
                 index >= 0 && index < workers, "A worker's index must be from 0 to one less than their number.");
         choice = new Choice(List.of(), index, workers);
         return this;
@@ -55,7 +55,7 @@ public final class GroupOptions {
 
     /** Takes exactly these streams. Of two workers that choose a stream, the later gets it. */
     public GroupOptions streams(Collection<Integer> numbers) {
-        choice = new Choice(ReadOptions.checkStreams(numbers), 0, 0);
+        choice = new Choice(Arguments.streams(numbers), 0, 0);
         return this;
     }
 
@@ -83,7 +83,7 @@ public final class GroupOptions {
 
     /** Sets how long the worker's process may be silent before its streams go to others; 10 s by default. */
     public GroupOptions sessionTimeout(Duration timeout) {
-        ReadOptions.require(
+        Arguments.require(
                 timeout.compareTo(Duration.ofMillis(GroupProtocol.MIN_SESSION_MILLIS)) >= 0
                         && timeout.compareTo(Duration.ofMillis(GroupProtocol.MAX_SESSION_MILLIS)) <= 0,
                 "The session timeout must be from 2 seconds to 1 hour.");

@@ -96,7 +96,7 @@ public final class Groups {
 
     private CompletableFuture<GroupStatus> showNative(String group) {
         return show(group).thenApply(status -> {
-            ReadOptions.require(
+            Arguments.require(
                     status.group().kind() != Kind.KAFKA,
                     "'" + group + "' is a Kafka group, which has offsets instead of cursors. Use Kafka's tools on it.");
             return status;

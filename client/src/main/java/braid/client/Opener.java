@@ -139,6 +139,6 @@ final class Opener {
         if (stream == View.WHOLE_FEED) {
             return "the whole feed";
         }
-        return stream >= 0 ? "stream " + stream : "partition " + (View.partition(0) - stream);
+        return stream >= 0 ? "stream " + stream : "partition " + View.partitionOf(stream);
     }
 }

@@ -1,8 +1,6 @@
 package braid.client;
 
-import braid.model.BraidException;
 import braid.model.Cursor;
-import braid.model.ErrorCode;
 import braid.model.View;
 import java.util.Arrays;
 import java.util.Collection;
@@ -31,7 +29,7 @@ public final class ReadOptions {
 
     /** Reads these streams, each under its own cursor. Their hand-offs must be handled; see {@link Reader#pass}. */
     public ReadOptions streams(Collection<Integer> numbers) {
-        streams = checkStreams(numbers);
+        streams = Arguments.streams(numbers);
         return this;
     }
 
@@ -47,7 +45,7 @@ public final class ReadOptions {
 
     /** Reads one partition of a table. */
     public ReadOptions partition(int partition) {
-        require(partition >= 0 && partition < Integer.MAX_VALUE, "There is no partition " + partition + ".");
+        Arguments.require(partition >= 0 && partition < Integer.MAX_VALUE, "There is no partition " + partition + ".");
         streams = List.of(View.partition(partition));
         return this;
     }
@@ -77,7 +75,7 @@ public final class ReadOptions {
 
     /** Bounds the compressed pages that wait for {@code poll}; each stream may overshoot by a page. Default 16 MiB. */
     public ReadOptions bufferBytes(int bytes) {
-        require(bytes > 0, "The buffer must have a positive size.");
+        Arguments.require(bytes > 0, "The buffer must have a positive size.");
         bufferBytes = bytes;
         return this;
     }
@@ -89,17 +87,5 @@ public final class ReadOptions {
         return start.cursors.isEmpty()
                 ? List.of(View.WHOLE_FEED)
                 : start.cursors.stream().map(Cursor::stream).toList();
-    }
-
-    static List<Integer> checkStreams(Collection<Integer> numbers) {
-        require(!numbers.isEmpty(), "Name at least one stream.");
-        require(numbers.stream().allMatch(stream -> stream >= 0), "Streams are numbered from 0.");
-        return numbers.stream().distinct().sorted().toList();
-    }
-
-    static void require(boolean condition, String message) {
-        if (!condition) {
-            throw new BraidException(ErrorCode.INVALID_ARGUMENT, message);
-        }
     }
 }

@@ -69,15 +69,15 @@ public final class Reader implements Source {
      */
     public void pass(int stream) {
         Subscription subscription = streams.get(stream);
-        ReadOptions.require(
+        Arguments.require(
                 subscription != null && subscription.slot.pass(), "Stream " + stream + " is not at a hand-off.");
     }
 
     /** Also reads the stream of this cursor, such as one that a resize has made. Any thread may call. */
     public void add(Cursor after) {
-        ReadOptions.require(intake.lastStamp == Intake.NEVER, "A reader that ends cannot take more streams.");
+        Arguments.require(intake.lastStamp == Intake.NEVER, "A reader that ends cannot take more streams.");
         streams.compute(after.stream(), (stream, present) -> {
-            ReadOptions.require(present == null, "The reader has stream " + stream + " already.");
+            Arguments.require(present == null, "The reader has stream " + stream + " already.");
             return intake.open(after, 0);
         });
         intake.connect();

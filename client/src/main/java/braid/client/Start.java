@@ -1,8 +1,6 @@
 package braid.client;
 
-import braid.model.BraidException;
 import braid.model.Cursor;
-import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Position;
 import braid.model.Stamps;
@@ -58,9 +56,9 @@ public final class Start {
     }
 
     public static Start after(Collection<Cursor> cursors) {
-        if (cursors.stream().map(Cursor::stream).distinct().count() < cursors.size()) {
-            throw new BraidException(ErrorCode.INVALID_ARGUMENT, "Two cursors are for the same stream. Pass one.");
-        }
+        Arguments.require(
+                cursors.stream().map(Cursor::stream).distinct().count() == cursors.size(),
+                "Two cursors are for the same stream. Pass one.");
         return new Start(List.copyOf(cursors), null, NO_STAMP);
     }
 
@@ -74,7 +72,7 @@ public final class Start {
     }
 
     Start forAllStreams() {
-        ReadOptions.require(
+        Arguments.require(
                 cursors.isEmpty(), "A group starts at one point for all its streams: earliest, latest or a time.");
         return this;
     }
@@ -84,11 +82,9 @@ public final class Start {
         if (edge != null) {
             return locator.apply(edge);
         }
-        if (stamp == NO_STAMP) {
-            throw new BraidException(
-                    ErrorCode.INVALID_ARGUMENT,
-                    "A stream has no cursor to start after. Pass one for each, or say where the others start.");
-        }
+        Arguments.require(
+                stamp != NO_STAMP,
+                "A stream has no cursor to start after. Pass one for each, or say where the others start.");
         return CompletableFuture.completedFuture(new Located(stamp, described.recoveries()));
     }
 

@@ -26,7 +26,7 @@ public final class Tokens {
 
     /** Makes a token of a secret from {@link Secrets#newToken()}, for a caller who stores that first. */
     public CompletableFuture<Void> register(String secret, String name, String owner, List<Right> rights) {
-        ReadOptions.require(Secrets.isToken(secret), "A token's secret must come from Secrets.newToken().");
+        Arguments.require(Secrets.isToken(secret), "A token's secret must come from Secrets.newToken().");
         return client.call(new CreateToken(new Token(name, owner, Token.hashOf(secret), rights, false)))
                 .thenAccept(done -> {});
     }

@@ -110,6 +110,16 @@ class ReaderTest {
     }
 
     @Test
+    void aReaderOfTheWholeFeedRefusesTheCursorOfOneStream() {
+        Start start = Start.after(new Cursor(CHANGES.identity(), 1, Position.START, 0));
+
+        assertRefused(
+                ErrorCode.CURSOR_FOREIGN,
+                "stream 1",
+                () -> open(ReadOptions.feed("changes").wholeFeed().from(start)));
+    }
+
+    @Test
     void everyChangeHasACursorThatResumesInsideItsPage() {
         Page page = page(Position.START, 1, "a", "b", "c");
         Reader first = open(ReadOptions.feed("changes"));

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a batch goes, further down the line than a {@link Pacer}: once every source that was active in the last
- * two ticks has been heard, or after a short wait for those that have not. With no other source active it goes at once.
+ * tick and a half has been heard, or after a short wait for the others. With no other source active it goes at once.
  */
 public final class Gather {
     private final Loop loop;

@@ -4,8 +4,9 @@ import braid.host.Loop;
 import java.util.function.LongSupplier;
 
 /**
- * Decides when a batch goes. After a quiet spell it goes at once, and so does a second one. Otherwise it goes at a fixed phase of the {@link Beat}'s
- * next tick, so that all senders wake their receivers together and a change passes every stage within one tick.
+ * Decides when a batch goes. After a quiet spell it goes at once, and so does a second one. Otherwise it goes at a
+ * fixed phase of the {@link Beat}'s next tick, so that all senders wake their receivers together and a change passes
+ * every stage within one tick.
  */
 public final class Pacer {
     private final Loop loop;

@@ -20,7 +20,8 @@ public record View(int feed, long identity, int stream, boolean firstLayout) {
         return -2 - partition;
     }
 
-    static int partitionOf(int stream) {
+    /** Undoes {@link #partition(int)}. */
+    public static int partitionOf(int stream) {
         return -2 - stream;
     }
 
