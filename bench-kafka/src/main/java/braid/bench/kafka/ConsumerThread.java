@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -46,6 +47,13 @@ final class ConsumerThread implements Target.Reading {
             consumer.seek(
                     partition, cursor == null ? 0 : ByteBuffer.wrap(cursor).getLong());
         }
+    }
+
+    static List<TopicPartition> partitionsOf(Assignment assignment, String topic, int partitions) {
+        return IntStream.range(0, partitions)
+                .filter(assignment::includes)
+                .mapToObj(partition -> new TopicPartition(topic, partition))
+                .toList();
     }
 
     void start() {

@@ -11,14 +11,11 @@ import braid.bench.system.Processes;
 import braid.bench.system.Receiver;
 import braid.bench.system.Sender;
 import braid.bench.system.Target;
-import braid.bench.system.Write;
 import braid.bench.workload.Workload;
 import braid.client.BraidClient;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.protocol.AdminProtocol.NodeStatus;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -26,13 +23,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.producer.KafkaProducer;
-import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.Header;
-import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.jspecify.annotations.Nullable;
 
 /** A Braid cluster that is used through a door. Kafka clients have the settings that they have against Kafka. */
@@ -54,9 +47,10 @@ final class DoorTarget implements Target {
     private final BraidTarget braid;
     private final BraidClient client;
     private final List<NodeStatus> members;
+    private final List<String> tableNames;
     private final byte[][] tables;
     private final @Nullable Tap tap;
-    private final List<KafkaProducer<byte[], byte[]>> producers = new ArrayList<>();
+    private final Producers producers = new Producers();
 
     DoorTarget(Workload workload, Use use, LocalNodes nodes, Tuning tuning) {
         this.workload = workload;
@@ -65,9 +59,8 @@ final class DoorTarget implements Target {
         braid = new BraidTarget(workload, new BraidTarget.Access(nodes.servers(), "", "", 1, 0, false), nodes);
         client = BraidClient.connect(nodes.servers());
         members = client.await(client.admin().status()).nodes();
-        tables = workload.tables().stream()
-                .map(table -> table.name().getBytes(UTF_8))
-                .toArray(byte[][]::new);
+        tableNames = workload.tables().stream().map(Workload.Table::name).toList();
+        tables = tableNames.stream().map(name -> name.getBytes(UTF_8)).toArray(byte[][]::new);
         tap = use == Use.WRITE || use == Use.BOTH ? new Tap(client, FEED) : null;
     }
 
@@ -94,7 +87,7 @@ final class DoorTarget implements Target {
 
     @Override
     public double writesPerThread() {
-        return tap == null ? braid.writesPerThread() : 40_000;
+        return tap == null ? braid.writesPerThread() : Producers.WRITES_PER_THREAD;
     }
 
     @Override
@@ -103,20 +96,14 @@ final class DoorTarget implements Target {
     }
 
     @Override
-    public synchronized Sender sender(int writer) {
+    public Sender sender(int writer) {
         Tap watching = tap;
         if (watching == null) {
             return braid.sender(writer);
         }
-        var producer = new KafkaProducer<>(settings("producer"), new ByteArraySerializer(), new ByteArraySerializer());
-        producers.add(producer);
-        workload.tables().forEach(table -> producer.partitionsFor(table.name()));
+        var producer = producers.start(settings("producer"), tableNames);
         return (write, receipt) -> {
-            String table = workload.tables().get(write.table()).name();
-            var record = new ProducerRecord<>(table, write.key(), write.isDelete() ? null : write.body());
-            if (write.isDelete()) {
-                record.headers().add(Write.ID_HEADER, write.body());
-            }
+            var record = Producers.recordOf(write, tableNames.get(write.table()), null);
             var unused = producer.send(record, watching.expect(write, logs(), receipt));
             return true;
         };
@@ -130,10 +117,7 @@ final class DoorTarget implements Target {
         if (use == Use.HTTP) {
             return readOverHttp(assignment, receiver);
         }
-        List<TopicPartition> partitions = IntStream.range(0, workload.streams())
-                .filter(assignment::includes)
-                .mapToObj(partition -> new TopicPartition(FEED, partition))
-                .toList();
+        List<TopicPartition> partitions = ConsumerThread.partitionsOf(assignment, FEED, workload.streams());
         if (partitions.isEmpty()) {
             return () -> {};
         }
@@ -158,8 +142,8 @@ final class DoorTarget implements Target {
     }
 
     @Override
-    public synchronized void close() {
-        producers.forEach(producer -> producer.close(Duration.ZERO));
+    public void close() {
+        producers.close();
         client.abort();
         braid.close();
     }
@@ -168,14 +152,12 @@ final class DoorTarget implements Target {
         if (assignment.set().workers() != 1) {
             throw new BraidException(ErrorCode.INVALID_ARGUMENT, "A team that reads over HTTP must have one worker.");
         }
-        List<String> names =
-                workload.tables().stream().map(Workload.Table::name).toList();
         HttpReaderThread worker = new HttpReaderThread(
                 members.get(assignment.team() % members.size()).http(),
                 FEED,
                 assignment,
                 receiver,
-                (table, partition) -> logs().of(names.indexOf(table), partition));
+                (table, partition) -> logs().of(tableNames.indexOf(table), partition));
         worker.start();
         return worker;
     }

@@ -6,25 +6,19 @@ import braid.bench.system.Processes;
 import braid.bench.system.Receiver;
 import braid.bench.system.Sender;
 import braid.bench.system.Target;
-import braid.bench.system.Write;
 import braid.bench.workload.Event;
 import braid.bench.workload.Workload;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
-import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.producer.KafkaProducer;
-import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /** One topic, into which every change is copied. Each of the tables' partitions goes whole to one of the topic's. */
 final class KafkaTarget implements Target, Logs {
@@ -35,7 +29,7 @@ final class KafkaTarget implements Target, Logs {
     private final Workload workload;
     private final Brokers brokers;
     private final Tuning tuning;
-    private final List<KafkaProducer<byte[], byte[]>> producers = new ArrayList<>();
+    private final Producers producers = new Producers();
 
     KafkaTarget(Workload workload, Brokers brokers, Tuning tuning) throws InterruptedException, ExecutionException {
         this.workload = workload;
@@ -66,7 +60,7 @@ final class KafkaTarget implements Target, Logs {
 
     @Override
     public double writesPerThread() {
-        return 40_000; // A producer compresses on the caller's thread, and wakes its own for each new batch.
+        return Producers.WRITES_PER_THREAD;
     }
 
     @Override
@@ -95,16 +89,10 @@ final class KafkaTarget implements Target, Logs {
     }
 
     @Override
-    public synchronized Sender sender(int writer) {
-        var producer = new KafkaProducer<>(settings("producer"), new ByteArraySerializer(), new ByteArraySerializer());
-        producers.add(producer);
-        producer.partitionsFor(TOPIC); // Otherwise the first write would wait for this.
+    public Sender sender(int writer) {
+        var producer = producers.start(settings("producer"), List.of(TOPIC));
         return (write, receipt) -> {
-            var record = new ProducerRecord<>(
-                    TOPIC, of(write.table(), write.partition()), write.key(), write.isDelete() ? null : write.body());
-            if (write.isDelete()) {
-                record.headers().add(Write.ID_HEADER, write.body());
-            }
+            var record = Producers.recordOf(write, TOPIC, of(write.table(), write.partition()));
             var unused = producer.send(record, (saved, failure) -> {
                 if (failure == null) {
                     receipt.onSaved(saved.partition(), saved.offset() + 1);
@@ -118,10 +106,7 @@ final class KafkaTarget implements Target, Logs {
 
     @Override
     public Reading read(Assignment assignment, Receiver receiver) {
-        List<TopicPartition> partitions = IntStream.range(0, count())
-                .filter(assignment::includes)
-                .mapToObj(partition -> new TopicPartition(TOPIC, partition))
-                .toList();
+        List<TopicPartition> partitions = ConsumerThread.partitionsOf(assignment, TOPIC, workload.streams());
         if (partitions.isEmpty()) {
             return () -> {};
         }
@@ -141,8 +126,8 @@ final class KafkaTarget implements Target, Logs {
     }
 
     @Override
-    public synchronized void close() {
-        producers.forEach(producer -> producer.close(Duration.ZERO));
+    public void close() {
+        producers.close();
     }
 
     private Map<String, Object> settings(String part) {

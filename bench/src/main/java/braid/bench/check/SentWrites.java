@@ -8,13 +8,13 @@ import java.util.function.IntPredicate;
  * When each write was sent, and its fingerprint, by log and sequence number. Judging an expired cursor takes that much,
  * so it is kept only in a run that outlasts its retention. Thread-safe.
  */
-public final class History {
+public final class SentWrites {
     private static final long[] NONE = {};
 
     /** For each log and change: the time, then the fingerprint, which is 0 where nothing was acknowledged. */
     private final long[][] writes;
 
-    public History(int logs) {
+    public SentWrites(int logs) {
         writes = new long[logs][];
         Arrays.fill(writes, NONE);
     }

@@ -64,7 +64,7 @@ public final class BraidTarget implements Target {
     private final BraidClient client;
     private final Admin admin;
     private final NodeCalls nodeCalls;
-    private final PartitionLogs logs;
+    private final PartitionNumbers logs;
     private final Feed mainFeed;
     private final Map<String, Feed> ownFeeds = new ConcurrentHashMap<>();
     private final CompletableFuture<Throwable> bug = new CompletableFuture<>();
@@ -87,7 +87,7 @@ public final class BraidTarget implements Target {
             if (local != null) {
                 client.await(admin.awaitReady());
             }
-            logs = new PartitionLogs(workload.tables().stream()
+            logs = new PartitionNumbers(workload.tables().stream()
                     .map(table -> createTable(table).tables().get(0))
                     .toList());
             mainFeed = createFeed(

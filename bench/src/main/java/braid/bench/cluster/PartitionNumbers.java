@@ -8,12 +8,12 @@ import java.util.List;
 import java.util.function.IntPredicate;
 
 /** Numbers the partitions of the workload's tables, one table after another. */
-final class PartitionLogs implements Logs {
+final class PartitionNumbers implements Logs {
     private final List<Table> tables;
     private final int[] firstByIndex;
     private final int[] firstById;
 
-    PartitionLogs(List<Table> tables) {
+    PartitionNumbers(List<Table> tables) {
         this.tables = tables;
         firstByIndex = new int[tables.size() + 1];
         firstById = new int[tables.stream().mapToInt(Table::id).max().orElseThrow() + 1];

@@ -10,12 +10,12 @@ import braid.model.Cursor;
 /** One of the client's batches, read with no allocation for each change. */
 final class ScannedBatch implements Batch {
     private final braid.client.Batch batch;
-    private final PartitionLogs logs;
+    private final PartitionNumbers logs;
     private final Scan scan;
     private boolean begun;
     private boolean ended;
 
-    ScannedBatch(braid.client.Batch batch, PartitionLogs logs) {
+    ScannedBatch(braid.client.Batch batch, PartitionNumbers logs) {
         this.batch = batch;
         this.logs = logs;
         this.scan = batch.scan();

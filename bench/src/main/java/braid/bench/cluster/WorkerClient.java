@@ -31,7 +31,7 @@ final class WorkerClient implements Target.Reading {
     private final BraidClient client;
     private final Loop loop;
     private final Feed feed;
-    private final PartitionLogs logs;
+    private final PartitionNumbers logs;
     private final Assignment assignment;
     private final Receiver receiver;
     private final Map<Integer, byte[]> cursors;
@@ -39,7 +39,7 @@ final class WorkerClient implements Target.Reading {
     private volatile boolean closed;
 
     WorkerClient(
-            BraidClient client, Loop loop, Feed feed, PartitionLogs logs, Assignment assignment, Receiver receiver) {
+            BraidClient client, Loop loop, Feed feed, PartitionNumbers logs, Assignment assignment, Receiver receiver) {
         this.client = client;
         this.loop = loop;
         this.feed = feed;

@@ -1,13 +1,11 @@
 package braid.bench.run;
 
-import braid.bench.check.History;
 import braid.bench.check.Violations;
 import braid.bench.crew.Crew;
 import braid.bench.crew.Share;
 import braid.bench.load.Schedule;
 import braid.bench.measure.Delays;
 import braid.bench.measure.Timeline;
-import braid.bench.system.Logs;
 import braid.bench.system.Processes;
 import braid.bench.system.Target;
 import braid.bench.workload.Event;
@@ -18,7 +16,6 @@ import braid.model.ErrorCode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -35,7 +32,6 @@ public final class Run {
     private static final long LINGER_MILLIS = 300;
 
     private static final long ENDGAME_POLL_MILLIS = 50;
-    private static final int RANGES_BETWEEN_GENERATORS = 4096;
 
     private final Stage stage;
     private final Workload workload;
@@ -147,7 +143,7 @@ public final class Run {
         Thread.sleep(LINGER_MILLIS);
         teams.parallelStream().forEach(Team::drop);
         return new Report(crew.pool(
-                findings(),
+                new Reckoning(stage, writers, teams).findings(waitsBySet, usage),
                 Findings.class,
                 parts -> new ReportWriter(stage, parts).write(last, endedAt, events.outcomes(), usage),
                 ObjectNode.class));
@@ -228,75 +224,5 @@ public final class Run {
                 waits.getValueAtPercentile(50) / 1e3,
                 waits.getValueAtPercentile(99) / 1e3,
                 waits.getMaxValue() / 1e3);
-    }
-
-    private Findings findings() {
-        int ranges = crew.share().count() > 1 ? RANGES_BETWEEN_GENERATORS : Integer.MAX_VALUE;
-        List<Findings.OfSet> sets = new ArrayList<>();
-        for (TeamSet set : workload.teams()) {
-            BitSet feed = logsOf(set);
-            sets.add(new Findings.OfSet(
-                    writers.ledger.tally(feed, ranges),
-                    teams.stream()
-                            .filter(team -> team.set.equals(set))
-                            .map(team -> findings(team, feed, ranges))
-                            .toList(),
-                    waitsBySet.get(sets.size()).pack()));
-        }
-        writers.flush();
-        return new Findings(
-                stage.violations().list(),
-                sets,
-                writers.lateness.pack(),
-                writers.acknowledgements.pack(),
-                writers.sample.toArray(),
-                crew.takeClockErrorMicros(),
-                usage.ofGenerator(),
-                usage.ofServers());
-    }
-
-    private Findings.OfTeam findings(Team team, BitSet feed, int ranges) {
-        team.flush();
-        Team.Expiry expiry = team.expiry();
-        if (expiry != null) {
-            checkExpiry(team, expiry, feed, ranges);
-        }
-        return new Findings.OfTeam(
-                team.number,
-                team.name,
-                team.check.tally(ranges),
-                team.check.repeats(),
-                team.cursorBytesMax(),
-                team.catchUps.list(),
-                expiry == null ? List.of() : List.of(expiry.at() / 1e6));
-    }
-
-    /** A stopped team must have been right to stop, and right in all that it got until then. */
-    private void checkExpiry(Team team, Team.Expiry expiry, BitSet feed, int ranges) {
-        History history = writers.history;
-        long oldEnough = expiry.at() - Schedule.micros(workload.retention());
-        if (history == null || !history.hasNextSentBy(team.check, feed, expiry.logs(), oldEnough)) {
-            stage.violations()
-                    .add("Team %s had a cursor refused as expired at %.1f s, but its next change was within retention."
-                            .formatted(team.name, expiry.at() / 1e6));
-            return;
-        }
-        team.check
-                .tally(ranges)
-                .differenceFrom(
-                        history.tallyUpTo(team.check, feed, ranges),
-                        stage.target().logs())
-                .ifPresent(difference -> stage.violations().add("Team " + team.name + " " + difference + "."));
-    }
-
-    private BitSet logsOf(TeamSet set) {
-        Logs logs = stage.target().logs();
-        BitSet feed = new BitSet();
-        for (int table : set.feed().tables()) {
-            for (int partition = 0; partition < workload.tables().get(table).partitions(); partition++) {
-                feed.set(logs.of(table, partition));
-            }
-        }
-        return feed;
     }
 }

@@ -1,9 +1,9 @@
 package braid.bench.run;
 
 import braid.bench.check.Fingerprints;
-import braid.bench.check.History;
 import braid.bench.check.Ledger;
 import braid.bench.check.OrderSample;
+import braid.bench.check.SentWrites;
 import braid.bench.load.Schedule;
 import braid.bench.measure.Timeline;
 import braid.bench.system.Logs;
@@ -27,7 +27,7 @@ final class Writers {
     private static final int BURST = 256;
 
     final Ledger ledger;
-    final @Nullable History history;
+    final @Nullable SentWrites sentWrites;
     final OrderSample sample;
     final Timeline lateness = new Timeline();
     final Timeline acknowledgements = new Timeline();
@@ -63,7 +63,7 @@ final class Writers {
         this.stage = stage;
         logs = stage.target().logs();
         ledger = new Ledger(logs, workload.tables().size(), stage.violations());
-        history = workload.outlastsRetention() ? new History(logs.count()) : null;
+        sentWrites = workload.outlastsRetention() ? new SentWrites(logs.count()) : null;
         sample = new OrderSample(workload.loads().stream()
                 .mapToDouble(load -> load.rate() * (load.to() - load.from()))
                 .sum());
@@ -181,8 +181,8 @@ final class Writers {
                 }
                 long now = stage.clock().now();
                 ledger.onSaved(table, log, sequence, floor, content);
-                if (history != null) {
-                    history.onSaved(log, sequence, sentAt, content);
+                if (sentWrites != null) {
+                    sentWrites.onSaved(log, sequence, sentAt, content);
                 }
                 if (samplesOrder) {
                     sample.onSaved(log, sequence, sentAt, now);
