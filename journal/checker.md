@@ -22,5 +22,9 @@ JDK's CRC stayed.
 that prints progress was held up for about 20 s, so the lock could have added to Kafka's waits. Where nothing moves, such
 workers now have a checker each, merged like those of different generators.
 
+**Many generators.** They follow one of them, which keeps the clock and merges. A tree was not built: 80 processes on five shared
+cores made a run and its report, with 307 MB in the merging one. The others' histograms stay packed until they are added. Each
+follower has a thread there, since admitting them in turn let one late greeting hold up all, and end the run after 5 s.
+
 **Given up.** Between generators, "acknowledged before sent" covers a sample of partitions. Checking all would mean
 sending the times of every write to one place.

@@ -67,6 +67,23 @@ file for each partition reads best, but costs a file for each idle partition and
 4.5 times slower than the scan when a reader wants everything, and still gives that reader 1.7 million changes a second
 from one shard.
 
+## A table of a million partitions
+
+Three nodes on five shared cores held 3 million changes in a table of 1,000 partitions, and then the same in one of 1,000,000,
+which is 83,000 a shard. These are the seconds that `braid tail --from earliest --until-now` took, in two to five runs; three runs of each
+step had the wide table alone.
+
+| Step | The wide table | The narrow table |
+| --- | --- | --- |
+| A file's summary is cached, if it fits | 1.15 million changes in the 60 s allowed | not run |
+| A reader keeps only its own way through the file | 12.3 to 13.9 | 38.1 and 38.4 |
+| The test for "memory has it all" starts at the reader's own tables | 13.0 to 14.6 | 9.5 and 11.0 |
+
+The narrow table was slow because each of its reads first walked past every partition of the wide one. A seal also no longer lists
+all partitions as objects, but writing showed no gain from that: 17.2 and 18.4 s before, 16.0 and 20.1 s after. The wide table takes
+about six times the nodes' CPU of the narrow one to write. About half of it is the garbage collector's, probably because the readiness
+set relinks old objects. Links by array index were not tried.
+
 ## What went wrong on the way
 
 - **Read-ahead thrashed.** Any read of a whole shard expands a whole window, so the surplus is cached, and each reader was

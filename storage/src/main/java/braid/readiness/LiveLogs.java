@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** What memory holds of a shard's partition logs: where each one ends, and their recent runs. */
 public final class LiveLogs {
     private final Long2ObjectHashMap<PartitionLog> logs = new Long2ObjectHashMap<>(8, 0.8f);
-    private final Map<Integer, TableCount> tables = new TreeMap<>();
+    private final Map<Integer, TableTip> tables = new TreeMap<>();
     private final RunBuffer runs = new RunBuffer();
     private final ReadinessSet readiness;
     private final Visits visits;
@@ -139,7 +139,7 @@ public final class LiveLogs {
 
     private long countAll(PartitionSet partitions) {
         long count = 0;
-        for (TableCount table : tables.values()) {
+        for (TableTip table : tables.values()) {
             if (table.isSplitBy(partitions)) {
                 return readiness.readyAfter(Position.START, partitions).stream()
                         .mapToLong(log -> log.lastSequence)
@@ -153,7 +153,7 @@ public final class LiveLogs {
     /** A reader of history asks before each read, and must not walk through all that other tables have had since. */
     private @Nullable PartitionLog newestInTablesOf(PartitionSet partitions) {
         PartitionLog newest = null;
-        for (TableCount table : tables.values()) {
+        for (TableTip table : tables.values()) {
             PartitionLog last = table.newest;
             if (last != null && table.mayMeet(partitions) && (newest == null || last.changedAfter(newest.tip()))) {
                 newest = last;
@@ -166,7 +166,7 @@ public final class LiveLogs {
         PartitionLog log = logs.get(partition);
         if (log == null) {
             log = new PartitionLog(
-                    partition, tables.computeIfAbsent(PartitionIds.table(partition), table -> new TableCount()));
+                    partition, tables.computeIfAbsent(PartitionIds.table(partition), table -> new TableTip()));
             logs.put(partition, log);
         }
         return log;

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /** The end of one partition's log. This is all that an idle partition costs, and one never written has none. */
 final class PartitionLog {
     final long partition;
-    final TableCount table;
+    final TableTip table;
     long lastStamp;
     long lastSequence;
 
@@ -20,7 +20,7 @@ final class PartitionLog {
     @Nullable
     PartitionLog older;
 
-    PartitionLog(long partition, TableCount table) {
+    PartitionLog(long partition, TableTip table) {
         this.partition = partition;
         this.table = table;
         table.include(partition);

@@ -43,7 +43,7 @@ final class ReadinessSet {
         return ready;
     }
 
-    /** Returns whether any of those, from {@code first} on, passes a test, without walking further than it must. */
+    /** Returns whether any such partition, from {@code first} on, passes a test. Walks no further than it must. */
     static boolean anyReadyAfter(
             @Nullable PartitionLog first, Position position, PartitionSet wanted, Predicate<PartitionLog> test) {
         for (PartitionLog log = first; log != null && log.changedAfter(position); log = log.older) {

@@ -3,8 +3,11 @@ package braid.readiness;
 import braid.model.PartitionSet;
 import org.jspecify.annotations.Nullable;
 
-/** How many changes one table has had in a shard. Most streams take all of those, and are then counted without a walk. */
-final class TableCount {
+/**
+ * Where one table's logs end in a shard, taken together. Most streams take all of those, and are then counted without a
+ * walk.
+ */
+final class TableTip {
     long changes;
 
     /** The partition that changed last. */
