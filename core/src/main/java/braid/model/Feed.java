@@ -7,6 +7,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Some tables, or some key prefixes of them, divided into streams. Every table is also a feed, with its name and id.
@@ -14,8 +15,10 @@ import java.util.stream.IntStream;
  * @param identity 48 random bits that tie cursors to this feed of this cluster
  * @param prefixes if not empty, the feed has only the keys that start with one of these
  * @param homes the home shard of every stream that the feed has ever had
- * @param layouts every committed layout, oldest first
- * @param settled the outcome of every proposal up to this number is in {@code layouts}
+ * @param layouts the committed layouts, oldest first: the feed's first, and all from {@code oldestKept} on
+ * @param settled the outcome of every proposal up to this number is known here
+ * @param oldestKept 0, or once old layouts have been dropped, the version from which none is missing
+ * @param horizons of the streams that had a hand-off between the first layout and that one
  */
 public record Feed(
         int id,
@@ -25,7 +28,12 @@ public record Feed(
         List<String> prefixes,
         List<Integer> homes,
         List<Layout> layouts,
-        long settled) {
+        long settled,
+        long oldestKept,
+        List<Horizon> horizons) {
+
+    /** A stream can be read from this hand-off on. The layouts that it had before are gone, and so are their changes. */
+    public record Horizon(int stream, HandOff handOff) {}
 
     /** Returns a new feed, in which each stream's home is the middle one of its shards. */
     public static Feed create(
@@ -35,7 +43,21 @@ public record Feed(
         List<Integer> homes = IntStream.range(0, streams)
                 .mapToObj(s -> (int) ((layout.starts()[s] + layout.endOf(s, shards) - 1) / 2 / Table.SLOTS_PER_SHARD))
                 .toList();
-        return new Feed(id, identity & 0xFFFF_FFFF_FFFFL, name, tables, prefixes, homes, List.of(layout), 0);
+        return new Feed(
+                id, identity & 0xFFFF_FFFF_FFFFL, name, tables, prefixes, homes, List.of(layout), 0, 0, List.of());
+    }
+
+    public Feed withLayouts(List<Layout> others) {
+        return new Feed(id, identity, name, tables, prefixes, homes, others, settled, oldestKept, horizons);
+    }
+
+    /** Returns this feed as it is once a proposal has been decided, but for its layouts. */
+    public Feed withSettled(long proposal, List<Integer> newHomes) {
+        return new Feed(id, identity, name, tables, prefixes, newHomes, layouts, proposal, oldestKept, horizons);
+    }
+
+    public Feed withHorizons(long newOldestKept, List<Horizon> others) {
+        return new Feed(id, identity, name, tables, prefixes, homes, layouts, settled, newOldestKept, others);
     }
 
     public boolean isTable() {
@@ -54,7 +76,30 @@ public record Feed(
         return tables.get(0).shards();
     }
 
-    /** Returns the layout that governs a change with this stamp. */
+    /** Returns the layouts that follow each other without a gap, up to the present one. */
+    public List<Layout> keptLayouts() {
+        return oldestKept == 0 ? layouts : layouts.subList(1, layouts.size());
+    }
+
+    /** Returns whether a layout's record is gone. The first's always stays, for the feed's Kafka topic. */
+    public boolean hasDropped(long version) {
+        return version > 0 && version < oldestKept;
+    }
+
+    /** Returns the stamp of a stream's horizon, or {@link Stamps#NONE}. A reader that has not reached it is too late. */
+    public long horizonOf(int stream) {
+        return handOffAtHorizon(stream).mapToLong(HandOff::stamp).max().orElse(Stamps.NONE);
+    }
+
+    /** Returns the refusal for a cursor from before a stream's horizon. */
+    public BraidException behindHorizon(int stream) {
+        return new BraidException(
+                ErrorCode.CURSOR_EXPIRED,
+                "Cannot read on in stream %d: retention has removed its layouts and changes up to %s. Reload your copy, then read from earliest."
+                        .formatted(stream, Stamps.toInstant(horizonOf(stream))));
+    }
+
+    /** Returns the layout that governs a change with this stamp, if retention has kept the change. */
     public Layout layoutAt(long stamp) {
         int at = layouts.size() - 1;
         while (at > 0 && layouts.get(at).since() >= stamp) {
@@ -81,9 +126,13 @@ public record Feed(
     /** Returns a stream's hand-offs that a reader at this position has not passed, oldest first. */
     public List<HandOff> handOffsAfter(int stream, Position position) {
         List<HandOff> handOffs = new ArrayList<>();
-        for (int i = 1; i < layouts.size(); i++) {
-            if (position.isBefore(Position.passed(layouts.get(i).since()))) {
-                HandOff handOff = layouts.get(i).handOffFrom(layouts.get(i - 1), stream);
+        handOffAtHorizon(stream)
+                .filter(handOff -> position.isBefore(Position.passed(handOff.stamp())))
+                .forEach(handOffs::add);
+        List<Layout> kept = keptLayouts();
+        for (int i = 1; i < kept.size(); i++) {
+            if (position.isBefore(Position.passed(kept.get(i).since()))) {
+                HandOff handOff = kept.get(i).handOffFrom(kept.get(i - 1), stream);
                 if (handOff != null) {
                     handOffs.add(handOff);
                 }
@@ -118,6 +167,10 @@ public record Feed(
         SortedMap<Integer, PartitionSet> byShard = new TreeMap<>();
         parts.forEach((shard, sets) -> byShard.put(shard, PartitionSet.union(sets)));
         return byShard;
+    }
+
+    private Stream<HandOff> handOffAtHorizon(int stream) {
+        return horizons.stream().filter(horizon -> horizon.stream == stream).map(Horizon::handOff);
     }
 
     private static void addRanges(Table table, int stream, Layout layout, BiConsumer<Integer, PartitionSet> add) {

@@ -28,6 +28,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -124,9 +125,7 @@ public final class CatalogCopy implements Catalog {
 
     @Override
     public <T> List<T> all(Kind<T> kind, String namePrefix) {
-        String prefix = kind.key(namePrefix);
-        return facts.tailMap(prefix).values().stream()
-                .takeWhile(fact -> fact.key().startsWith(prefix))
+        return under(kind.key(namePrefix))
                 .filter(fact -> !fact.isRemoved())
                 .map(fact -> Records.decode(kind.type(), fact.value()))
                 .toList();
@@ -265,12 +264,31 @@ public final class CatalogCopy implements Catalog {
         }
         Definition definition = get(Schema.FEED, id);
         if (definition != null) {
-            Feed feed = definition.withLayouts(all(Schema.LAYOUT, Committed.under(id)).stream()
-                    .map(Committed::layout)
-                    .sorted(Comparator.comparingLong(Layout::version))
-                    .toList());
+            forgetDroppedLayouts(definition.feed());
+            Feed feed = definition
+                    .feed()
+                    .withLayouts(all(Schema.LAYOUT, Committed.under(id)).stream()
+                            .map(Committed::layout)
+                            .sorted(Comparator.comparingLong(Layout::version))
+                            .toList());
             feedsById.put(id, feed);
             feedsByName.put(feed.name(), feed);
         }
+    }
+
+    /** A feed's record says which of its layouts are dropped, so those need not stay as empty values. */
+    private void forgetDroppedLayouts(Feed feed) {
+        String prefix = Schema.LAYOUT.key(Committed.under(feed.id()));
+        for (Fact fact : under(prefix).toList()) {
+            if (feed.hasDropped(Long.parseLong(fact.key().substring(prefix.length())))) {
+                facts.remove(fact.key());
+                bytes -= fact.key().length() + fact.value().length();
+            }
+        }
+    }
+
+    private Stream<Fact> under(String prefix) {
+        return facts.tailMap(prefix).values().stream()
+                .takeWhile(fact -> fact.key().startsWith(prefix));
     }
 }

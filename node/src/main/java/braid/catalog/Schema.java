@@ -98,21 +98,16 @@ public final class Schema {
     /** A table or feed without its layouts, and the ticket of the request that made it. */
     public record Definition(Feed feed, long ticket) {
         public static Definition of(Feed feed, long ticket) {
-            return new Definition(with(feed, feed.homes(), List.of(), feed.settled()), ticket);
+            return new Definition(feed.withLayouts(List.of()), ticket);
         }
 
         /** Returns this definition as it is once a proposal has been decided. */
         public Definition settling(long proposal, List<Integer> homes) {
-            return new Definition(with(feed, homes, List.of(), proposal), ticket);
+            return new Definition(feed.withSettled(proposal, homes), ticket);
         }
 
-        Feed withLayouts(List<Layout> layouts) {
-            return with(feed, feed.homes(), layouts, feed.settled());
-        }
-
-        private static Feed with(Feed feed, List<Integer> homes, List<Layout> layouts, long settled) {
-            return new Feed(
-                    feed.id(), feed.identity(), feed.name(), feed.tables(), feed.prefixes(), homes, layouts, settled);
+        public Definition prunedLike(Feed pruned) {
+            return new Definition(feed.withHorizons(pruned.oldestKept(), pruned.horizons()), ticket);
         }
     }
 

@@ -44,6 +44,7 @@ public final class Control {
         new Registrar(context, shards, catalog, editor, surveyor).start(spreader);
         new Definitions(context, catalog, editor).start();
         new Mover(context, catalog, editor).start();
+        new Pruner(context, catalog, editor, surveyor).start();
         new Steward(context, catalog, editor, surveyor).start(shards);
         context.dispatcher().serve(GetStatus.class, (link, get) -> status());
         context.dispatcher().serve(CheckReady.class, (link, ready) -> status().thenApply(Control::requireHealthy));

@@ -59,7 +59,14 @@ public final class ControlProtocol implements Vocabulary.Protocol {
     @Tag(167)
     record Reports(List<Report> reports) implements Message {}
 
-    record Report(int node, String address, long version, boolean diskFull, List<ReplicaStatus> replicas) {}
+    /** {@code readsPrunedFeeds} is false only from a node of a release that knows no horizons. */
+    record Report(
+            int node,
+            String address,
+            long version,
+            boolean diskFull,
+            List<ReplicaStatus> replicas,
+            boolean readsPrunedFeeds) {}
 
     /** A shard's leader says that the shard's voters are now its target. */
     @Tag(168)

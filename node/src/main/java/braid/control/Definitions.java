@@ -220,7 +220,7 @@ final class Definitions {
         if (catalog.bytes() > MAX_CATALOG_BYTES) {
             throw new BraidException(
                     ErrorCode.TOO_LARGE,
-                    "The catalog holds %d MiB, its limit. Drop feeds that are not needed; their layouts go with them."
+                    "The catalog holds %d MiB, its limit. Drop feeds that are not needed. Old layouts go once their changes have passed retention, if all nodes are up."
                             .formatted(MAX_CATALOG_BYTES >> 20));
         }
     }

@@ -27,6 +27,11 @@ public final class Draft {
         set(kind.key(name), Bytes.EMPTY);
     }
 
+    /** Removes a record without leaving an empty value. Copies must learn of that from another record of this change. */
+    void erase(Kind<?> kind, Object name) {
+        puts.put(kind.key(name), new Registers.Put(kind.key(name), Registers.Put.ANY, null));
+    }
+
     void put(Holding holding) {
         put(Schema.HOLDING, holding.shard(), holding);
     }

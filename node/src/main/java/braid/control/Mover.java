@@ -228,12 +228,16 @@ final class Mover {
     /** Describes the layout that a ticket has committed, if any. */
     private @Nullable Reshaped outcomeOf(int id, long ticket, List<Grain> measured) {
         Feed feed = catalog.feed(id);
-        for (int i = feed == null ? 0 : feed.layouts().size() - 1; feed != null && i > 0; i--) {
-            Layout layout = feed.layouts().get(i);
+        if (feed == null) {
+            return null;
+        }
+        List<Layout> layouts = feed.keptLayouts();
+        for (int i = layouts.size() - 1; i > 0; i--) {
+            Layout layout = layouts.get(i);
             if (requireNonNull(catalog.get(Schema.LAYOUT, Committed.name(id, layout.version())))
                             .ticket()
                     == ticket) {
-                Transition transition = new Transition(feed, feed.layouts().get(i - 1), layout);
+                Transition transition = new Transition(feed, layouts.get(i - 1), layout);
                 return new Reshaped(feed, layout.since(), transition.partitionsMoved(), transition.streams(measured));
             }
         }

@@ -67,6 +67,7 @@ final class Surveyor {
                 replicas.shards().stream()
                         .map(replicas::status)
                         .filter(Objects::nonNull)
-                        .toList());
+                        .toList(),
+                true);
     }
 }

@@ -100,8 +100,7 @@ public final class Subscriptions {
             throw new BraidException(ErrorCode.INVALID_ARGUMENT, "A position cannot be negative.");
         }
         for (Catalog.Recovery recovery : forced.subList(request.recoveries(), forced.size())) {
-            if (request.after().stamp() > recovery.stamp()
-                    && Locator.everOwned(feed, List.of(view.stream())).containsKey(recovery.shard())) {
+            if (request.after().stamp() > recovery.stamp() && Locator.mayHaveLost(feed, view, recovery)) {
                 throw new BraidException(
                         ErrorCode.CURSOR_UNSAFE,
                         "Shard %d was recovered by force, and may have lost changes after %s that this reader has seen. Check your copy, then read from that time."

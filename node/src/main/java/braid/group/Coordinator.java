@@ -141,12 +141,13 @@ final class Coordinator {
 
     /**
      * A checkpoint moves its shard's stamp, and so other groups' cursors: saving those would keep an idle cluster busy
-     * for ever. But a prefix feed's cursor must move past other keys' changes, or it would expire with them.
+     * for ever. But a prefix feed's cursor must move past other keys' changes, or it would expire with them, and
+     * any cursor past a move, or it would expire with the old layout.
      */
     private boolean isWorthACheckpoint(GroupRecord group) {
         Feed feed = context.catalog().feed(group.feed().id());
         return reports.areOfChangesAfter(group)
-                || (feed != null && !feed.prefixes().isEmpty());
+                || (feed != null && (!feed.prefixes().isEmpty() || reports.areInALaterLayout(group, feed)));
     }
 
     private void writeIfChanged() {

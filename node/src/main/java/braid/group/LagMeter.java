@@ -79,15 +79,16 @@ final class LagMeter {
             return Futures.refused(ErrorCode.NOT_FOUND, "The group's feed was dropped.");
         }
         Position done = cursor.position();
+        if (done.completeStamp() < feed.horizonOf(cursor.stream())) {
+            return CompletableFuture.failedFuture(feed.behindHorizon(cursor.stream()));
+        }
+        List<Layout> layouts = feed.keptLayouts();
         return lag(place, done.completeStamp(), through -> {
             List<CompletableFuture<Long>> parts = new ArrayList<>();
-            for (int i = 0; i < feed.layouts().size(); i++) {
-                Layout layout = feed.layouts().get(i);
+            for (int i = 0; i < layouts.size(); i++) {
+                Layout layout = layouts.get(i);
                 long end = Math.min(
-                        through,
-                        i + 1 < feed.layouts().size()
-                                ? feed.layouts().get(i + 1).since()
-                                : NOW);
+                        through, i + 1 < layouts.size() ? layouts.get(i + 1).since() : NOW);
                 Position from = done.stamp() > layout.since() ? done : Position.endOf(layout.since());
                 if (from.completeStamp() < end) {
                     feed.partitionsOf(cursor.stream(), layout)

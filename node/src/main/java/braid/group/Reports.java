@@ -2,6 +2,7 @@ package braid.group;
 
 import braid.group.GroupRecord.Seat;
 import braid.model.Cursor;
+import braid.model.Feed;
 import braid.model.HandOff;
 import braid.model.Position;
 import braid.protocol.GroupProtocol.Kind;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -103,6 +105,14 @@ final class Reports {
                         && stored.seats().get(heard.report.stream()).position().stamp() <= heard.report.busyThrough());
     }
 
+    /** Returns whether a stream has come to a later layout than its checkpoint is in. */
+    boolean areInALaterLayout(GroupRecord stored, Feed feed) {
+        List<Seat> reported = applyTo(stored).seats();
+        return IntStream.range(0, reported.size())
+                .anyMatch(stream -> layoutAfter(reported.get(stream), feed)
+                        > layoutAfter(stored.seats().get(stream), feed));
+    }
+
     /** Returns the revision below which workers must report again now, or 0 if nobody waits for that. */
     long revisionWanted(GroupRecord stored) {
         boolean someoneWaits = stored.kind() == Kind.OWN_CURSORS
@@ -124,6 +134,10 @@ final class Reports {
                 && heard.report.epoch() == seat.epoch()
                 && heard.report.done() != null
                 && !heard.report.done().position().isBefore(arrival);
+    }
+
+    private static long layoutAfter(Seat seat, Feed feed) {
+        return feed.layoutAt(seat.position().completeStamp() + 1).version();
     }
 
     private static long lastGrant(GroupRecord group) {

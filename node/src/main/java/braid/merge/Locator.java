@@ -2,6 +2,7 @@ package braid.merge;
 
 import static java.util.Objects.requireNonNull;
 
+import braid.catalog.Catalog;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -66,7 +67,9 @@ public final class Locator {
         SortedMap<Integer, PartitionSet> partitions = everOwned(feed, streams);
         return switch (request.edge()) {
             case EARLIEST ->
-                highest(partitions.keySet(), shard -> new Earliest(shard, requireNonNull(partitions.get(shard)), true));
+                highest(partitions.keySet(), shard -> new Earliest(shard, requireNonNull(partitions.get(shard)), true))
+                        .thenApply(stamp ->
+                                Math.max(stamp, feed.keptLayouts().get(0).since()));
             case LATEST -> latest(feed, streams, partitions.keySet());
         };
     }
@@ -111,8 +114,14 @@ public final class Locator {
                         replies.stream().mapToLong(Stamped::stamp).max().orElse(Stamps.NONE));
     }
 
-    /** Returns, by shard, the partitions that any layout has given to any of these streams. */
-    public static SortedMap<Integer, PartitionSet> everOwned(Feed feed, List<Integer> streams) {
+    /** Returns whether a forced recovery may have given up changes of a view, also under layouts that are dropped. */
+    public static boolean mayHaveLost(Feed feed, View view, Catalog.Recovery recovery) {
+        return everOwned(feed, List.of(view.stream())).containsKey(recovery.shard())
+                || (view.followsLayouts() && recovery.stamp() < feed.horizonOf(view.stream()));
+    }
+
+    /** Returns, by shard, the partitions that any layout still known has given to any of these streams. */
+    private static SortedMap<Integer, PartitionSet> everOwned(Feed feed, List<Integer> streams) {
         SortedMap<Integer, PartitionSet> owned = new TreeMap<>();
         for (int stream : streams) {
             for (Layout layout : stream >= 0 ? feed.layouts() : List.of(feed.layout())) {

@@ -149,6 +149,11 @@ public final class Merger implements PageSource {
     private void startStretch() {
         dropStrands();
         merged = position.completeStamp();
+        if (view.followsLayouts() && merged < feed.horizonOf(view.stream())) {
+            handOff = null;
+            context.loop().execute(() -> fail(feed.behindHorizon(view.stream())));
+            return;
+        }
         List<HandOff> ahead = view.followsLayouts() ? feed.handOffsAfter(view.stream(), position) : List.of();
         handOff = ahead.isEmpty() ? null : ahead.get(0);
         if (isAtHandOff()) {

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -43,20 +44,25 @@ public final class Transition {
         return before.streams() == after.streams() && partitionsMoved() == 0;
     }
 
-    /**
-     * Returns, by home shard, the streams to fence: those with a hand-off that a merger may already be serving. That
-     * includes a retired stream that comes back, and leaves out one that the feed has never had.
-     */
-    public SortedMap<Integer, List<Integer>> fences() {
-        TreeSet<Integer> affected = new TreeSet<>();
+    /** Returns the streams that have a hand-off. */
+    public NavigableSet<Integer> streamsAffected() {
+        NavigableSet<Integer> affected = new TreeSet<>();
         moved().forEach(grain -> {
             affected.add(before.streamOf(grain.from()));
             affected.add(after.streamOf(grain.from()));
         });
         IntStream.range(Math.min(before.streams(), after.streams()), Math.max(before.streams(), after.streams()))
                 .forEach(affected::add);
+        return affected;
+    }
+
+    /**
+     * Returns, by home shard, the streams to fence: those with a hand-off that a merger may already be serving. That
+     * includes a retired stream that comes back, and leaves out one that the feed has never had.
+     */
+    public SortedMap<Integer, List<Integer>> fences() {
         SortedMap<Integer, List<Integer>> byHome = new TreeMap<>();
-        for (int stream : affected.headSet(feed.homes().size())) {
+        for (int stream : streamsAffected().headSet(feed.homes().size(), false)) {
             byHome.computeIfAbsent(feed.homes().get(stream), home -> new ArrayList<>())
                     .add(stream);
         }

@@ -118,7 +118,7 @@ class LayoutsTest {
         Transition transition = new Transition(feed, feed.layout(), layout);
         List<Layout> layouts =
                 Stream.concat(feed.layouts().stream(), Stream.of(layout)).toList();
-        feed = new Feed(feed.id(), 1, feed.name(), feed.tables(), feed.prefixes(), transition.homes(), layouts, 0);
+        feed = feed.withSettled(0, transition.homes()).withLayouts(layouts);
         return transition;
     }
 }

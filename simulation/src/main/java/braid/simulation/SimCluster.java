@@ -3,6 +3,7 @@ package braid.simulation;
 import static braid.model.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
+import braid.catalog.Catalog;
 import braid.client.Admin;
 import braid.client.BraidClient;
 import braid.client.Change;
@@ -10,9 +11,12 @@ import braid.config.NodeConfig;
 import braid.config.NodeConfig.Policy;
 import braid.config.NodeConfig.Tuning;
 import braid.model.Feed;
+import braid.model.Layout;
 import braid.model.PartitionIds;
 import braid.model.Position;
+import braid.model.Stamps;
 import braid.model.Table;
+import braid.node.Node;
 import braid.replication.ReplicaStatus;
 import braid.shard.Shard;
 import braid.simulation.check.History;
@@ -24,6 +28,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
@@ -59,6 +64,7 @@ final class SimCluster {
     final SimHost operatorHost;
 
     private final Map<Integer, Feed> feeds = new TreeMap<>();
+    private final Map<Integer, Long> prunedThrough = new TreeMap<>();
     private final List<Long> sentAtMillis = new ArrayList<>();
     private int clients;
 
@@ -80,7 +86,8 @@ final class SimCluster {
         SimNode node = new SimNode(
                 world,
                 new NodeConfig(
-                        id, address, address, "", founders, plan.nodes, plan.shards, "", "", plan.policy, plan.tuning));
+                        id, address, address, "", founders, plan.nodes, plan.shards, "", "", plan.policy, plan.tuning),
+                this::watchCatalog);
         nodes.add(node);
         node.restart();
         return node;
@@ -107,19 +114,19 @@ final class SimCluster {
         return remember(world.await(operator.admin().createFeed(name, tables, prefixes, streams)));
     }
 
-    /** Returns every table and feed, each as the best-informed node has it. */
+    /** Returns every table and feed whose making was answered. */
     List<Feed> feeds() {
-        return List.copyOf(feeds.keySet()).stream().map(this::feed).toList();
+        return feeds.keySet().stream().map(this::feed).toList();
     }
 
+    /** Returns a feed with every layout that it has ever had. */
     Feed feed(int id) {
-        for (SimNode node : nodes) {
-            Feed copy = node.isRunning() ? node.node().context().catalog().feed(id) : null;
-            if (copy != null) {
-                feeds.merge(id, copy, (known, other) -> other.settled() > known.settled() ? other : known);
-            }
-        }
         return requireNonNull(feeds.get(id));
+    }
+
+    /** Returns the stamp up to which a feed has dropped its layouts. */
+    long prunedThrough(int feed) {
+        return prunedThrough.getOrDefault(feed, Stamps.NONE);
     }
 
     List<SimNode> replicasOf(int shard) {
@@ -262,7 +269,34 @@ final class SimCluster {
     }
 
     Feed remember(Feed feed) {
-        feeds.put(feed.id(), feed);
+        feeds.putIfAbsent(feed.id(), feed);
         return feed;
+    }
+
+    private void watchCatalog(Node node) {
+        Catalog catalog = node.context().catalog();
+        Runnable look = () -> List.copyOf(feeds.keySet()).stream()
+                .map(catalog::feed)
+                .filter(Objects::nonNull)
+                .forEach(this::learn);
+        look.run();
+        catalog.onChange(look);
+    }
+
+    /** Some node's copy has each layout before it is dropped, so none is missed here. */
+    private void learn(Feed copy) {
+        Feed known = feed(copy.id());
+        if (copy.settled() > known.settled()) {
+            List<Layout> layouts = new ArrayList<>(known.layouts());
+            copy.layouts().stream()
+                    .filter(layout -> layout.version() > known.settled())
+                    .forEach(layouts::add);
+            feeds.put(copy.id(), known.withSettled(copy.settled(), copy.homes()).withLayouts(layouts));
+        }
+        long pruned = copy.keptLayouts().get(0).since();
+        if (pruned > prunedThrough(copy.id())) {
+            prunedThrough.put(copy.id(), pruned);
+            history.pruned(copy.id(), pruned, trimmableWrites());
+        }
     }
 }

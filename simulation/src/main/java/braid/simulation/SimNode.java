@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.LongSummaryStatistics;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A node on its simulated machine. */
@@ -22,12 +23,14 @@ final class SimNode {
     /** Whether it has been told to leave the cluster, or will never run again. */
     boolean leaving;
 
+    private final Consumer<Node> onStarted;
     private @Nullable Node node;
     private final LongSummaryStatistics clockOffsetsMillis = new LongSummaryStatistics(1, 0, 0, 0);
     private long highestClockMillis;
     private boolean destroyed;
 
-    SimNode(World world, NodeConfig config) {
+    SimNode(World world, NodeConfig config, Consumer<Node> onStarted) {
+        this.onStarted = onStarted;
         this.host = world.host("node" + config.id());
         this.config = config;
         host.onFailure(cause -> {
@@ -61,6 +64,7 @@ final class SimNode {
         host.loop().execute(() -> {
             try {
                 node = Node.start(host, config);
+                onStarted.accept(node);
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }

@@ -231,7 +231,7 @@ final class SimReader {
         if (why.code() != ErrorCode.CURSOR_EXPIRED) {
             check(why.isRetryable() && reader == null, "A good reader was refused", this, why.code(), why);
         } else if (streams.size() == 1) { // With more, the error does not say for which.
-            readingOf(streams.get(0)).onExpired(cluster.trimmableWrites());
+            readingOf(streams.get(0)).onExpired(cluster.trimmableWrites(), cluster.prunedThrough(feed.id()));
         } else {
             check(cluster.plan.trims(), "A cursor expired though nothing is ever trimmed", this);
         }

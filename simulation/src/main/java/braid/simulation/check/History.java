@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * be seen by every reader that passes its position, or by none.
  */
 public final class History {
+    private record Pruning(int feed, long through, int trimmableWrites) {}
+
+    private final List<Pruning> prunings = new ArrayList<>();
     private final List<Write> writes = new ArrayList<>();
     private final List<Reading> readings = new ArrayList<>();
     private final List<TeamLog> teams = new ArrayList<>();
@@ -57,6 +60,11 @@ public final class History {
         TeamLog team = new TeamLog(name, feed);
         teams.add(team);
         return team;
+    }
+
+    /** Notes that a feed has dropped its layouts up to a stamp, when retention can have taken only so many writes. */
+    public void pruned(int feed, long through, int trimmableWrites) {
+        prunings.add(new Pruning(feed, through, trimmableWrites));
     }
 
     /** Returns the write that a delivered change is, having checked its content and its position. */
@@ -91,6 +99,16 @@ public final class History {
         for (Reading reading : readings) {
             Feed feed = feeds.apply(reading.view.feed());
             reading.verify(feed, views.computeIfAbsent(reading.view, view -> select(saved, feed, view)));
+        }
+        for (Pruning pruning : prunings) {
+            Feed feed = feeds.apply(pruning.feed);
+            for (Write write : select(saved, feed, View.of(feed, View.WHOLE_FEED))) {
+                require(
+                        write.id < pruning.trimmableWrites || write.position().stamp() > pruning.through,
+                        "A layout was dropped before its changes",
+                        write,
+                        pruning);
+            }
         }
         for (TeamLog team : teams) {
             Feed feed = feeds.apply(team.feed);

@@ -30,6 +30,7 @@ public final class Reading {
     private long mayMissSentBefore;
     private boolean endedAtNow;
     private int trimmableAtExpiry = -1;
+    private long prunedAtExpiry;
 
     Reading(History history, String reader, View view, long openedAt) {
         this.history = history;
@@ -77,8 +78,12 @@ public final class Reading {
         endedAtNow = true;
     }
 
-    /** The reader was told that its cursor has expired, when retention can have taken only the first so many writes. */
-    public void onExpired(int trimmableWrites) {
+    /**
+     * The reader was told that its cursor has expired, when retention can have taken only the first so many writes,
+     * and the layouts up to a stamp.
+     */
+    public void onExpired(int trimmableWrites, long prunedThrough) {
+        prunedAtExpiry = prunedThrough;
         trimmableAtExpiry = trimmableWrites;
     }
 
@@ -119,7 +124,7 @@ public final class Reading {
                 this,
                 delivered.subList(next, delivered.size()));
         require(
-                trimmableAtExpiry < 0 || mayHaveExpired(feed),
+                trimmableAtExpiry < 0 || mayHaveExpired(feed) || wasBeforeADroppedLayout(feed),
                 "A cursor expired though nothing after it was trimmed",
                 this);
         verifyHandOffs(feed);
@@ -136,6 +141,14 @@ public final class Reading {
                 .filter(write -> write.position == null || cursor.isBefore(write.position))
                 .anyMatch(write ->
                         laterLayouts.stream().anyMatch(stamp -> History.isInPartitions(write, stamp, feed, view)));
+    }
+
+    private boolean wasBeforeADroppedLayout(Feed feed) {
+        Position cursor = requireNonNullElse(reached, Position.START);
+        return view.followsLayouts()
+                && feed.handOffsAfter(view.stream(), cursor).stream()
+                        .anyMatch(handOff ->
+                                cursor.completeStamp() < handOff.stamp() && handOff.stamp() <= prunedAtExpiry);
     }
 
     private boolean isBeforeStart(Write write) {

@@ -118,8 +118,14 @@ class HistoryTest {
     @Test
     void anExpiryWithNothingTrimmedAfterTheCursorIsCaught() {
         reading.startsAfter(first.position());
-        reading.onExpired(1);
+        reading.onExpired(1, 0);
         assertBroken(this::verify, "expired");
+    }
+
+    @Test
+    void aLayoutDroppedBeforeItsChangesIsCaught() {
+        history.pruned(feed.id(), second.position().stamp(), 1);
+        assertBroken(this::verify, "before its changes");
     }
 
     @Test

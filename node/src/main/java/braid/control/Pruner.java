@@ -1,0 +1,156 @@
+package braid.control;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import braid.catalog.CatalogCopy;
+import braid.catalog.Schema;
+import braid.catalog.Schema.Committed;
+import braid.control.ControlProtocol.Report;
+import braid.link.Futures;
+import braid.model.Feed;
+import braid.model.Layout;
+import braid.model.PartitionSet;
+import braid.model.Stamps;
+import braid.model.View;
+import braid.peer.Leaders;
+import braid.peer.NodeContext;
+import braid.reshape.Pruning;
+import braid.shard.Fences;
+import braid.shard.ShardProtocol.Close;
+import braid.shard.ShardProtocol.Count;
+import braid.shard.ShardProtocol.Earliest;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * On the catalog's leader: drops the old layouts of which retention has left no change, and their fences. That expires
+ * the cursors of idle streams from before them, so it is done only once the catalog has grown large.
+ */
+final class Pruner {
+    private static final Logger LOG = LoggerFactory.getLogger(Pruner.class);
+    private static final int ROUNDS_PER_RETENTION = 8;
+    private static final long LONGEST_PAUSE_MICROS = 600_000_000;
+
+    /** Bounds the log entries that a round makes. */
+    private static final int MAX_LAYOUTS_A_ROUND = 256;
+
+    /** What one shard has of a feed, and the stamp of the last change that it has trimmed of that. */
+    private record Part(int shard, PartitionSet partitions, long trimmed) {}
+
+    private final NodeContext context;
+    private final Leaders leaders;
+    private final CatalogCopy catalog;
+    private final Editor editor;
+    private final Surveyor surveyor;
+
+    Pruner(NodeContext context, CatalogCopy catalog, Editor editor, Surveyor surveyor) {
+        this.context = context;
+        this.leaders = context.leaders();
+        this.catalog = catalog;
+        this.editor = editor;
+        this.surveyor = surveyor;
+    }
+
+    void start() {
+        long retention = TimeUnit.MICROSECONDS.convert(context.config().policy().retention());
+        editor.whileLeading(Math.min(retention / ROUNDS_PER_RETENTION, LONGEST_PAUSE_MICROS), this::round);
+    }
+
+    private CompletableFuture<?> round() {
+        if (catalog.bytes() <= context.config().tuning().catalogBytesBeforePruning()) {
+            return completedFuture(null);
+        }
+        List<Feed> moved = catalog.feeds().stream()
+                .filter(feed -> feed.keptLayouts().size() > 2)
+                .toList();
+        if (moved.isEmpty()) {
+            return completedFuture(null);
+        }
+        // A node of an older release would read a cursor from before a dropped layout under the wrong one.
+        return surveyor.surveyAll()
+                .thenCompose(census -> census.reports().stream()
+                                        .filter(Report::readsPrunedFeeds)
+                                        .count()
+                                == catalog.nodes()
+                        ? Futures.all(moved.stream().map(this::prune).toList())
+                        : completedFuture(null));
+    }
+
+    private CompletableFuture<Void> prune(Feed feed) {
+        List<CompletableFuture<Part>> parts = feed.partitionsOf(View.WHOLE_FEED, feed.layout()).entrySet().stream()
+                .map(each -> leaders.call(new Earliest(each.getKey(), each.getValue()))
+                        .thenApply(earliest -> new Part(each.getKey(), each.getValue(), earliest.stamp())))
+                .toList();
+        return Futures.all(parts)
+                .thenCompose(all -> countEmptied(feed, all, countOld(feed, all)))
+                .thenCompose(count -> count == 0 ? completedFuture(null) : drop(feed, count));
+    }
+
+    /**
+     * Counts the layouts that ended before the feed's last trimmed change, so that no clock has a say. The last two stay,
+     * for a repeat of the request that made the last.
+     */
+    private static int countOld(Feed feed, List<Part> parts) {
+        long trimmed = parts.stream().mapToLong(Part::trimmed).max().orElse(Stamps.NONE);
+        List<Layout> layouts = feed.keptLayouts();
+        return (int) layouts.subList(1, layouts.size() - 1).stream()
+                .limit(MAX_LAYOUTS_A_ROUND)
+                .takeWhile(next -> next.since() < trimmed)
+                .count();
+    }
+
+    /** Returns {@code count} if no shard keeps a change of that many layouts, and otherwise tries half as many. */
+    private CompletableFuture<Integer> countEmptied(Feed feed, List<Part> parts, int count) {
+        if (count == 0) {
+            return completedFuture(0);
+        }
+        long end = feed.keptLayouts().get(count).since();
+        return Futures.all(parts.stream()
+                        .map(part -> keepsChangeThrough(part, end))
+                        .toList())
+                .thenCompose(
+                        keeps -> keeps.contains(true) ? countEmptied(feed, parts, count / 2) : completedFuture(count));
+    }
+
+    /** Closes the stamp first, or a shard with a slow clock could yet save a change below it. */
+    private CompletableFuture<Boolean> keepsChangeThrough(Part part, long stamp) {
+        if (part.trimmed >= stamp) {
+            return completedFuture(false);
+        }
+        return leaders.call(new Close(part.shard, stamp))
+                .thenCompose(closed -> leaders.call(new Count(part.shard, part.partitions, stamp)))
+                .thenCombine(
+                        leaders.call(new Count(part.shard, part.partitions, part.trimmed)),
+                        (all, gone) -> all.stamp() != stamp || all.changes() != gone.changes());
+    }
+
+    private CompletableFuture<Void> drop(Feed feed, int count) {
+        long oldestKept = feed.keptLayouts().get(count).version();
+        return Futures.all(feed.homes().stream()
+                        .distinct()
+                        .map(home -> Fences.mergeThrough(leaders, home, feed.id(), oldestKept))
+                        .toList())
+                .thenCompose(merged -> context.host().worker(Planner.WORKER).submit(() -> Pruning.drop(feed, count)))
+                .thenCompose(pruned -> editor.edit(draft -> record(draft, feed, pruned)))
+                .thenRun(() -> LOG.info("Feed {} keeps its layouts from number {} on", feed.name(), oldestKept));
+    }
+
+    private void record(Draft draft, Feed basis, Feed pruned) {
+        Feed now = catalog.feed(basis.id());
+        if (now == null || now.oldestKept() != basis.oldestKept()) {
+            return;
+        }
+        draft.put(
+                Schema.FEED,
+                now.id(),
+                requireNonNull(catalog.get(Schema.FEED, now.id())).prunedLike(pruned));
+        now.layouts().stream()
+                .map(Layout::version)
+                .filter(pruned::hasDropped)
+                .forEach(version -> draft.erase(Schema.LAYOUT, Committed.name(now.id(), version)));
+    }
+}

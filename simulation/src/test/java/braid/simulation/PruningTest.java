@@ -1,0 +1,178 @@
+package braid.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.client.Batch;
+import braid.client.GroupOptions;
+import braid.client.GroupWorker;
+import braid.client.Start;
+import braid.model.Cursor;
+import braid.model.ErrorCode;
+import braid.model.Position;
+import braid.protocol.AdminProtocol.Shape;
+import braid.simulation.SimCluster.Plan;
+import braid.simulation.check.Write;
+import braid.testing.SimHost;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Old layouts go once their changes have. Here the catalog always counts as large. Each stream has its own shard. */
+class PruningTest extends Story {
+    private String visitor;
+
+    @BeforeEach
+    void startWithTwoCells() {
+        start(
+                new Plan(6, 4, keeping(Duration.ofSeconds(10)), Simulation.tuning(4_096, 4, 1_024, 64 << 10, 0, 0)),
+                40,
+                4);
+        visitor = keyOfStream(0);
+    }
+
+    @Test
+    void theCatalogAndTheFencesDoNotGrowWithTheNumberOfMoves() {
+        SimReader team = team().open();
+        moveBackAndForth(70);
+        pruneAll();
+        long bytes = node(5).counter("catalog_bytes");
+        int fences = fences();
+
+        moveBackAndForth(100);
+        pruneAll();
+
+        assertThat(node(5).counter("catalog_bytes")).isBetween(bytes - 20, bytes + 20);
+        assertThat(fences()).isEqualTo(fences);
+        awaitCaughtUp(team);
+        assertThat(team.failure()).isNull();
+    }
+
+    @Test
+    void aCursorExpiresForAChangeThatOnlyADroppedLayoutGaveToItsStream() {
+        Cursor cursor = readToEnd(reader(3)).lastCursor();
+        world.await(move(visitor, 3));
+        save(visitor);
+        world.await(move(visitor, 0));
+        pruneAll();
+
+        assertThat(readToEnd(reader(3).after(cursor)).failure().code()).isEqualTo(ErrorCode.CURSOR_EXPIRED);
+        Write fresh = save(keyOfStream(3));
+        assertThat(readToEnd(reader(3)).changes).containsExactly(fresh);
+    }
+
+    @Test
+    void cursorsOfOtherStreamsOfTheTopicAndFromAHorizonOnAreStillGood() {
+        world.await(move(visitor, 1));
+        Cursor untouched = readToEnd(reader(3)).lastCursor();
+        Cursor ofTopic = readToEnd(reader(0).firstLayout()).lastCursor();
+        long stamp = world.await(move(visitor, 0)).stamp();
+        pruneAll();
+
+        List<Write> fresh = List.of(save(keyOfStream(3)), save(visitor));
+        assertThat(readToEnd(reader(3).after(untouched)).changes).containsExactly(fresh.get(0));
+        assertThat(readToEnd(reader(0).firstLayout().after(ofTopic)).changes).containsExactly(fresh.get(1));
+        Cursor atHorizon = new Cursor(changes.identity(), 0, Position.endOf(stamp), 0);
+        assertThat(readToEnd(reader(0).after(atHorizon)).changes).containsExactly(fresh.get(1));
+    }
+
+    @Test
+    void aLayoutStaysWhileOneShardKeepsAChangeOfIt() {
+        Write lasting = save(keyOfStream(3));
+        pass(4);
+        cluster.replicasOf(3).forEach(node -> node.setClockOffset(Duration.ofSeconds(-30)));
+        world.await(cluster.operator.admin().reshape("changes", new Shape.Share(3, 100, 1)));
+        moveBackAndForth(1);
+        save(keyOfStream(1));
+        pass(25);
+
+        assertThat(cluster.prunedThrough(changes.id())).isZero();
+        assertThat(readToEnd(reader(3).afterStamp(0)).changes).contains(lasting);
+        await(() -> cluster.prunedThrough(changes.id()) > 0);
+    }
+
+    @Test
+    void nothingIsDroppedWhileANodeCannotSayWhichReleaseItRuns() {
+        moveBackAndForth(2);
+        node(5).host.kill();
+        save(keyOfStream(2));
+        pass(30);
+        assertThat(cluster.prunedThrough(changes.id())).isZero();
+
+        node(5).restart();
+        await(() -> cluster.prunedThrough(changes.id()) > 0);
+    }
+
+    @Test
+    void aMergerThatHasMissedAMoveStillWaitsOnceItsFenceIsMerged() {
+        SimReader reader = reader(3).via(node(5)).open();
+        awaitCaughtUp(reader);
+        network.intercept((from, to, envelope, forward) -> {
+            if (!envelope.message().getClass().getSimpleName().equals("Delta")
+                    || !Set.of("node3", "node4", "node5").contains(to)) {
+                forward.accept(envelope, 0);
+            }
+        });
+        world.await(move(visitor, 3));
+        Write missable = save(visitor);
+
+        world.await(move(visitor, 0));
+        pruneAll();
+        pass(3);
+        assertThat(reader.lastCursor().position()).isLessThan(missable.position());
+
+        network.intercept(null);
+        await(reader::isClosed);
+        assertThat(reader.failure().code()).isEqualTo(ErrorCode.CURSOR_EXPIRED);
+    }
+
+    @Test
+    void anIdleGroupKeepsItsCheckpointsPastTheMoves() {
+        GroupOptions options = GroupOptions.of("search", "changes").startingAt(Start.earliest());
+        SimHost host = cluster.newHost("worker");
+        GroupWorker worker = world.await(cluster.client(host).joinAsync(options.streams(0)));
+        worker.onReady(() -> {
+            for (Batch batch = worker.poll(); batch != null; batch = worker.poll()) {
+                assertThat(batch.isEmpty()).isTrue();
+            }
+        });
+        world.await(move(visitor, 3));
+        pruneAll();
+        host.crash();
+        cluster.nodes.forEach(SimNode::restart);
+        awaitHealth();
+
+        List<Cursor> checkpoints = world.await(cluster.operator.groups().checkpoints("search", "changes", null));
+        world.await(move(visitor, 0));
+        Write fresh = save(visitor);
+        assertThat(readToEnd(reader(0).after(checkpoints.get(0))).changes).containsExactly(fresh);
+    }
+
+    private void moveBackAndForth(int times) {
+        for (int i = 0; i < times; i++) {
+            world.await(move(visitor, 3));
+            save(visitor);
+            world.await(move(visitor, 0));
+        }
+    }
+
+    /** Makes two more moves between streams 1 and 2, and waits until all the layouts before those are dropped. */
+    private void pruneAll() {
+        long last = world.await(move(keyOfStream(2), 1)).stamp();
+        world.await(move(keyOfStream(2), 2));
+        save(keyOfStream(2));
+        await(() -> cluster.prunedThrough(changes.id()) == last);
+        pass(1);
+    }
+
+    private int fences() {
+        return IntStream.range(0, 4)
+                .map(shard -> SimCluster.shardOn(leaderOf(shard), shard)
+                        .registers()
+                        .under("fence/")
+                        .size())
+                .sum();
+    }
+}
