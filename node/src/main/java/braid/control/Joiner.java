@@ -33,6 +33,9 @@ final class Joiner {
     private static final long FIRST_PAUSE_MICROS = 20_000;
     private static final long LAST_PAUSE_MICROS = 500_000;
 
+    /** However many nodes wait for the founders, those get about as many attempts a second. */
+    private static final long SCATTER_MICROS_A_NODE = 2_000;
+
     private final NodeContext context;
     private final Shards shards;
     private final CatalogCopy catalog;
@@ -102,10 +105,17 @@ final class Joiner {
             if (refusal.code() == ErrorCode.CONFLICT) {
                 context.loop().fail(refusal);
             } else {
-                context.loop().schedule(pauseMicros, this::attempt);
+                context.loop().schedule(pauseMicros + scatterMicros(), this::attempt);
                 pauseMicros = Math.min(pauseMicros + pauseMicros / 8, LAST_PAUSE_MICROS);
             }
         });
+    }
+
+    private long scatterMicros() {
+        long most = card.node() < founders
+                ? 0
+                : SCATTER_MICROS_A_NODE * context.config().clusterSize();
+        return context.loop().random().nextLong(most + 1);
     }
 
     private void onRecorded() {

@@ -18,6 +18,7 @@ import braid.model.ErrorCode;
 import braid.peer.NodeContext;
 import braid.shard.Shard;
 import braid.shard.Shards;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -40,6 +41,9 @@ final class Registrar {
     private final Map<Integer, Card> applicants = new TreeMap<>();
 
     private @Nullable CompletableFuture<Done> admission;
+
+    /** The shards that were seen with a leader. In a large cluster, some node is late for every survey. */
+    private final BitSet led = new BitSet();
 
     Registrar(NodeContext context, Shards shards, CatalogCopy catalog, Editor editor, Surveyor surveyor) {
         this.context = context;
@@ -67,7 +71,6 @@ final class Registrar {
                             .formatted(card.node()));
         }
         if (known == null || known.card().address().equals(card.address())) {
-
             return completedFuture(null);
         }
         return surveyor.survey(List.of(card.node())).thenAccept(census -> {
@@ -109,9 +112,9 @@ final class Registrar {
         if (catalog.charter().formed() || own == null || !own.replica().isLeader()) {
             return completedFuture(null);
         }
+        long pause = FORMING_MICROS + surveyor.pauseMicros();
         return nextStep(own)
-                .whenComplete(
-                        (done, refusal) -> context.loop().schedule(FORMING_MICROS, () -> editor.attempt(this::form)));
+                .whenComplete((done, refusal) -> context.loop().schedule(pause, () -> editor.attempt(this::form)));
     }
 
     private CompletableFuture<?> nextStep(Shard own) {
@@ -121,10 +124,10 @@ final class Registrar {
         if (catalog.shards() == 0) {
             return catalog.nodes() >= context.config().clusterSize() ? place() : completedFuture(null);
         }
-        return surveyor.surveyAll()
-                .thenCompose(census -> IntStream.range(0, catalog.shards()).allMatch(census::isLed)
-                        ? editor.edit(this::declareFormed)
-                        : completedFuture(null));
+        return surveyor.surveyAll().thenCompose(census -> {
+            IntStream.range(0, catalog.shards()).filter(census::isLed).forEach(led::set);
+            return led.cardinality() == catalog.shards() ? editor.edit(this::declareFormed) : completedFuture(null);
+        });
     }
 
     private void found(Draft draft, List<Integer> founders) {

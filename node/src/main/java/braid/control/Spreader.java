@@ -181,8 +181,11 @@ final class Spreader {
         pauseMicros = Math.min(2 * pauseMicros, LAST_PAUSE_MICROS);
     }
 
+    /** Nodes join a new cluster in any order. In the tree of those that have, each join would give many a new parent. */
     private List<Integer> parents() {
-        return Tree.parentsOf(context.self(), catalog.replicasOf(Catalog.SHARD), catalog.members());
+        int size = context.config().clusterSize();
+        Tree tree = catalog.shards() == 0 && context.self() < size ? Tree.foreseen(catalog, size) : Tree.of(catalog);
+        return tree.parentsOf(context.self());
     }
 
     private boolean isRoot() {

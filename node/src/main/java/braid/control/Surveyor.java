@@ -15,9 +15,9 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
-/** Asks many nodes how they are. Each asks a few, and hands them the rest, so that none talks to all. */
+/** Asks many nodes how they are. Each asks its children in the {@link Tree} and hands them the rest, so none talks to all. */
 final class Surveyor {
-    private static final int BRANCHES = 8;
+    private static final long PAUSE_MICROS_A_NODE = 1_000;
 
     private final NodeContext context;
     private final Shards shards;
@@ -35,6 +35,11 @@ final class Surveyor {
                                         .toList())));
     }
 
+    /** Returns how far apart to keep surveys of all nodes, so that they take the same share of a core at any size. */
+    long pauseMicros() {
+        return PAUSE_MICROS_A_NODE * catalog.nodes();
+    }
+
     CompletableFuture<Census> surveyAll() {
         return survey(catalog.members().stream().map(Member::node).toList());
     }
@@ -44,15 +49,16 @@ final class Surveyor {
     }
 
     private CompletableFuture<List<Report>> gather(List<Integer> nodes) {
-        int size = (nodes.size() + BRANCHES - 1) / BRANCHES;
-        List<CompletableFuture<List<Report>>> branches = new ArrayList<>();
-        for (int from = 0; from < nodes.size(); from += size) {
-            List<Integer> rest = nodes.subList(from + 1, Math.min(from + size, nodes.size()));
-            branches.add(context.peers()
-                    .call(nodes.get(from), new Survey(rest))
-                    .thenApply(Reports::reports)
-                    .exceptionallyCompose(down -> gather(rest)));
+        if (nodes.isEmpty()) {
+            return CompletableFuture.completedFuture(List.of());
         }
+        List<CompletableFuture<List<Report>>> branches = new ArrayList<>();
+        Tree.of(catalog)
+                .branchesOf(nodes)
+                .forEach((head, rest) -> branches.add(context.peers()
+                        .call(head, new Survey(rest))
+                        .thenApply(Reports::reports)
+                        .exceptionallyCompose(down -> gather(rest))));
         return Futures.all(branches)
                 .thenApply(all -> all.stream().flatMap(List::stream).toList());
     }

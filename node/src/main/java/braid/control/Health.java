@@ -1,0 +1,67 @@
+package braid.control;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.joining;
+
+import braid.catalog.CatalogCopy;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.peer.NodeContext;
+import braid.protocol.AdminProtocol.CheckReady;
+import braid.protocol.AdminProtocol.ClusterStatus;
+import braid.protocol.AdminProtocol.GetStatus;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Answers how the cluster is. Each answer comes from a survey that began after the question, and many can share one. */
+final class Health {
+    private static final int READY_RETRY_MILLIS = 100;
+    private static final int PROBLEMS_IN_A_REFUSAL = 3;
+
+    private final NodeContext context;
+    private final CatalogCopy catalog;
+    private final Surveyor surveyor;
+    private @Nullable CompletableFuture<ClusterStatus> next;
+    private long nextAtMicros = Long.MIN_VALUE / 2;
+
+    Health(NodeContext context, CatalogCopy catalog, Surveyor surveyor) {
+        this.context = context;
+        this.catalog = catalog;
+        this.surveyor = surveyor;
+    }
+
+    void start() {
+        context.dispatcher().serve(GetStatus.class, (link, get) -> status());
+        context.dispatcher().serve(CheckReady.class, (link, ready) -> status().thenApply(Health::requireHealthy));
+    }
+
+    CompletableFuture<ClusterStatus> status() {
+        if (next == null) {
+            CompletableFuture<Void> due = new CompletableFuture<>();
+            context.loop().schedule(Math.max(0, nextAtMicros - context.loop().nowMicros()), () -> {
+                next = null;
+                nextAtMicros = context.loop().nowMicros() + surveyor.pauseMicros();
+                due.complete(null);
+            });
+            next = due.thenCompose(now -> assess());
+        }
+        return next.copy();
+    }
+
+    /** While the catalog is down, it goes by this node's copy. */
+    private CompletableFuture<ClusterStatus> assess() {
+        CompletableFuture<?> fresh = catalog.cluster() == 0
+                ? completedFuture(null)
+                : catalog.refresh().exceptionally(behind -> null);
+        return fresh.thenCompose(done -> surveyor.surveyAll())
+                .thenApply(census -> Assessment.of(catalog, census, context.config()));
+    }
+
+    private static ClusterStatus requireHealthy(ClusterStatus status) {
+        if (!status.healthy()) {
+            String why = status.problems().stream().limit(PROBLEMS_IN_A_REFUSAL).collect(joining(" "));
+            throw new BraidException(ErrorCode.UNAVAILABLE, "The cluster is not ready. " + why, READY_RETRY_MILLIS);
+        }
+        return status;
+    }
+}
