@@ -6,13 +6,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import braid.catalog.Catalog;
 import braid.catalog.Fact;
+import braid.control.ControlProtocol.Poll;
+import braid.control.ControlProtocol.Reports;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Stamps;
 import braid.node.Node;
 import braid.protocol.AdminProtocol.ClusterStatus;
 import braid.wire.Bytes;
+import braid.wire.Envelope;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -40,6 +47,48 @@ class FoundingTest {
         assertThat(cluster.status().problems()).contains("The cluster is waiting for its nodes: 5 of 6 have joined.");
         cluster.start(5);
         assertThat(cluster.await(table).shards()).isEqualTo(12);
+    }
+
+    @Test
+    void nodesThatJoinOutOfOrderDoNotGoFromParentToParent() {
+        TestCluster cluster = TestCluster.unstarted(90);
+        Map<String, Set<String>> polled = new TreeMap<>();
+        cluster.world.network().intercept((from, to, envelope, forward) -> {
+            if (envelope.message() instanceof Poll
+                    && !List.of("db0", "db1", "db2").contains(to)) {
+                polled.computeIfAbsent(from, key -> new TreeSet<>()).add(to);
+            }
+            forward.accept(envelope, 0);
+        });
+        IntStream.range(0, 3).forEach(cluster::start);
+        for (int i = 1; i <= 87; i++) {
+            cluster.start(3 + i * 37 % 87);
+            cluster.runFor(50);
+        }
+        cluster.awaitReady();
+
+        assertThat(polled).hasSize(63);
+        assertThat(polled.values()).allMatch(parents -> parents.size() <= 3);
+    }
+
+    @Test
+    void clusterFormsThoughNoSurveyFindsEveryNode() {
+        TestCluster cluster = TestCluster.unstarted(6);
+        cluster.world.network().intercept((from, to, envelope, forward) -> {
+            long late = cluster.world.nowMicros() / 1_000_000 % 2;
+            if (envelope.message() instanceof Reports all) {
+                Reports some = new Reports(all.reports().stream()
+                        .filter(report -> report.node() % 2 != late)
+                        .toList());
+                forward.accept(new Envelope(envelope.call(), some), 0);
+            } else {
+                forward.accept(envelope, 0);
+            }
+        });
+        IntStream.range(0, 6).forEach(cluster::start);
+
+        assertThat(cluster.await(cluster.admin.createTable("orders", 10)).shards())
+                .isEqualTo(12);
     }
 
     @Test

@@ -9,14 +9,18 @@ import braid.client.ReadOptions;
 import braid.client.Start;
 import braid.control.ControlProtocol.Delta;
 import braid.control.ControlProtocol.Poll;
+import braid.control.ControlProtocol.Survey;
 import braid.link.Futures;
 import braid.model.Feed;
 import braid.model.Table;
+import braid.protocol.AdminProtocol.ClusterStatus;
 import braid.replication.Replicas;
 import braid.wire.Bytes;
 import braid.wire.Message;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -66,6 +70,39 @@ class SpreadingTest {
 
         assertThat(requireNonNull(leader.status(Catalog.SHARD)).lastIndex() - entries)
                 .isBetween(1L, 6L);
+    }
+
+    @Test
+    void surveyMakesNoTwoMachinesTalkThatWereNotTalking() {
+        Set<List<String>> polling = new HashSet<>();
+        Set<List<String>> surveying = new HashSet<>();
+        cluster.runFor(20_000);
+        cluster.world.network().intercept((from, to, envelope, forward) -> {
+            if (envelope.message() instanceof Poll) {
+                polling.add(List.of(to, from));
+            } else if (envelope.message() instanceof Survey && !from.equals(to)) {
+                surveying.add(List.of(from, to));
+            }
+            forward.accept(envelope, 0);
+        });
+        cluster.runFor(11_000);
+
+        assertThat(cluster.await(cluster.node(0).control().status()).healthy()).isTrue();
+        assertThat(surveying).hasSize(NODES - 1).isSubsetOf(polling);
+    }
+
+    @Test
+    void thoseWhoAskForTheStatusTogetherShareOneFreshSurvey() {
+        Control control = cluster.node(40).control();
+        List<Message> surveys = cluster.record(message -> message instanceof Survey);
+        assertThat(cluster.await(control.status()).healthy()).isTrue();
+        cluster.kill(44);
+
+        List<ClusterStatus> later = cluster.await(Futures.all(
+                IntStream.range(0, 100).mapToObj(i -> control.status()).toList()));
+
+        assertThat(later).noneMatch(ClusterStatus::healthy);
+        assertThat(surveys).hasSizeLessThanOrEqualTo(2 * NODES);
     }
 
     @Test
