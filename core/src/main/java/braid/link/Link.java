@@ -162,7 +162,8 @@ public final class Link {
             close(unavailable("no answer"));
             return;
         }
-        if (++sweepsSinceSent >= patience.pingAfterSweeps) {
+        sweepsSinceSent++;
+        if (isPingDue()) {
             send(new Ping());
         }
         if (!calls.isEmpty()) {
@@ -173,6 +174,19 @@ public final class Link {
             late.forEach(call -> call.reply.completeExceptionally(
                     new BraidException(ErrorCode.TIMED_OUT, "No reply from " + name + " in time.")));
         }
+    }
+
+    /**
+     * A node that no longer hears another stops pinging it, or the other would go on talking to the deaf. One that was
+     * only paused then pings before it gives up, which sets the pings going again.
+     */
+    private boolean isPingDue() {
+        boolean toNode = node() != LinkProtocol.CLIENT;
+        if (patience.equals(DIALLER) && toNode && sweepsSinceHeard == DIALLER.closeAfterSweeps - 2) {
+            return true;
+        }
+        return sweepsSinceSent >= patience.pingAfterSweeps
+                && !(toNode && sweepsSinceHeard > DIALLER.pingAfterSweeps + DIALLER.closeAfterSweeps);
     }
 
     private void send(long call, Message message) {

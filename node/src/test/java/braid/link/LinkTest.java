@@ -43,6 +43,14 @@ class LinkTest {
     }
 
     @Test
+    void aNodeThatIsNoLongerHeardFindsOutWithinSixSeconds() throws IOException {
+        Link link = connect(Hello.of(7, 0, ""), Hello.of(7, 1, ""));
+        world.network().cutOneWay("client", "server");
+        world.runFor(Duration.ofSeconds(6));
+        assertThat(link.isOpen()).isFalse();
+    }
+
+    @Test
     void anotherClusterIsRefusedForGood() throws IOException {
         connect(Hello.of(7, 0, ""), Hello.of(8, 1, ""));
         assertThat(closures).extracting(BraidException::code).containsExactly(ErrorCode.WRONG_CLUSTER);
