@@ -21,13 +21,14 @@ final class Health {
     private final NodeContext context;
     private final CatalogCopy catalog;
     private final Surveyor surveyor;
+    private final Pace pace;
     private @Nullable CompletableFuture<ClusterStatus> next;
-    private long nextAtMicros = Long.MIN_VALUE / 2;
 
     Health(NodeContext context, CatalogCopy catalog, Surveyor surveyor) {
         this.context = context;
         this.catalog = catalog;
         this.surveyor = surveyor;
+        this.pace = new Pace(context.loop(), catalog);
     }
 
     void start() {
@@ -37,13 +38,10 @@ final class Health {
 
     CompletableFuture<ClusterStatus> status() {
         if (next == null) {
-            CompletableFuture<Void> due = new CompletableFuture<>();
-            context.loop().schedule(Math.max(0, nextAtMicros - context.loop().nowMicros()), () -> {
+            next = pace.nextTurn().thenCompose(turn -> {
                 next = null;
-                nextAtMicros = context.loop().nowMicros() + surveyor.pauseMicros();
-                due.complete(null);
+                return assess();
             });
-            next = due.thenCompose(now -> assess());
         }
         return next.copy();
     }

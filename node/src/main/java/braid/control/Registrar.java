@@ -36,8 +36,9 @@ final class Registrar {
     private final CatalogCopy catalog;
     private final Editor editor;
     private final Surveyor surveyor;
+    private final Pace pace;
 
-    /** Those who join while a change is being committed share the next. */
+    /** Those who wait for a turn share one change of the catalog. */
     private final Map<Integer, Card> applicants = new TreeMap<>();
 
     private @Nullable CompletableFuture<Done> admission;
@@ -51,6 +52,7 @@ final class Registrar {
         this.catalog = catalog;
         this.editor = editor;
         this.surveyor = surveyor;
+        this.pace = new Pace(context.loop(), catalog);
     }
 
     void start(Spreader spreader) {
@@ -91,7 +93,7 @@ final class Registrar {
         }
         if (admission == null || admission.isDone()) {
             applicants.clear();
-            admission = editor.edit(this::admitAll);
+            admission = pace.nextTurn().thenCompose(turn -> editor.edit(this::admitAll));
         }
         applicants.put(card.node(), card);
         return admission;
@@ -112,9 +114,9 @@ final class Registrar {
         if (catalog.charter().formed() || own == null || !own.replica().isLeader()) {
             return completedFuture(null);
         }
-        long pause = FORMING_MICROS + surveyor.pauseMicros();
         return nextStep(own)
-                .whenComplete((done, refusal) -> context.loop().schedule(pause, () -> editor.attempt(this::form)));
+                .whenComplete(
+                        (done, refusal) -> context.loop().schedule(FORMING_MICROS, () -> editor.attempt(this::form)));
     }
 
     private CompletableFuture<?> nextStep(Shard own) {
@@ -124,7 +126,7 @@ final class Registrar {
         if (catalog.shards() == 0) {
             return catalog.nodes() >= context.config().clusterSize() ? place() : completedFuture(null);
         }
-        return surveyor.surveyAll().thenCompose(census -> {
+        return pace.nextTurn().thenCompose(turn -> surveyor.surveyAll()).thenCompose(census -> {
             IntStream.range(0, catalog.shards()).filter(census::isLed).forEach(led::set);
             return led.cardinality() == catalog.shards() ? editor.edit(this::declareFormed) : completedFuture(null);
         });

@@ -17,8 +17,6 @@ import java.util.stream.Stream;
 
 /** Asks many nodes how they are. Each asks its children in the {@link Tree} and hands them the rest, so none talks to all. */
 final class Surveyor {
-    private static final long PAUSE_MICROS_A_NODE = 1_000;
-
     private final NodeContext context;
     private final Shards shards;
     private final CatalogCopy catalog;
@@ -33,11 +31,6 @@ final class Surveyor {
                         (link, survey) -> gather(survey.others())
                                 .thenApply(reports -> new Reports(Stream.concat(Stream.of(report()), reports.stream())
                                         .toList())));
-    }
-
-    /** Returns how far apart to keep surveys of all nodes, so that they take the same share of a core at any size. */
-    long pauseMicros() {
-        return PAUSE_MICROS_A_NODE * catalog.nodes();
     }
 
     CompletableFuture<Census> surveyAll() {
