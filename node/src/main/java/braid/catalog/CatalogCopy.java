@@ -63,7 +63,7 @@ public final class CatalogCopy implements Catalog {
     /** Reads the disk, and refuses one that belongs to another node. */
     public CatalogCopy(Host host, NodeConfig config) throws IOException {
         seeds = config.founders();
-        file = new CopyFile(host, config.id(), () -> List.copyOf(facts.values()));
+        file = new CopyFile(host, config.id(), () -> List.copyOf(facts.values()), this::hasDroppedLayouts);
         apply(file.load());
     }
 
@@ -165,6 +165,10 @@ public final class CatalogCopy implements Catalog {
     /** Returns every table and feed, by name. */
     public List<Feed> feeds() {
         return List.copyOf(feedsByName.values());
+    }
+
+    public boolean hasDroppedLayouts() {
+        return feedsById.values().stream().anyMatch(feed -> feed.oldestKept() > 0);
     }
 
     /** Returns the stamp of the last change in this copy. */

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -26,6 +27,10 @@ final class CopyFile {
     private static final String NEXT_NAME = "catalog.next";
     private static final int MARK = 0x42_43_41_54; // BCAT
     private static final int FORMAT = 1;
+
+    /** The same format, under a number that stops the releases which would overlook a feed's horizons. */
+    private static final int FORMAT_WITH_HORIZONS = 2;
+
     private static final int HEADER_BYTES = 6;
     private static final int CHECKSUM_BYTES = 4;
 
@@ -37,13 +42,15 @@ final class CopyFile {
     private final Host host;
     private final int node;
     private final Supplier<List<Fact>> facts;
+    private final BooleanSupplier hasHorizons;
     private @Nullable CompletableFuture<Void> wanted;
     private boolean busy;
 
-    CopyFile(Host host, int node, Supplier<List<Fact>> facts) {
+    CopyFile(Host host, int node, Supplier<List<Fact>> facts, BooleanSupplier hasHorizons) {
         this.host = host;
         this.node = node;
         this.facts = facts;
+        this.hasHorizons = hasHorizons;
     }
 
     /** Returns what was saved, or nothing if that is missing or damaged: any other node can give it again. Blocks. */
@@ -65,11 +72,11 @@ final class CopyFile {
             return List.of();
         }
         long format = in.readFixed(2);
-        if (format != FORMAT) {
+        if (format != FORMAT && format != FORMAT_WITH_HORIZONS) {
             throw new BraidException(
                     ErrorCode.UNSUPPORTED_VERSION,
-                    "The catalog on this disk has format %d, and this release reads %d. Run a newer release."
-                            .formatted(format, FORMAT));
+                    "The catalog on this disk has format %d, and this release reads up to %d. Run a newer release."
+                            .formatted(format, FORMAT_WITH_HORIZONS));
         }
         Content content = Records.read(in, Content.class);
         if (content.node != node) {
@@ -101,9 +108,10 @@ final class CopyFile {
             return;
         }
         Content content = new Content(node, facts.get());
+        int format = hasHorizons.getAsBoolean() ? FORMAT_WITH_HORIZONS : FORMAT;
         Futures.whenDone(
                 host.loop(),
-                host.worker("catalog").submit(() -> write(content)),
+                host.worker("catalog").submit(() -> write(format, content)),
                 written -> {
                     host.loop().schedule(PAUSE_MICROS, this::saveWanted);
                     if (written) {
@@ -116,10 +124,10 @@ final class CopyFile {
     }
 
     /** Returns false if there is no room, which leaves the older copy in place. */
-    private boolean write(Content content) throws IOException {
+    private boolean write(int format, Content content) throws IOException {
         ByteWriter out = new ByteWriter();
         out.writeFixed(MARK, 4);
-        out.writeFixed(FORMAT, 2);
+        out.writeFixed(format, 2);
         Records.write(out, Content.class, content);
         out.writeFixed(out.view().checksum(), CHECKSUM_BYTES);
         Disk disk = host.disk();

@@ -59,14 +59,9 @@ public final class ControlProtocol implements Vocabulary.Protocol {
     @Tag(167)
     record Reports(List<Report> reports) implements Message {}
 
-    /** {@code readsPrunedFeeds} is false only from a node of a release that knows no horizons. */
+    /** {@code protocol} is the node's protocol version, or 0 if that is below 3. */
     record Report(
-            int node,
-            String address,
-            long version,
-            boolean diskFull,
-            List<ReplicaStatus> replicas,
-            boolean readsPrunedFeeds) {}
+            int node, String address, long version, boolean diskFull, List<ReplicaStatus> replicas, int protocol) {}
 
     /** A shard's leader says that the shard's voters are now its target. */
     @Tag(168)

@@ -6,8 +6,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import braid.catalog.CatalogCopy;
 import braid.catalog.Schema;
 import braid.catalog.Schema.Committed;
-import braid.control.ControlProtocol.Report;
 import braid.link.Futures;
+import braid.link.LinkProtocol;
+import braid.link.LinkProtocol.Hello;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Layout;
 import braid.model.PartitionSet;
@@ -35,6 +38,9 @@ final class Pruner {
     private static final int ROUNDS_PER_RETENTION = 8;
     private static final long LONGEST_PAUSE_MICROS = 600_000_000;
 
+    /** A node of an older protocol version knows no horizons, and would read an old cursor under the wrong layout. */
+    private static final int SINCE_PROTOCOL = 3;
+
     /** Bounds the log entries that a round makes. */
     private static final int MAX_LAYOUTS_A_ROUND = 256;
 
@@ -58,6 +64,16 @@ final class Pruner {
     void start() {
         long retention = TimeUnit.MICROSECONDS.convert(context.config().policy().retention());
         editor.whileLeading(Math.min(retention / ROUNDS_PER_RETENTION, LONGEST_PAUSE_MICROS), this::round);
+        context.dispatcher().onGreeting(this::refuseIfTooOld);
+    }
+
+    private void refuseIfTooOld(Hello other) {
+        if (other.node() != LinkProtocol.CLIENT && other.version() < SINCE_PROTOCOL && catalog.hasDroppedLayouts()) {
+            throw new BraidException(
+                    ErrorCode.UNSUPPORTED_VERSION,
+                    "This cluster has dropped old layouts, which takes release 0.3.0 or later. Upgrade node %d."
+                            .formatted(other.node()));
+        }
     }
 
     private CompletableFuture<?> round() {
@@ -70,10 +86,9 @@ final class Pruner {
         if (moved.isEmpty()) {
             return completedFuture(null);
         }
-        // A node of an older release would read a cursor from before a dropped layout under the wrong one.
         return surveyor.surveyAll()
                 .thenCompose(census -> census.reports().stream()
-                                        .filter(Report::readsPrunedFeeds)
+                                        .filter(report -> report.protocol() >= SINCE_PROTOCOL)
                                         .count()
                                 == catalog.nodes()
                         ? Futures.all(moved.stream().map(this::prune).toList())
