@@ -8,6 +8,7 @@ public enum Promise {
     NO_GAP("Followers and groups miss nothing, and repeat only where allowed"),
     RESUME("A cursor or an offset resumes exactly, on any node"),
     OFFSETS("Kafka offsets are dense and never change"),
+    EARLIEST("Earliest misses nothing within retention"),
     LATEST("Latest misses no write sent after opening"),
     UNTIL_NOW("Until-now has every write acknowledged before opening"),
     BY_TIME("A start by time gives exactly the changes saved then or later"),

@@ -87,10 +87,13 @@ final class ReadCheck {
     }
 
     private Promise promiseTo(Role role, Stream stream) {
-        if (role == Role.RESUMED || role == Role.TIMED) {
-            return role == Role.RESUMED ? Promise.RESUME : Promise.BY_TIME;
-        }
-        return history.selections.contains(stream) ? Promise.SELECTION : Promise.NO_GAP;
+        return switch (role) {
+            case RESUMED -> Promise.RESUME;
+            case TIMED -> Promise.BY_TIME;
+            case EARLIEST -> Promise.EARLIEST;
+            case REFERENCE, FOLLOWER, EXACT_GROUP, GROUP, LATEST ->
+                history.selections.contains(stream) ? Promise.SELECTION : Promise.NO_GAP;
+        };
     }
 
     private static boolean isSame(Got a, Got b) {

@@ -86,6 +86,7 @@ final class Flood {
         NativeClients natives = new NativeClients(scene);
         spawnReader("native", (tally, more, random) -> natives.tally(ReadOptions.feed(table), tally, more));
         spawnReader("http", (tally, more, random) -> new HttpClients(scene).tally(table, tally, more, random));
+        spawnReader("http-lines", (tally, more, random) -> HttpTail.tally(scene, table, tally, more, random));
         spawnReader("kafka", (tally, more, random) -> new KafkaClients(scene).tally(table, tally, more));
         threads.add(scene.spawn(table, writerRandom -> {
             write(another, writerRandom);

@@ -109,12 +109,13 @@ final class HttpClients {
         }
     }
 
-    /** Reads a little: from a cursor or a time until now, or from latest. */
+    /** Reads a little: from a cursor, a time or earliest until now, or from latest. */
     void sample(Random random) throws IOException, InterruptedException {
         while (scene.writing) {
             Bookmark mark = scene.anyBookmark(random);
             Origin origin = scene.anyOrigin(random, mark.cursor());
             String from = switch (origin.role()) {
+                case EARLIEST -> "earliest";
                 case LATEST -> "latest";
                 case TIMED -> origin.time().toString();
                 default -> origin.from();

@@ -14,8 +14,10 @@ import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 
-/** Follows the whole feed in long HTTP answers. When one ends, breaks or falls silent, it goes on at a random node. */
+/** Follows a whole feed in long HTTP answers. When one ends, breaks or falls silent, it goes on at a random node. */
 final class HttpTail {
     enum Format {
         LINES,
@@ -33,19 +35,50 @@ final class HttpTail {
     private final Scene scene;
     private final Format format;
     private final String name;
+    private final String path;
+    /** Takes each change, and each object that has only a new cursor. */
+    private final BiConsumer<JsonNode, String> consumer;
+
     private String cursor = START;
 
-    HttpTail(Scene scene, Format format) {
+    private HttpTail(Scene scene, Format format, String feed, int limit, BiConsumer<JsonNode, String> consumer) {
         this.scene = scene;
         this.format = format;
-        this.name = scene.open("http-" + format, Role.FOLLOWER);
+        this.name = "http-" + format + " of " + feed;
+        this.path = "/v1/feeds/" + feed + "/changes?limit=" + limit + "&format=" + format;
+        this.consumer = consumer;
     }
 
-    void follow(Random random) throws IOException {
-        while (scene.reading) {
+    /** Opens a follower of the run's feed. */
+    static Scene.Task follower(Scene scene, Format format) {
+        String reader = scene.open("http-" + format, Role.FOLLOWER);
+        HttpTail tail = new HttpTail(scene, format, scene.feed, 3_000, (object, cursor) -> {
+            if (object.has("key")) {
+                HttpClients.recordChange(scene, reader, Stream.WHOLE, object);
+            } else {
+                scene.reached(reader, Stream.WHOLE, cursor);
+            }
+        });
+        return random -> tail.follow(() -> scene.reading, random);
+    }
+
+    /** Reads a table from its start, while more is to come. */
+    static void tally(Scene scene, String table, Tally tally, BooleanSupplier more, Random random) throws IOException {
+        HttpTail tail = new HttpTail(scene, Format.LINES, table, 100_000, (object, cursor) -> {
+            if (object.has("key")) {
+                tally.add(
+                        object.required("key").asText(),
+                        object.required("value").asText());
+            }
+        });
+        tail.follow(more, random);
+    }
+
+    private void follow(BooleanSupplier more, Random random) throws IOException {
+        while (more.getAsBoolean()) {
             HttpURLConnection connection = open(scene.anyNode(random).http());
             try {
-                read(connection);
+                read(connection, more);
             } catch (JsonProcessingException malformed) {
                 throw malformed;
             } catch (IOException unreachable) {
@@ -57,7 +90,6 @@ final class HttpTail {
     }
 
     private HttpURLConnection open(String node) throws IOException {
-        String path = "/v1/feeds/" + scene.feed + "/changes?limit=3000&format=" + format;
         if (format == Format.LINES) {
             return scene.login.open(node, path + "&progress=true&from=" + cursor);
         }
@@ -68,7 +100,7 @@ final class HttpTail {
         return connection;
     }
 
-    private void read(HttpURLConnection connection) throws IOException {
+    private void read(HttpURLConnection connection, BooleanSupplier more) throws IOException {
         if (connection.getResponseCode() != HttpURLConnection.HTTP_OK) {
             // A browser gives up for good on any other status.
             boolean wellFormed = format == Format.LINES && connection.getHeaderField("Retry-After") != null;
@@ -77,7 +109,7 @@ final class HttpTail {
         }
         BufferedReader lines = new BufferedReader(new InputStreamReader(connection.getInputStream(), UTF_8));
         Map<String, String> fields = new HashMap<>();
-        for (String line = lines.readLine(); line != null && scene.reading; line = lines.readLine()) {
+        for (String line = lines.readLine(); line != null && more.getAsBoolean(); line = lines.readLine()) {
             if (format == Format.LINES) {
                 JsonNode object = HttpClients.JSON.readTree(line);
                 accept(object, object.path("cursor").asText(cursor));
@@ -94,10 +126,8 @@ final class HttpTail {
     private void accept(JsonNode object, String next) {
         if (object.has("error")) {
             HttpClients.recordRefusal(scene, name, object, true);
-        } else if (object.has("key")) {
-            HttpClients.recordChange(scene, name, Stream.WHOLE, object);
-        } else if (!next.equals(cursor)) {
-            scene.reached(name, Stream.WHOLE, next);
+        } else if (object.has("key") || !next.equals(cursor)) {
+            consumer.accept(object, next);
         }
         cursor = next;
     }

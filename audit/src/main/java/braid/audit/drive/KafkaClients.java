@@ -111,7 +111,7 @@ final class KafkaClients {
         }
     }
 
-    /** Reads a little, from an earlier offset, a time or the end. A new client id leads to another node. */
+    /** Reads a little, from an earlier offset, a time or either end. A new client id leads to another node. */
     void sample(Random random) {
         while (scene.writing) {
             TopicPartition partition = new TopicPartition(scene.feed, random.nextInt(Scene.FIRST_STREAMS));
@@ -140,6 +140,8 @@ final class KafkaClients {
     private static boolean seek(KafkaConsumer<?, ?> consumer, TopicPartition partition, Origin origin) {
         if (origin.role() == Role.LATEST) {
             consumer.seekToEnd(List.of(partition));
+        } else if (origin.role() == Role.EARLIEST) {
+            consumer.seekToBeginning(List.of(partition));
         } else if (origin.role() == Role.RESUMED) {
             consumer.seek(partition, Long.parseLong(origin.from()));
         } else {

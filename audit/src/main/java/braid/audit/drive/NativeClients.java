@@ -148,7 +148,7 @@ final class NativeClients {
         }
     }
 
-    /** Reads a little through one node after another: from a cursor or a time until now, or from latest. */
+    /** Reads a little through one node after another: from a cursor, a time or earliest until now, or from latest. */
     void sample(Random random) {
         try (BraidClient client = scene.connect()) {
             while (scene.writing) {
@@ -156,12 +156,9 @@ final class NativeClients {
                 Origin origin = scene.anyOrigin(random, mark.cursor());
                 boolean latest = origin.role() == Role.LATEST;
                 String node = scene.anyNode(random).address();
-                ReadOptions options = of(mark.stream()).via(node);
+                ReadOptions options = of(mark.stream()).from(startOf(origin)).via(node);
                 long askedAt = scene.now();
-                try (Reader reader = client.reader(
-                        latest
-                                ? options.from(Start.latest())
-                                : options.from(startOf(origin)).untilNow())) {
+                try (Reader reader = client.reader(latest ? options : options.untilNow())) {
                     String name = scene.openShort("native@" + node, askedAt, origin);
                     drain(reader, name, mark.stream(), SHORT_READ_CHANGES, latest ? 200 : 2_000);
                 } catch (BraidException refusal) {
@@ -237,7 +234,12 @@ final class NativeClients {
     }
 
     private static Start startOf(Origin origin) {
-        return origin.role() == Role.TIMED ? Start.at(origin.time()) : Start.after(Cursor.parse(origin.from()));
+        return switch (origin.role()) {
+            case EARLIEST -> Start.earliest();
+            case LATEST -> Start.latest();
+            case TIMED -> Start.at(origin.time());
+            default -> Start.after(Cursor.parse(origin.from()));
+        };
     }
 
     private int record(String reader, Stream stream, Batch batch) {

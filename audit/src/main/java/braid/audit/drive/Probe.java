@@ -45,6 +45,11 @@ record Probe(LocalCluster cluster, int node, Door door) {
 
     /** The place after a change, as a cursor and as an offset. A read from it names the stream, if that is known. */
     record Mark(String table, int stream, String cursor, long offset) {
+        ReadOptions options() {
+            ReadOptions options = ReadOptions.feed(table).from(Start.after(Cursor.parse(cursor)));
+            return stream == Event.UNKNOWN ? options : options.streams(stream);
+        }
+
         Mark withCursor(String other) {
             return new Mark(table, stream, other, offset);
         }
@@ -112,10 +117,7 @@ record Probe(LocalCluster cluster, int node, Door door) {
 
     private String readNative(Mark mark, Login login) {
         try (BraidClient client = login.connect(cluster.address(node), TIMEOUT)) {
-            ReadOptions options = ReadOptions.feed(mark.table)
-                    .from(Start.after(Cursor.parse(mark.cursor)))
-                    .via(cluster.address(node));
-            return readAll(client, mark.stream == Event.UNKNOWN ? options : options.streams(mark.stream)).stream()
+            return readAll(client, mark.options().via(cluster.address(node))).stream()
                     .map(change -> describe(change.keyText(), change.valueText()))
                     .toList()
                     .toString();

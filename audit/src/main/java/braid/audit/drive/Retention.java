@@ -5,7 +5,6 @@ import braid.audit.record.Event.Probed;
 import braid.audit.record.Event.Probed.Subject;
 import braid.audit.record.Recorder;
 import braid.client.BraidClient;
-import braid.client.ReadOptions;
 import braid.local.LocalCluster;
 import braid.model.BraidException;
 import java.io.IOException;
@@ -33,7 +32,7 @@ record Retention(Recorder recorder, LocalCluster cluster) {
                 trials.add(new Trial(
                         probe, table, Probe.save(client, table, "first"), Probe.save(client, table, "second")));
             }
-            Scene.await(PATIENCE, () -> trials.stream().allMatch(trial -> isTrimmed(client, trial.table)));
+            Scene.await(PATIENCE, () -> trials.stream().allMatch(trial -> hasExpired(client, trial.between)));
             cluster.kill(0);
             cluster.wipeDisk(0);
             cluster.start(0);
@@ -51,14 +50,15 @@ record Retention(Recorder recorder, LocalCluster cluster) {
         recorder.add(new Probed(Subject.EXPIRY, probe.toString(), expected, outcome));
     }
 
-    private static boolean isTrimmed(BraidClient client, String table) {
+    private static boolean hasExpired(BraidClient client, Mark mark) {
         try {
-            return Probe.readAll(client, ReadOptions.feed(table)).isEmpty();
+            Probe.readAll(client, mark.options());
+            return false;
         } catch (BraidException e) {
             if (!e.code().name().equals(EXPIRED)) {
                 throw e;
             }
-            return false; // The trim came in the middle of this read.
+            return true;
         }
     }
 }

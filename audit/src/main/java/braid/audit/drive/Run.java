@@ -151,7 +151,7 @@ public final class Run {
         scene.spawn("native-partition", natives::followPartition);
         scene.spawn("http-whole", http::follow);
         for (HttpTail.Format format : HttpTail.Format.values()) {
-            scene.spawn("http-" + format, new HttpTail(scene, format)::follow);
+            scene.spawn("http-" + format, HttpTail.follower(scene, format));
         }
         scene.spawn("kafka", random -> kafka.follow());
         scene.spawn("health", random -> operator.watchHealth());

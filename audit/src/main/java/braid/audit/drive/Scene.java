@@ -58,7 +58,7 @@ final class Scene {
     /** A cursor that some reader was given. */
     record Bookmark(Stream stream, String cursor) {}
 
-    /** Where a short read starts: at a cursor, an offset, a time in milliseconds, or latest. */
+    /** Where a short read starts: at a cursor, an offset, a time in milliseconds, earliest or latest. */
     record Origin(Role role, String from) {
         Instant time() {
             return Instant.ofEpochMilli(Long.parseLong(from));
@@ -114,9 +114,10 @@ final class Scene {
 
     /** Picks how a short read starts. */
     Origin anyOrigin(Random random, String cursor) {
-        return switch (random.nextInt(4)) {
+        return switch (random.nextInt(5)) {
             case 0 -> new Origin(Role.LATEST, "");
             case 1 -> new Origin(Role.TIMED, Long.toString(anyTime(random)));
+            case 2 -> new Origin(Role.EARLIEST, "");
             default -> new Origin(Role.RESUMED, cursor);
         };
     }

@@ -60,13 +60,15 @@ public sealed interface Event {
         GROUP,
         /** Gets what follows a cursor or an offset, for a while. */
         RESUMED,
+        /** Gets the oldest changes, for a while. A run is too short for any to pass retention. */
+        EARLIEST,
         /** Gets what is written after it has opened, for a while. */
         LATEST,
         /** Gets what was saved at some time or later, for a while. */
         TIMED;
 
         public boolean getsEverything() {
-            return this != RESUMED && this != LATEST && this != TIMED;
+            return this == REFERENCE || this == FOLLOWER || this == EXACT_GROUP || this == GROUP;
         }
     }
 

@@ -71,6 +71,7 @@ class CheckerTest {
         events.add(new Probed(Subject.UPGRADE, "old", "[old, new]", "[old, new]"));
         events.add(clocks(0, 0));
         events.add(new Outage(sent(0).at(), sent(3).at() + 3_000));
+        read("earliest", Role.EARLIEST, Stream.WHOLE, 0, 1);
         startAt("timed", time(2), 2, 3);
         events.add(new Selection(Stream.PREFIX_FEED, "table", List.of("other", "ke")));
         read("prefixes", Role.FOLLOWER, Stream.PREFIX_FEED, 0, 1, 2, 3);
@@ -199,6 +200,12 @@ class CheckerTest {
         resume("again", TOPIC, "1");
         events.add(byOffset("again", 1, 2));
         assertBreaks(Promise.OFFSETS);
+    }
+
+    @Test
+    void earliestPassesOverAChange() {
+        read("again", Role.EARLIEST, Stream.WHOLE, 1, 2);
+        assertBreaks(Promise.EARLIEST);
     }
 
     @Test
