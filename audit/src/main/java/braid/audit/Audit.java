@@ -27,6 +27,7 @@ public final class Audit implements Callable<Integer> {
             Promise.TAKEOVER,
             Promise.RETRY_HINT,
             Promise.EXPIRY,
+            Promise.HEAD_START,
             Promise.RECOVERY,
             Promise.ACCESS,
             Promise.BAD_CURSOR,

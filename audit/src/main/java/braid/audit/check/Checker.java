@@ -60,6 +60,7 @@ public final class Checker {
     private static Promise promiseOn(Subject subject) {
         return switch (subject) {
             case EXPIRY -> Promise.EXPIRY;
+            case HEAD_START -> Promise.HEAD_START;
             case RECOVERY -> Promise.RECOVERY;
             case ACCESS -> Promise.ACCESS;
             case BAD_CURSOR -> Promise.BAD_CURSOR;

@@ -20,6 +20,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -97,6 +98,22 @@ record Probe(LocalCluster cluster, int node, Door door) {
         return door == Door.KAFKA ? KAFKA_REFUSAL : code;
     }
 
+    /** Asks where a table's history begins. HTTP tells that only by reading, so the library asks for it. */
+    Mark earliest(String table, Login login) {
+        if (door == Door.KAFKA) {
+            try (var consumer = kafkaConsumer(login)) {
+                TopicPartition partition = new TopicPartition(table, 0);
+                consumer.assign(List.of(partition));
+                consumer.seekToBeginning(List.of(partition));
+                return new Mark(table, Event.UNKNOWN, "", consumer.position(partition));
+            }
+        }
+        try (BraidClient client = login.connect(cluster.address(node), TIMEOUT);
+                Reader reader = client.reader(ReadOptions.feed(table).via(cluster.address(node)))) {
+            return new Mark(table, Event.UNKNOWN, reader.start().get(0).toString(), Event.UNKNOWN);
+        }
+    }
+
     /** Describes the changes that follow the mark, or returns an error's code. */
     String readAfter(Mark mark, Login login) throws IOException, InterruptedException {
         return switch (door) {
@@ -139,8 +156,7 @@ record Probe(LocalCluster cluster, int node, Door door) {
     }
 
     private String readKafka(Mark mark, Login login) {
-        try (var consumer =
-                KafkaClients.consumer(KafkaClients.settings(login, cluster.kafkaAddress(node), toString()))) {
+        try (var consumer = kafkaConsumer(login)) {
             TopicPartition partition = new TopicPartition(mark.table, 0);
             consumer.assign(List.of(partition));
             consumer.seek(partition, mark.offset);
@@ -157,6 +173,10 @@ record Probe(LocalCluster cluster, int node, Door door) {
         } catch (AuthenticationException refused) {
             return codeOf(refused);
         }
+    }
+
+    private KafkaConsumer<String, String> kafkaConsumer(Login login) {
+        return KafkaClients.consumer(KafkaClients.settings(login, cluster.kafkaAddress(node), toString()));
     }
 
     private String writeNative(String table, String key, String value, Login login) {

@@ -15,8 +15,9 @@ import java.util.Map;
 
 /** Lets two changes expire and a disk be replaced, then reads from between them and from after them. */
 record Retention(Recorder recorder, LocalCluster cluster) {
-    static final Map<String, String> SETTINGS = Map.of("retention", "10s");
-    private static final String EXPIRED = "CURSOR_EXPIRED";
+    static final Duration TIME = Duration.ofSeconds(10);
+    static final Map<String, String> SETTINGS = Map.of("retention", TIME.toSeconds() + "s");
+    static final String EXPIRED = "CURSOR_EXPIRED";
     private static final Duration PATIENCE = Duration.ofSeconds(60);
 
     /** Each probe has its own table, so that the change that it should get is fresh however long the others took. */
@@ -50,7 +51,7 @@ record Retention(Recorder recorder, LocalCluster cluster) {
         recorder.add(new Probed(Subject.EXPIRY, probe.toString(), expected, outcome));
     }
 
-    private static boolean hasExpired(BraidClient client, Mark mark) {
+    static boolean hasExpired(BraidClient client, Mark mark) {
         try {
             Probe.readAll(client, mark.options());
             return false;

@@ -81,6 +81,7 @@ public final class Run {
                 LocalCluster.up(folder.resolve(RETENTION), three.withSettings(Retention.SETTINGS))) {
             foreign = BadCursors.firstMarkIn(cluster);
             new Retention(recorder, cluster).run();
+            new HeadStart(recorder, cluster).run();
         }
         try (LocalCluster cluster = LocalCluster.up(folder.resolve(RECOVERY), three.withSecurity(true))) {
             new BadCursors(recorder, cluster).run(foreign, random);

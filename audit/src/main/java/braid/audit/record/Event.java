@@ -132,6 +132,7 @@ public sealed interface Event {
     record Probed(Subject subject, String request, String expected, String outcome) implements Event {
         public enum Subject {
             EXPIRY,
+            HEAD_START,
             RECOVERY,
             ACCESS,
             BAD_CURSOR,

@@ -64,6 +64,7 @@ class CheckerTest {
         events.add(new Refused(0, "writer", "UNAVAILABLE", true, 50, ""));
         events.add(new Counters(0, true, 10, 0));
         events.add(new Probed(Subject.EXPIRY, "late", "CURSOR_EXPIRED", "CURSOR_EXPIRED"));
+        events.add(new Probed(Subject.HEAD_START, "slow", "unbroken", "unbroken"));
         events.add(new Probed(Subject.RECOVERY, "ahead", "CURSOR_UNSAFE", "CURSOR_UNSAFE"));
         events.add(new Probed(Subject.ACCESS, "revoked", "UNAUTHENTICATED", "UNAUTHENTICATED"));
         events.add(new Probed(Subject.BAD_CURSOR, "changed", "CURSOR_DAMAGED", "CURSOR_DAMAGED"));
@@ -255,6 +256,12 @@ class CheckerTest {
     void aReadThatSkipsWhatExpired() {
         events.add(new Probed(Subject.EXPIRY, "late", "CURSOR_EXPIRED", "[third]"));
         assertBreaks(Promise.EXPIRY);
+    }
+
+    @Test
+    void aTrimThatOvertakesAStartAtEarliest() {
+        events.add(new Probed(Subject.HEAD_START, "slow", "unbroken", "CURSOR_EXPIRED"));
+        assertBreaks(Promise.HEAD_START);
     }
 
     @Test

@@ -1,0 +1,87 @@
+package braid.audit.drive;
+
+import braid.audit.drive.Probe.Mark;
+import braid.audit.record.Event.Probed;
+import braid.audit.record.Event.Probed.Subject;
+import braid.audit.record.Recorder;
+import braid.client.BraidClient;
+import braid.local.LocalCluster;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+
+/** Asks where history begins while every shard is being trimmed, and reads from there only seconds later. */
+final class HeadStart {
+    private static final String TABLE = "trickle";
+    private static final String UNBROKEN = "unbroken, from before what is within retention";
+    private static final int DELAY_MILLIS = 2_000;
+    /** A stamp is the end of a tick, so one that another shard gives a little later may be lower. */
+    private static final int TICK_SLACK_MILLIS = 100;
+
+    private final Recorder recorder;
+    private final LocalCluster cluster;
+    /** When each change was sent. Its key is its index. */
+    private final List<Long> sentAt = new CopyOnWriteArrayList<>();
+
+    HeadStart(Recorder recorder, LocalCluster cluster) {
+        this.recorder = recorder;
+        this.cluster = cluster;
+    }
+
+    void run() throws IOException, InterruptedException {
+        Login login = Login.to(cluster);
+        ScheduledExecutorService writer = Executors.newSingleThreadScheduledExecutor();
+        try (BraidClient client = login.connect(cluster.servers(), Probe.TIMEOUT)) {
+            client.await(client.admin().createTable(TABLE, Scene.PARTITIONS, "", 1));
+            List<Probe> probes = Probe.everywhereIn(cluster);
+            Mark beginning = probes.get(0).earliest(TABLE, login);
+            var unused = writer.scheduleWithFixedDelay(() -> write(client), 0, 50, TimeUnit.MILLISECONDS);
+            Scene.await(Duration.ofMinutes(1), () -> Retention.hasExpired(client, beginning));
+            Mark first = probes.get(0).earliest(TABLE, login);
+            for (Probe probe : probes) {
+                Mark mark = probe.earliest(TABLE, login);
+                long keptSince = recorder.now() - Retention.TIME.toMillis() + TICK_SLACK_MILLIS;
+                Scene.sleep(DELAY_MILLIS);
+                expect(probe + " from earliest", UNBROKEN, judge(probe.readAfter(mark, login), keptSince));
+            }
+            // However many start there, they must not hold retention up.
+            expect(
+                    "the first start, at the end",
+                    Retention.EXPIRED,
+                    probes.get(0).readAfter(first, login));
+        } finally {
+            writer.shutdownNow();
+        }
+    }
+
+    private void write(BraidClient client) {
+        String key = Integer.toString(sentAt.size());
+        sentAt.add(recorder.now());
+        client.await(client.writer().put(TABLE, key, ""));
+    }
+
+    /** Returns the outcome of a read unchanged, unless it is as promised. */
+    private String judge(String outcome, long keptSince) {
+        if (!outcome.matches("\\[\\d.*]")) {
+            return outcome;
+        }
+        List<Integer> keys = Arrays.stream(
+                        outcome.substring(1, outcome.length() - 1).split(", "))
+                .map(Integer::valueOf)
+                .toList();
+        int first = keys.get(0);
+        boolean dense =
+                keys.equals(IntStream.range(first, first + keys.size()).boxed().toList());
+        return dense && (first == 0 || sentAt.get(first - 1) < keptSince) ? UNBROKEN : outcome;
+    }
+
+    private void expect(String request, String expected, String outcome) {
+        recorder.add(new Probed(Subject.HEAD_START, request, expected, outcome));
+    }
+}
