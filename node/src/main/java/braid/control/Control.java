@@ -17,12 +17,13 @@ public final class Control {
         Surveyor surveyor = new Surveyor(context, shards, catalog);
         health = new Health(context, catalog, surveyor);
         handover = new Handover(context, shards.replicas(), catalog);
-        Spreader spreader = new Spreader(context, shards, catalog, editor);
+        Spreader spreader = new Spreader(context, catalog, editor);
         Greeter greeter = new Greeter(context, shards.replicas(), catalog, spreader);
         Joiner joiner = new Joiner(context, shards, catalog, spreader, greeter);
         Keeper keeper = new Keeper(context, shards, catalog, joiner, handover);
 
         spreader.start();
+        new Refresher(context, shards, catalog, spreader).start();
         greeter.start();
         joiner.start(keeper::startReplicas);
         keeper.start();
@@ -32,6 +33,7 @@ public final class Control {
         new Definitions(context, catalog, editor).start();
         new Mover(context, catalog, editor).start();
         new Pruner(context, catalog, editor, surveyor).start();
+        new Duties(catalog, editor, surveyor).start(shards);
         new Steward(context, catalog, editor, surveyor).start(shards);
         health.start();
         context.counters().add("catalog_bytes", catalog::bytes);

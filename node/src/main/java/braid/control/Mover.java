@@ -1,6 +1,6 @@
 package braid.control;
 
-import static braid.control.Arguments.require;
+import static braid.protocol.Arguments.require;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 

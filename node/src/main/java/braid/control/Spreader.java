@@ -6,34 +6,26 @@ import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.control.ControlProtocol.Delta;
 import braid.control.ControlProtocol.Poll;
-import braid.control.ControlProtocol.Refresh;
-import braid.host.Loop;
 import braid.link.Futures;
 import braid.link.Link;
 import braid.link.Request;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
-import braid.model.Stamps;
 import braid.peer.NodeContext;
-import braid.shard.Shard;
-import braid.shard.Shards;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps this node's copy current. It holds one poll open at its parent in the {@link Tree}, which answers as soon as it
  * has news, and does the same for its own children. So a change costs each node one message in and a few out.
- *
- * <p>Requests to refresh climb the same tree, and merge at each step.
  */
 final class Spreader {
     private static final int NONE = -1;
     private static final long HOLD_MICROS = 10_000_000;
-    private static final long REFRESH_MICROS = 1_000_000;
     private static final long FIRST_PAUSE_MICROS = 25_000;
     private static final long LAST_PAUSE_MICROS = 800_000;
 
@@ -43,7 +35,6 @@ final class Spreader {
     private static final long LEADING_MICROS = 100_000;
 
     private final NodeContext context;
-    private final Shards shards;
     private final CatalogCopy catalog;
     private final Editor editor;
     private final List<Runnable> heldPolls = new ArrayList<>();
@@ -51,28 +42,23 @@ final class Spreader {
     private boolean current;
     private boolean leading;
     private long pauseMicros = FIRST_PAUSE_MICROS;
-    private boolean refreshing;
-    private @Nullable CompletableFuture<Void> nextRefresh;
 
-    Spreader(NodeContext context, Shards shards, CatalogCopy catalog, Editor editor) {
+    Spreader(NodeContext context, CatalogCopy catalog, Editor editor) {
         this.context = context;
-        this.shards = shards;
         this.catalog = catalog;
         this.editor = editor;
     }
 
     void start() {
         context.dispatcher().serve(Poll.class, (link, poll) -> answer(poll));
-        context.dispatcher().serve(Refresh.class, (link, request) -> {
-            if (request.ofLeader()) {
-                shards.led(Catalog.SHARD);
-            }
-            return refresh().thenApply(fresh -> deltaAfter(request.version()));
-        });
-        catalog.refreshBy(this::refresh);
         catalog.onChange(this::answerHeldPolls);
         context.loop().every(HOLD_MICROS, this::answerHeldPolls);
         context.loop().execute(this::findParent);
+    }
+
+    /** Returns the node from which this one hears of changes, unless this is one of the catalog's own. */
+    OptionalInt parent() {
+        return parent == NONE || isRoot() ? OptionalInt.empty() : OptionalInt.of(parent);
     }
 
     Delta deltaAfter(long version) {
@@ -190,58 +176,5 @@ final class Spreader {
 
     private boolean isRoot() {
         return catalog.replicasOf(Catalog.SHARD).contains(context.self());
-    }
-
-    /** A request under way may have been answered already, so those who ask meanwhile share the next. */
-    private CompletableFuture<Void> refresh() {
-        if (nextRefresh == null) {
-            CompletableFuture<Void> next = new CompletableFuture<>();
-            Loop.Timer limit =
-                    context.loop().schedule(REFRESH_MICROS, () -> next.completeExceptionally(Editor.noLeader(catalog)));
-            var unused = next.whenComplete((fresh, refusal) -> {
-                limit.cancel();
-                if (nextRefresh == next) {
-                    nextRefresh = null;
-                }
-                context.loop().execute(this::startRefresh);
-            });
-            nextRefresh = next;
-            context.loop().execute(this::startRefresh);
-        }
-        return nextRefresh.copy();
-    }
-
-    private void startRefresh() {
-        CompletableFuture<Void> result = nextRefresh;
-        if (result != null && !refreshing) {
-            nextRefresh = null;
-            refreshing = true;
-            var unused = result.whenComplete((fresh, refusal) -> refreshing = false);
-            attemptRefresh(result);
-        }
-    }
-
-    private void attemptRefresh(CompletableFuture<Void> result) {
-        if (!result.isDone()) {
-            Futures.whenDone(
-                    context.loop(),
-                    askAbove(),
-                    fresh -> result.complete(null),
-                    refusal -> context.loop()
-                            .schedule(
-                                    Math.max(FIRST_PAUSE_MICROS, refusal.retryAfterMillis() * 1000L),
-                                    () -> attemptRefresh(result)));
-        }
-    }
-
-    private CompletableFuture<?> askAbove() {
-        Shard own = shards.get(Catalog.SHARD);
-        if (own != null && own.replica().isLeader()) {
-            return own.close(Stamps.NONE);
-        }
-        if (parent != NONE && !isRoot()) {
-            return fetch(parent, new Refresh(catalog.version(), false));
-        }
-        return context.leaders().callOnce(new Refresh(catalog.version(), true)).thenAccept(this::absorb);
     }
 }

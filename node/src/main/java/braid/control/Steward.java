@@ -3,19 +3,12 @@ package braid.control;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.CatalogCopy;
-import braid.catalog.Schema;
-import braid.catalog.Schema.Duty;
 import braid.catalog.Schema.Holding;
 import braid.catalog.Schema.Member;
 import braid.control.ControlProtocol.Arrived;
-import braid.control.ControlProtocol.Missing;
 import braid.link.LinkProtocol.Done;
-import braid.model.BraidException;
-import braid.model.ErrorCode;
 import braid.model.Stamps;
 import braid.peer.NodeContext;
-import braid.protocol.AdminProtocol.DrainNode;
-import braid.protocol.AdminProtocol.RemoveNode;
 import braid.shard.Shards;
 import java.util.HashSet;
 import java.util.List;
@@ -26,8 +19,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * On the catalog's leader: records which nodes are draining, lost or removed, and sets the targets that the
- * {@link Planner} chooses. Each shard's own leader does the moving, in its {@link Keeper}.
+ * On the catalog's leader: sets the targets that the {@link Planner} chooses, and records when a shard has arrived. Each
+ * shard's own leader does the moving, in its {@link Keeper}.
  */
 final class Steward {
     private static final Logger LOG = LoggerFactory.getLogger(Steward.class);
@@ -38,8 +31,6 @@ final class Steward {
 
     /** Nodes are usually added together, and make a better cell if they are planned for together. */
     private static final long GATHER_MICROS = 3_000_000;
-
-    private static final int REMOVE_RETRY_MILLIS = 250;
 
     private record Plan(List<Member> members, List<Holding> holdings, List<Holding> changes) {}
 
@@ -60,17 +51,7 @@ final class Steward {
     }
 
     void start(Shards shards) {
-        editor.serve(
-                DrainNode.class, drain -> editor.edit(draft -> setDraining(draft, drain.node(), drain.draining())));
-        editor.serve(
-                RemoveNode.class,
-                remove -> editor.decide(draft -> remove(draft, remove.node()))
-                        .thenApply(held -> requireEmpty(remove.node(), held)));
         shards.serve(Arrived.class, (shard, arrived) -> editor.edit(draft -> arrive(draft, arrived)));
-        shards.serve(
-                Missing.class,
-                (shard, missing) -> surveyor.survey(List.of(missing.node()))
-                        .thenCompose(census -> editor.edit(draft -> lose(draft, missing.node(), census))));
         editor.whileLeading(ROUND_MICROS, this::round);
     }
 
@@ -139,63 +120,5 @@ final class Steward {
         if (holding != null && holding.isMoving() && holding.target().equals(arrived.target())) {
             draft.put(Holding.at(holding.shard(), holding.target()));
         }
-    }
-
-    /** The reporter may be the one that was cut off, so the leader has looked for itself. */
-    private void lose(Draft draft, int node, Census census) {
-        Member member = catalog.member(node);
-        if (member != null && !member.lost() && !census.isUp(node)) {
-            LOG.warn("Node {} has stayed dead, so its replicas will be rebuilt elsewhere", node);
-            draft.put(new Member(member.card(), member.duty(), true));
-        }
-    }
-
-    private void setDraining(Draft draft, int node, boolean draining) {
-        Member member = catalog.member(node);
-        if (member == null) {
-            throw new BraidException(ErrorCode.NOT_FOUND, "There is no node " + node + ". See 'braid cluster status'.");
-        }
-        Duty duty = draining ? Duty.DRAINING : Duty.SERVING;
-        if (duty == member.duty()) {
-            return;
-        }
-        long others = catalog.members().stream()
-                .filter(other -> other.node() != node && other.takesReplicas())
-                .count();
-        if (draining && others < Math.min(Cells.COPIES, catalog.nodes()) && heldBy(node) > 0) {
-            throw new BraidException(
-                    ErrorCode.CONFLICT,
-                    "Without node %d, only %d would be left to hold replicas, and shards would lose a copy. Add a node first."
-                            .formatted(node, others));
-        }
-        draft.put(new Member(member.card(), duty, member.lost()));
-    }
-
-    /** Returns how many replicas the node still holds. */
-    private long remove(Draft draft, int node) {
-        Member member = catalog.get(Schema.MEMBER, node);
-        long held = heldBy(node);
-        if (member != null && held == 0) {
-            draft.put(new Member(member.card(), Duty.REMOVED, member.lost()));
-        } else {
-            setDraining(draft, node, true);
-        }
-        return held;
-    }
-
-    private static Done requireEmpty(int node, long held) {
-        if (held > 0) {
-            throw new BraidException(
-                    ErrorCode.BUSY,
-                    "Node %d is draining, and still holds %d replicas.".formatted(node, held),
-                    REMOVE_RETRY_MILLIS);
-        }
-        return new Done();
-    }
-
-    private long heldBy(int node) {
-        return catalog.holdings().stream()
-                .filter(holding -> holding.nodes().contains(node))
-                .count();
     }
 }

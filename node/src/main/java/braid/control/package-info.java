@@ -1,11 +1,15 @@
 /**
  * Changes the catalog, and brings each node in line with it. Nothing here is on the data path.
  *
- * <p>On every node, the {@code Joiner} makes it a member, the {@code Spreader} keeps its copy current, the
- * {@code Keeper} and {@code Handover} see to its replicas, and the {@code Lookout} watches its peers. On the catalog's
- * leader, every change goes through the {@link braid.control.Editor}: the {@code Registrar} forms the cluster,
- * {@code Definitions} keeps tables and feeds, the {@code Mover} changes layouts, and the {@code Steward} moves
- * replicas. The {@code Surveyor} and the {@code Rescuer} work without a leader.
+ * <ul>
+ *   <li>On every node, the {@code Joiner} makes it a member, the {@code Spreader} and the {@code Refresher} keep its copy
+ *       current, the {@code Keeper} and {@code Handover} see to its replicas, and the {@code Lookout} watches its peers.
+ *   <li>On the catalog's leader, every change goes through the {@link braid.control.Editor}. The {@code Registrar} forms
+ *       the cluster, {@code Definitions} keeps tables and feeds, the {@code Mover} makes layouts and the {@code Pruner}
+ *       drops them, {@code Duties} marks nodes, and the {@code Steward} moves replicas.
+ *   <li>Without a leader, the {@code Greeter} finds the catalog's replicas, {@code Health} gives the status from what the
+ *       {@code Surveyor} gathers, and the {@code Rescuer} forces a recovery.
+ * </ul>
  *
  * <p>May use: core, catalog, config, peer, raft, replication, reshape, shard.
  */

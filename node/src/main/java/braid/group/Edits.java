@@ -1,6 +1,7 @@
 package braid.group;
 
 import static braid.group.GroupRecord.NOBODY;
+import static braid.protocol.Arguments.require;
 
 import braid.group.GroupRecord.FeedName;
 import braid.group.GroupRecord.Seat;
@@ -33,8 +34,9 @@ final class Edits {
                 !name.isBlank()
                         && name.length() <= MAX_NAME_LENGTH
                         && name.chars().noneMatch(Character::isISOControl),
-                "A %s's name must have 1 to %d characters, and no control characters."
-                        .formatted(what, MAX_NAME_LENGTH));
+                "A %s's name must have 1 to %d characters, and no control characters.",
+                what,
+                MAX_NAME_LENGTH);
     }
 
     static GroupRecord join(@Nullable GroupRecord present, Join join, Feed feed, String caller) {
@@ -201,12 +203,6 @@ final class Edits {
                     ErrorCode.CONFLICT,
                     "Group '%s' belongs to another feed, which is or was named '%s'. Use another name, or drop the group."
                             .formatted(name, group.feed().name()));
-        }
-    }
-
-    private static void require(boolean condition, String message) {
-        if (!condition) {
-            throw new BraidException(ErrorCode.INVALID_ARGUMENT, message);
         }
     }
 }

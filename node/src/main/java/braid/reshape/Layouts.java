@@ -1,9 +1,7 @@
 package braid.reshape;
 
-import static java.util.stream.Collectors.joining;
+import static braid.protocol.Arguments.require;
 
-import braid.model.BraidException;
-import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Layout;
 import braid.model.Limits;
@@ -25,16 +23,20 @@ public final class Layouts {
     public static Layout move(Feed feed, Shape.Move move) {
         checkStream(feed, move.to());
         Table table = tableOf(feed, move.table());
-        if (move.partitions().isEmpty() || move.partitions().size() > MAX_SPANS) {
-            throw invalid("A move names 1 to " + MAX_SPANS + " partitions or ranges of them.");
-        }
+        require(
+                !move.partitions().isEmpty() && move.partitions().size() <= MAX_SPANS,
+                "A move names 1 to %d partitions or ranges of them.",
+                MAX_SPANS);
         Slots slots = new Slots(feed);
         Ranges ranges = new Ranges(feed);
         for (Span span : move.partitions()) {
-            if (span.first() < 0 || span.first() > span.last() || span.last() >= table.partitions()) {
-                throw invalid("Table '%s' has partitions 0 to %d, and %d-%d is not a range of them."
-                        .formatted(table.name(), table.partitions() - 1, span.first(), span.last()));
-            }
+            require(
+                    span.first() >= 0 && span.first() <= span.last() && span.last() < table.partitions(),
+                    "Table '%s' has partitions 0 to %d, and %d-%d is not a range of them.",
+                    table.name(),
+                    table.partitions() - 1,
+                    span.first(),
+                    span.last());
             long last = table.slotOf(span.last());
             ranges.give(table.slotOf(span.first()), endOfGap(slots, last + 1), move.to());
         }
@@ -45,9 +47,10 @@ public final class Layouts {
     public static Layout share(Feed feed, Shape.Share share) {
         checkStream(feed, share.from());
         checkStream(feed, share.to());
-        if (share.percent() < 1 || share.percent() > 100) {
-            throw invalid("A share is 1 to 100 percent, not " + share.percent() + ".");
-        }
+        require(
+                share.percent() >= 1 && share.percent() <= 100,
+                "A share is 1 to 100 percent, not %d.",
+                share.percent());
         Slots slots = new Slots(feed);
         List<Grain> grains = slots.grains(1, feed.layout()).stream()
                 .filter(grain -> feed.layout().streamOf(grain.from()) == share.from())
@@ -87,9 +90,11 @@ public final class Layouts {
     }
 
     public static void checkCount(int streams) {
-        if (streams < 1 || streams > Limits.STREAMS) {
-            throw invalid("A feed has 1 to " + Limits.STREAMS + " streams, not " + streams + ".");
-        }
+        require(
+                streams >= 1 && streams <= Limits.STREAMS,
+                "A feed has 1 to %d streams, not %d.",
+                Limits.STREAMS,
+                streams);
     }
 
     /** Takes along the empty slots that follow in the same shard, so that moves of neighbours join up. */
@@ -108,24 +113,18 @@ public final class Layouts {
     }
 
     private static Table tableOf(Feed feed, String name) {
-        return feed.tables().stream()
-                .filter(table -> table.name().equals(name)
-                        || (name.isEmpty() && feed.tables().size() == 1))
-                .findAny()
-                .orElseThrow(() -> invalid("Name one of the tables of feed '%s': %s."
-                        .formatted(
-                                feed.name(),
-                                feed.tables().stream().map(Table::name).collect(joining(", ")))));
+        List<String> names = feed.tables().stream().map(Table::name).toList();
+        int index = name.isEmpty() && names.size() == 1 ? 0 : names.indexOf(name);
+        require(index >= 0, "Name one of the tables of feed '%s': %s.", feed.name(), String.join(", ", names));
+        return feed.tables().get(index);
     }
 
     private static void checkStream(Feed feed, int stream) {
-        if (stream < 0 || stream >= feed.streams()) {
-            throw invalid("Feed '%s' has streams 0 to %d, and no stream %d. 'braid feed resize' adds streams."
-                    .formatted(feed.name(), feed.streams() - 1, stream));
-        }
-    }
-
-    private static BraidException invalid(String message) {
-        return new BraidException(ErrorCode.INVALID_ARGUMENT, message);
+        require(
+                stream >= 0 && stream < feed.streams(),
+                "Feed '%s' has streams 0 to %d, and no stream %d. 'braid feed resize' adds streams.",
+                feed.name(),
+                feed.streams() - 1,
+                stream);
     }
 }

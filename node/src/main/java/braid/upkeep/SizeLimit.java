@@ -11,16 +11,16 @@ import java.util.List;
  */
 final class SizeLimit {
     /** One shard's retained files. */
-    record Holding(List<StoredFile> endedFiles, long openFileBytes) {
-        static Holding of(History history) {
-            return new Holding(history.endedFiles(), history.openFileBytes());
+    record Retained(List<StoredFile> endedFiles, long openFileBytes) {
+        static Retained of(History history) {
+            return new Retained(history.endedFiles(), history.openFileBytes());
         }
     }
 
     private SizeLimit() {}
 
     /** Returns, for each shard, the end of the last file to drop, or 0. */
-    static long[] excessThrough(List<Holding> shards, long limitBytes) {
+    static long[] excessThrough(List<Retained> shards, long limitBytes) {
         long[] bytes = shards.stream()
                 .mapToLong(shard -> shard.openFileBytes
                         + shard.endedFiles.stream().mapToLong(StoredFile::bytes).sum())

@@ -3,7 +3,7 @@ package braid.upkeep;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.history.StoredFile;
-import braid.upkeep.SizeLimit.Holding;
+import braid.upkeep.SizeLimit.Retained;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -120,15 +120,15 @@ class RetentionTest {
 
     @Test
     void theSizeLimitTakesFromTheShardThatHoldsMost() {
-        List<Holding> shards = List.of(holding(2), holding(10), holding(7));
+        List<Retained> shards = List.of(holding(2), holding(10), holding(7));
 
         assertThat(SizeLimit.excessThrough(shards, 1900)).containsExactly(0, 0, 0);
         assertThat(SizeLimit.excessThrough(shards, 1200)).containsExactly(0, 5, 2);
     }
 
     /** Returns a shard with files of 100 bytes, which end at stamps 1, 2 and so on. */
-    private static Holding holding(int files) {
-        return new Holding(
+    private static Retained holding(int files) {
+        return new Retained(
                 LongStream.range(0, files)
                         .mapToObj(i -> new StoredFile(i, i + 1, 100, 0))
                         .toList(),

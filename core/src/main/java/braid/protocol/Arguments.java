@@ -1,15 +1,15 @@
-package braid.control;
+package braid.protocol;
 
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 
 /** Checks what a client asked for. */
-final class Arguments {
+public final class Arguments {
     private Arguments() {}
 
     /** Refuses with {@code INVALID_ARGUMENT} unless the condition holds. */
     @SuppressWarnings("AnnotateFormatMethod") // The annotation would be this module's only use of its library.
-    static void require(boolean condition, String format, Object... values) {
+    public static void require(boolean condition, String format, Object... values) {
         if (!condition) {
             throw new BraidException(ErrorCode.INVALID_ARGUMENT, format.formatted(values));
         }

@@ -1,0 +1,108 @@
+package braid.upkeep;
+
+import braid.history.Manifest;
+import braid.link.Futures;
+import braid.model.Stamps;
+import braid.peer.NodeContext;
+import braid.shard.Command;
+import braid.shard.Shard;
+import braid.upkeep.UpkeepProtocol.Wish;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+
+/** The leader's side of {@link Retention} for one shard: it hears the replicas' wishes, and proposes trims and seals. */
+final class Ledger {
+    private static final long WISH_LIFE_MICROS = 5 * Upkeep.ROUND_MICROS / 2;
+
+    private record Heard(Wish wish, long atMicros) {}
+
+    private final NodeContext context;
+    private final Map<Integer, Heard> heard = new TreeMap<>();
+    private long watchedStart = -1;
+    private long watchedSinceMicros;
+    private boolean proposing;
+
+    /** The last trim that was decided on, which waits for the promises made before that. */
+    private long doomedThrough;
+
+    private long trimAtMicros;
+    private long promisedUntilMicros = Long.MIN_VALUE;
+
+    /** What a majority call past retention. */
+    private long lapsedThrough;
+
+    Ledger(NodeContext context) {
+        this.context = context;
+    }
+
+    /** Forgets what it decided as leader. */
+    void follow() {
+        doomedThrough = 0;
+        lapsedThrough = 0;
+    }
+
+    /** Returns the stamp after which nothing will be trimmed for a while. */
+    long promise() {
+        promisedUntilMicros =
+                context.loop().nowMicros() + context.config().tuning().headStartMicros();
+        return Math.max(doomedThrough, lapsedThrough);
+    }
+
+    /** Notes when the open file got its first change. Followers do too, since they may lead next. */
+    void watchOpenFile(Shard shard) {
+        long openStart = shard.logs().history().latest().openStart();
+        if (shard.logs().lastStamp() > openStart && watchedStart != openStart) {
+            watchedStart = openStart;
+            watchedSinceMicros = context.loop().nowMicros();
+        }
+    }
+
+    void onWish(Shard shard, int node, Wish wish) {
+        long now = context.loop().nowMicros();
+        heard.put(node, new Heard(wish, now));
+        heard.values().removeIf(each -> now - each.atMicros > WISH_LIFE_MICROS);
+        Manifest manifest = shard.logs().history().latest();
+        lapsedThrough = Math.min(manifest.openStart(), agreed(shard, Wish::lapsedThrough));
+        long through = Math.min(manifest.openStart(), Math.max(agreed(shard, Wish::oldThrough), wish.excessThrough()));
+        if (doomedThrough <= manifest.trimmedThrough()) {
+            doomedThrough = through > manifest.trimmedThrough() ? through : 0;
+            trimAtMicros = promisedUntilMicros;
+        }
+        if (doomedThrough > 0 && now >= trimAtMicros) {
+            propose(shard, new Command.Trim(doomedThrough));
+        } else if (shard.logs().lastStamp() > manifest.openStart()
+                && ((wish.endFile() && wish.openStart() == manifest.openStart()) || isOpenFileOld(shard, manifest))) {
+            propose(shard, new Command.Seal(true));
+        }
+    }
+
+    /** Returns the highest stamp that a majority of the voters have reached in their wishes. */
+    private long agreed(Shard shard, ToLongFunction<Wish> stamp) {
+        long[] votes = shard.replica().members().voters().stream()
+                .map(heard::get)
+                .mapToLong(each -> each == null ? 0 : stamp.applyAsLong(each.wish))
+                .sorted()
+                .toArray();
+        return votes[(votes.length - 1) / 2];
+    }
+
+    /** Ending a file early loses nothing, so either sign will do. Only the stamp outlasts a restart. */
+    private boolean isOpenFileOld(Shard shard, Manifest manifest) {
+        long spanMillis = context.config().policy().retention().toMillis() / Retention.FILES_PER_RETENTION;
+        long stamp = manifest.openWindows() > 0
+                ? manifest.openFirstStamp()
+                : shard.logs().lastStamp();
+        return context.loop().wallMicros() / 1000 - Stamps.toMillis(stamp) > spanMillis
+                || (watchedStart == manifest.openStart()
+                        && (context.loop().nowMicros() - watchedSinceMicros) / 1000 > spanMillis);
+    }
+
+    private void propose(Shard shard, Command command) {
+        if (!proposing) {
+            proposing = true;
+            Futures.whenDone(
+                    context.loop(), shard.submit(command), stamp -> proposing = false, lost -> proposing = false);
+        }
+    }
+}
