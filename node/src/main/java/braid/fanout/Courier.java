@@ -9,6 +9,9 @@ import java.util.Set;
 
 /** Decides when new pages go out, and keeps count of those that go to clients. */
 final class Courier {
+    /** Short, since one late page keeps all the others waiting, and a second message costs only this last step. */
+    private static final int LINGER_DIVISOR = 8;
+
     private final NodeContext context;
     private final Gather gather;
     private final Set<Flow> due = new LinkedHashSet<>();
@@ -17,7 +20,7 @@ final class Courier {
 
     Courier(NodeContext context) {
         this.context = context;
-        this.gather = new Gather(context.loop(), context::tickMicros, 2, this::flush);
+        this.gather = new Gather(context.loop(), context::tickMicros, LINGER_DIVISOR, this::flush);
         context.counters().add("delivered_changes_total", () -> deliveredChanges);
         context.counters().add("delivered_bytes_total", () -> deliveredBytes);
     }

@@ -46,7 +46,8 @@ public final class Settings {
     /** So that catching up leaves most of each core to live traffic. */
     private static final long HISTORY_BYTES_A_CORE = 20 << 20;
 
-    private static final int READERS_ON_ONE_CORE = 8;
+    /** A relay sends to its readers one after another, and a machine's network tends to grow with its cores. */
+    private static final int READERS_A_CORE = 8;
 
     private Settings() {}
 
@@ -97,7 +98,7 @@ public final class Settings {
                         Tuning.DEFAULT.pageBytes(),
                         file.get(RING).orElse(Tuning.DEFAULT.ringBytes()),
                         Math.min(Tuning.DEFAULT.historyBytesPerSecond(), HISTORY_BYTES_A_CORE * cores),
-                        cores == 1 ? READERS_ON_ONE_CORE : Tuning.DEFAULT.readersTogether(),
+                        Math.min(Tuning.DEFAULT.readersTogether(), READERS_A_CORE * cores),
                         Tuning.DEFAULT.headStartMicros(),
                         Tuning.DEFAULT.catalogBytesBeforePruning()));
     }
