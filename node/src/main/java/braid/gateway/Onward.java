@@ -9,6 +9,7 @@ import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;
 import braid.wire.Message;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -16,7 +17,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
-import org.agrona.collections.Int2IntHashMap;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /** Batches that wait to go on to their next stop, in one message for each node. */
@@ -29,9 +29,12 @@ final class Onward {
     private final Function<List<Batch>, Message> envelope;
     private final Consumer<Batch> stranded;
     private final Consumer<Ack> refusals;
-    // Both by the first shard of a span.
+
+    /** By the first shard of a span. */
     private final Int2ObjectHashMap<List<Batch>> waiting = new Int2ObjectHashMap<>();
-    private final Int2IntHashMap lastSentTo = new Int2IntHashMap(Leaders.UNKNOWN);
+
+    /** By node, the spans that went there. One that has turned to another node since may still have lost a batch. */
+    private final Int2ObjectHashMap<BitSet> sentTo = new Int2ObjectHashMap<>();
 
     /**
      * Makes a way on.
@@ -65,7 +68,7 @@ final class Onward {
         waiting.forEachInt((first, batches) -> {
             int node = nextStop.applyAsInt(first);
             if (node != Leaders.UNKNOWN) {
-                lastSentTo.put(first, node);
+                sentTo.computeIfAbsent(node, key -> new BitSet()).set(first);
             }
             byNode.computeIfAbsent(node, key -> new ArrayList<>()).addAll(batches);
         });
@@ -73,14 +76,12 @@ final class Onward {
         byNode.forEach(this::send);
     }
 
-    /** Returns the shards whose batches last went to a node, and forgets that they did. */
+    /** Returns the shards whose batches went to a node, and forgets that they did. */
     IntStream takeShardsSentTo(int node) {
-        int[] firsts = lastSentTo.keySet().stream()
-                .mapToInt(Integer::intValue)
-                .filter(first -> lastSentTo.get(first) == node)
-                .toArray();
-        IntStream.of(firsts).forEach(lastSentTo::remove);
-        return IntStream.of(firsts).flatMap(first -> IntStream.range(first, first + span));
+        BitSet firsts = sentTo.remove(node);
+        return firsts == null
+                ? IntStream.empty()
+                : firsts.stream().flatMap(first -> IntStream.range(first, first + span));
     }
 
     private void send(int node, List<Batch> batches) {
