@@ -19,12 +19,15 @@ import org.jspecify.annotations.Nullable;
 public abstract class Inlet {
     private static final long RETRY_MICROS = 10_000;
     private static final long GIVE_UP_MICROS = 300_000;
+    private static final long GREETING_MICROS = 300_000;
+    private static final long SECOND_LOOK_MICROS = 600_000;
 
     private final Inlets inlets;
     private final int shard;
     private final int window;
     private Loop.@Nullable Timer retry;
     private Loop.@Nullable Timer giveUp;
+    private Loop.@Nullable Timer detour;
     private @Nullable Link link;
     private int node = Leaders.UNKNOWN;
     private int id;
@@ -54,6 +57,10 @@ public abstract class Inlet {
 
     public final void open() {
         attach();
+        Link first = link;
+        if (first != null && first.remote() == null) {
+            detour = inlets.context.loop().schedule(GREETING_MICROS, () -> passOverIfSilent(first));
+        }
     }
 
     public final void close() {
@@ -61,6 +68,7 @@ public abstract class Inlet {
         detach();
         retry = cancel(retry);
         giveUp = cancel(giveUp);
+        detour = cancel(detour);
     }
 
     /** Asks to hear of all progress up to a stamp. */
@@ -112,6 +120,25 @@ public abstract class Inlet {
                             inlets.context.peers().isCutOff() ? 0 : GIVE_UP_MICROS,
                             () -> fail(new BraidException(ErrorCode.UNAVAILABLE, trouble)));
         }
+    }
+
+    /** A reader that flees a dead node must not sit out a second silence here. One that was only slow is gone back to. */
+    private void passOverIfSilent(Link first) {
+        if (link == first && first.remote() == null) {
+            moveOn();
+            detour = inlets.context.loop().schedule(SECOND_LOOK_MICROS, () -> {
+                if (link != null && link != first && first.isOpen() && first.remote() != null) {
+                    node = Leaders.UNKNOWN;
+                    moveOn();
+                }
+            });
+        }
+    }
+
+    private void moveOn() {
+        send(new Unsubscribe(id));
+        detach();
+        attach();
     }
 
     private void attach() {
