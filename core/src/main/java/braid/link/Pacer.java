@@ -44,6 +44,11 @@ public final class Pacer {
         }
     }
 
+    /** Returns whether a batch is about to go anyway. */
+    public boolean isPending() {
+        return pending;
+    }
+
     private void run() {
         pending = false;
         flushBeforeLast = lastFlush;

@@ -37,9 +37,6 @@ public final class Districts {
 
     private static final int DISTRICTS_IN_A_PROVINCE = 5;
     private static final int DISTRICTS_IN_A_REGION = 5 * DISTRICTS_IN_A_PROVINCE;
-    /** Up to this many districts, a writer's message to each costs less than more stops for every batch. */
-    private static final int MOST_WITHOUT_ENTRANCES = 2;
-
     private static final int BEAT_FAN_OUT = 4;
 
     private final NodeContext context;
@@ -94,12 +91,12 @@ public final class Districts {
         if (catalog.shards() == 0) {
             throw new BraidException(ErrorCode.UNAVAILABLE, "The cluster is still waiting for its nodes.", 200);
         }
-        int parts = hasEntrances() ? (count() - 1) / DISTRICTS_IN_A_REGION + 1 : count();
+        int parts = context.isLarge() ? (count() - 1) / DISTRICTS_IN_A_REGION + 1 : count();
         List<District> routes = new ArrayList<>();
         for (int part = 0; part < parts; part++) {
             int first = part * count() / parts;
             List<Integer> nodes =
-                    at(hasEntrances() ? Stop.ENTRANCE : Stop.GATEWAY, first, (part + 1) * count() / parts);
+                    at(context.isLarge() ? Stop.ENTRANCE : Stop.GATEWAY, first, (part + 1) * count() / parts);
             routes.add(new District(first * SHARDS, addresses(nodes)));
         }
         return new Routes(routes, context.tickMicros());
@@ -113,10 +110,6 @@ public final class Districts {
         return zoneOf(node).equals(zoneOf(other));
     }
 
-    boolean hasEntrances() {
-        return count() > MOST_WITHOUT_ENTRANCES;
-    }
-
     Roles rolesOf(int district) {
         return roles.computeIfAbsent(district, this::cast);
     }
@@ -127,7 +120,7 @@ public final class Districts {
                 IntStream.range(district * SHARDS, end)
                         .mapToObj(catalog::replicasOf)
                         .toList(),
-                hasEntrances());
+                context.isLarge());
     }
 
     private List<Integer> at(Stop stop, int fromDistrict, int toDistrict) {

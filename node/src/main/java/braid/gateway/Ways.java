@@ -38,7 +38,7 @@ final class Ways {
     /** Returns the stop that this node is for a shard, when it was sent to as this one. It does not pass to itself. */
     Stop stopFor(int shard, Stop sentTo) {
         if (sentTo == Stop.GATEWAY
-                || !districts.hasEntrances()
+                || !context.isLarge()
                 || shard < 0
                 || shard >= context.catalog().shards()) {
             return Stop.GATEWAY;

@@ -17,12 +17,20 @@ public record NodeContext(
         Leaders leaders,
         Beat beat,
         Counters counters) {
+    /** Up to this many shards, a writer's message to each district costs less than more stops for every batch. */
+    private static final int MOST_SHARDS_IF_SMALL = 192;
+
     public Loop loop() {
         return host.loop();
     }
 
     public int self() {
         return config.id();
+    }
+
+    /** Returns whether writes pass through entrances and junctions. */
+    public boolean isLarge() {
+        return catalog.shards() > MOST_SHARDS_IF_SMALL;
     }
 
     /** Returns how long busy senders batch. */

@@ -2,6 +2,7 @@ package braid.shard;
 
 import braid.link.Gather;
 import braid.link.Link;
+import braid.link.Pacer;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Stamps;
@@ -15,28 +16,45 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** What the leaders on one node share: the moment at which they propose, the stamp of that moment, and their answers. */
+/**
+ * What the leaders on one node share: the moment at which they propose, the stamp of that moment, and their answers.
+ *
+ * <p>In a small cluster that moment comes when all gateways have been heard. In a large one batches make three stops on
+ * the way, and straggle in all through a tick. Each proposal costs a sync and a round of pages, so there it comes once a
+ * tick, at the same point on every node.
+ */
 final class Leading {
+    /** Most of the last tick's batches have arrived by then, and clocks that differ a little still give one stamp. */
+    private static final int PROPOSES_AT_PERCENT = 10;
+
     private final NodeContext context;
     private final Gather gather;
+    private final Pacer timetable;
     private final Set<Proposer> due = new LinkedHashSet<>();
     private final Map<Link, List<Ack>> answers = new LinkedHashMap<>();
 
     Leading(NodeContext context) {
         this.context = context;
         this.gather = new Gather(context.loop(), context::tickMicros, 4, this::flush);
+        this.timetable = new Pacer(context.loop(), context.beat()::micros, this::flush);
     }
 
-    /** Flushes a proposer once the other gateways have been heard. */
+    /** Flushes a proposer along with what the other gateways bring. */
     void flushAfterGateways(Proposer proposer, Link gateway) {
         due.add(proposer);
-        gather.heard(gateway);
+        if (context.isLarge()) {
+            long tick = context.tickMicros();
+            timetable.setTick(tick, tick * PROPOSES_AT_PERCENT / 100);
+            timetable.request();
+        } else {
+            gather.heard(gateway);
+        }
     }
 
     /** Flushes a proposer with the batches now being gathered, or at once if there are none. */
     void flushSoon(Proposer proposer) {
         due.add(proposer);
-        if (!gather.isPending()) {
+        if (!gather.isPending() && !timetable.isPending()) {
             gather.flushSoon();
         }
     }
