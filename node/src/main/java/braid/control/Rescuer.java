@@ -17,6 +17,7 @@ import braid.link.LinkProtocol.Done;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Stamps;
+import braid.model.Words;
 import braid.peer.NodeContext;
 import braid.protocol.AdminProtocol.RecoverShard;
 import braid.protocol.AdminProtocol.Recovered;
@@ -105,7 +106,9 @@ final class Rescuer {
             Forced earlier = request.preview() ? null : recorded(request.ticket());
             if (earlier == null) {
                 throw new BraidException(
-                        ErrorCode.CONFLICT, "Shard " + shard + " has a majority, and needs no recovery.");
+                        ErrorCode.CONFLICT,
+                        "Nothing was changed: " + Words.shards(List.of(shard))
+                                + " has a majority, and needs no recovery.");
             }
             return completedFuture(describe(earlier));
         }
@@ -133,8 +136,8 @@ final class Rescuer {
         if (missing.isEmpty()) {
             throw new BraidException(
                     ErrorCode.CONFLICT,
-                    "Every replica of shard %d is up with its log, so it will elect a leader if they can reach each other."
-                            .formatted(shard));
+                    "Every replica of %s is up with its log, so it will elect a leader if they can reach each other."
+                            .formatted(Words.shards(List.of(shard))));
         }
         Map.Entry<Integer, ReplicaStatus> best = survivors.entrySet().stream()
                 .max(Map.Entry.comparingByValue(
