@@ -18,6 +18,7 @@ the current ones are in [docs/](../README.md#documentation). Options that were b
 | [journal](journal.md) | One journal for each node, in reused files |
 | [history-files](history-files.md) | What a checkpoint holds, and how history is copied and aged |
 | [catalog](catalog.md) | Spreading the catalog, and the acts that an old copy must not decide |
+| [old-layouts](old-layouts.md) | Dropping old layouts without reading a cursor under the wrong one |
 | [client](client.md) | How the client rides through faults |
 | [groups](groups.md) | One register for a group, and which reports release a hand-off |
 | [overload](overload.md) | Coming back after many readers fall behind together |

@@ -20,6 +20,30 @@ older one with no log and no snapshot case. The price is about 20 bytes for each
 In the simulation a new table cost the leader's node 42, 44 and 42 messages at 48, 250 and 1,000 nodes, and reached every
 node in 0.7, 1.1 and 1.4 ms. Forming is not flat: that node handled 929, 3,119 and 11,229 messages, once.
 
+## Slow first packets
+
+On some networks the first packets to a new peer take seconds, and a link is given up after 0.9 s. Three things made a node talk to
+new peers, or the founders to everyone. Each column is one run of [the probe](../experiments/catalog-scale/README.md) at 912 nodes,
+with first packets 1.5 s late.
+
+| Simulated | At first | With surveys on the tree, and a foreseen tree | And joins in turns |
+| --- | --- | --- | --- |
+| New pairs of machines until the cluster has formed | 11,987 | 5,695 | 5,611 |
+| Polls at the founders while nodes start | 11,222 | 107,424 | 5,633 |
+| Formed after the last start | 9.6 s | 10.5 s | 10.4 s |
+| Nodes that a status finds up, of 912 | 14 | 912 | 912 |
+| The same without a zone, of 608 | 187 | 510 | 510 |
+| Surveys at the founders for 100 statuses at once | 2,400 | 26 | 26 |
+
+- A survey split its nodes into eight runs, and asked eight more for each that failed. So its asker came to dial every node. It now
+  follows the tree, whose paths are in use. The price is more silences in a row: without a zone, a status of 48 nodes takes 2.4 s
+  where it took 0.9, since a founder's children tend to share its zone.
+- The tree ranked the nodes that had joined, so each join gave many a new parent. A forming cluster now uses the tree that it will have.
+- We expected that to spare the founders, and it multiplied their polls by ten: a node whose parents have not joined falls back on
+  them, and is told of every join. Joins are now admitted in turns, a millisecond apart for each node.
+
+Forming also needed one survey in which every shard had a leader. It now adds up what several have seen.
+
 ## Whether a shard has had a leader
 
 The first plan was a flag for each shard, set when its leader reports. That leaves a moment in which a shard has

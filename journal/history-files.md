@@ -39,6 +39,18 @@ file gets the receiver's time, or one slow clock would become two votes. With th
 The size limit takes from the largest shard, not the oldest file, for the same reason: "oldest" across shards needs a
 clock.
 
+## A head start for `earliest`
+
+A cluster at its retention trims some shard every few seconds. So a new group, a late worker or a slow first poll that started at
+`earliest` was soon told that its cursor had expired.
+
+| Option | Why it lost or won |
+| --- | --- |
+| Move an expired reader on to the new start | It would skip changes in silence. |
+| Keep history for as long as a reader needs it | One stopped reader would fill the disks. |
+| Only the leader's promise of five seconds, [as for Kafka](kafka-offsets.md#through-a-trim) | Too short for a group whose workers start one by one. |
+| **That promise, and a grace** | `earliest` passes over files that are past retention, and they stay a hundredth longer: 14 minutes by default, for 1% more disk. |
+
 ## A full disk deletes before the checkpoint
 
 Trimmed files normally go once a checkpoint records the trim. That checkpoint waits for a seal, and on a full disk the

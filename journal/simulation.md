@@ -26,6 +26,8 @@ real node and client code runs in a simulated world, one seed a run. [Testing](.
 | 3 of 600 runs | A trim between two counts failed a rebalance with `CURSOR_EXPIRED`. | It counts again. |
 | The silent-node scenario | A node that could not hear reported that all the others were down, and suggested a forced recovery. | Status says whose view it is. |
 | 1 of 50,000 runs | A node that had missed a resize told a reader, for good, that the new stream did not exist. | The client has that confirmed against the present catalog. |
+| 3 of 25 seeds of the silent-node scenario | A node that had gone deaf kept pinging, so a relay's subscription to it was lost for 20 s. The scenario's one seed missed that until another change shifted its dice. | A node stops pinging one that it no longer hears, and the link closes within 6 s. |
+| The probe of a zone cut | A gateway that had already turned to a shard's new leader did not ask for what it had sent to the old one. Writers waited 3 s. | It remembers every node that a shard's batches went to. |
 
 Only the third lost a change for a reader, and no random run has lost, repeated or reordered one. The replication fuzzer's finds are in
 [the replication layer](replication-layer.md).
