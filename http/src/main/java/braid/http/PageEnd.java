@@ -4,14 +4,18 @@ import braid.host.Loop;
 import braid.model.Stamps;
 
 /**
- * Decides when a page that has changes, and room for more, is sent: once it is complete through the time of its request,
- * or no more is coming. If it ended sooner, a reader could fall behind however fast it asked.
+ * Decides when a page that has changes, and room for more, is sent: once it has all that could be read at the time of its
+ * request. If it ended sooner, a reader could fall behind however fast it asked. If it ended later, it would hold back
+ * changes that are late already.
  *
  * <p>These times only choose where one page ends and the next begins.
  */
 final class PageEnd {
     /** Changes younger than this may still be on their way. The page does not wait for them. */
-    private static final long ON_THE_WAY_MICROS = 50_000;
+    private static final long ON_THE_WAY_MILLIS = 50;
+
+    /** Up to this age, changes that come no faster than they are written are taken to be the newest that there are. */
+    private static final long SLOW_WAY_MILLIS = 1_000;
 
     private static final long PAUSE_MICROS = 25_000;
 
@@ -20,26 +24,36 @@ final class PageEnd {
 
     private final Loop loop;
     private final Runnable send;
-    private final long wantedStamp;
+    private final long askedAtMillis;
     private Loop.Timer timer = () -> {};
+    private long leastLagMillis = Long.MAX_VALUE;
     private long deadline = Long.MAX_VALUE;
 
     PageEnd(Loop loop, Runnable send) {
         this.loop = loop;
         this.send = send;
-        this.wantedStamp = Stamps.ofMillis((loop.wallMicros() - ON_THE_WAY_MICROS) / 1000);
+        this.askedAtMillis = loop.wallMicros() / 1000;
     }
 
     /** Hears of each batch, from the first that has a change. */
     void onBatch(long completeStamp) {
-        long now = loop.nowMicros();
-        deadline = Math.min(deadline, now + HOLD_MICROS);
-        long delay = completeStamp >= wantedStamp ? 0 : Math.min(PAUSE_MICROS, deadline - now);
-        timer.cancel();
-        timer = loop.schedule(Math.max(0, delay), send);
+        long completeMillis = Stamps.toMillis(completeStamp);
+        long lagMillis = loop.wallMicros() / 1000 - completeMillis;
+        deadline = Math.min(deadline, loop.nowMicros() + HOLD_MICROS);
+        if (completeMillis >= askedAtMillis - ON_THE_WAY_MILLIS) {
+            sendAfter(0);
+        } else if (lagMillis < leastLagMillis || lagMillis > SLOW_WAY_MILLIS) {
+            sendAfter(Math.min(PAUSE_MICROS, deadline - loop.nowMicros()));
+        }
+        leastLagMillis = Math.min(leastLagMillis, lagMillis);
     }
 
     void cancel() {
         timer.cancel();
+    }
+
+    private void sendAfter(long micros) {
+        timer.cancel();
+        timer = loop.schedule(Math.max(0, micros), send);
     }
 }

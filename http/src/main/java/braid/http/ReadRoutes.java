@@ -5,6 +5,7 @@ import static io.netty.handler.codec.http.HttpMethod.POST;
 import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 
 import braid.client.Groups;
+import braid.client.ReadOptions;
 import braid.client.Reader;
 import braid.client.Start;
 import braid.json.GroupView;
@@ -44,7 +45,7 @@ final class ReadRoutes {
         }
         Start start = Starts.parse(query.from());
         Readout readout = new Readout(site, exchange, query);
-        readout.when(exchange.client().openReader(query.readOptions(start)), reader -> readout.start(reader, null));
+        readout.when(exchange.client().openReader(options(query, start)), reader -> readout.start(reader, null));
     }
 
     /** Never starts before the checkpoint: a stream that took partitions from this one may have gone on from there. */
@@ -66,11 +67,17 @@ final class ReadRoutes {
                     Cursor checkpoint = checkpoints.get(stream);
                     Cursor start = given.filter(cursor -> !isBehind(cursor, checkpoint))
                             .orElse(checkpoint);
-                    return exchange.client().openReader(query.readOptions(Start.after(start)));
+                    return exchange.client().openReader(options(query, Start.after(start)));
                 });
         Readout.Gate gate = handOff ->
                 groups.checkpoints(group, query.feed(), null).thenApply(checkpoints -> late(handOff, checkpoints));
         readout.when(opened, reader -> readout.start(reader, gate));
+    }
+
+    /** A page is too short to be worth finding a relay and dialling it, so it is read through this node. */
+    private ReadOptions options(Query query, Start start) {
+        ReadOptions options = query.readOptions(start);
+        return query.format() == Query.Format.PAGE ? options.via(site.context.nodeAddress()) : options;
     }
 
     /** A cursor of something else is not behind, so that the reader gets it and refuses it. */

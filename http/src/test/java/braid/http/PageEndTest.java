@@ -34,6 +34,15 @@ final class PageEndTest {
     }
 
     @Test
+    void changesThatAreSlowOnTheirWayAreNotHeldForLaterOnes() {
+        batchAfter(5, 700);
+        batchAfter(1, 500);
+        batchAfter(20, 500);
+
+        assertThat(isSentAfter(6)).isTrue();
+    }
+
+    @Test
     void anOldChangeWithNothingAfterItWaitsOnlyAMoment() {
         batchAfter(5, 60_000);
 
