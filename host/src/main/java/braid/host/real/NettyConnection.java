@@ -17,6 +17,8 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.unix.FileDescriptor;
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Consumer;
@@ -24,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One TCP connection. Frames gather in direct buffers, which go to the socket together at the end of the turn. */
+/** One TCP connection. At the end of a turn its messages are copied into the thread's buffer, and written together. */
 @SuppressWarnings("FutureReturnValueIgnored") // Whatever fails here ends in a closed channel, which is heard of.
 final class NettyConnection implements Connection {
     static final int HIGH_WATER_BYTES = 1 << 20;
@@ -34,6 +36,7 @@ final class NettyConnection implements Connection {
     private static final Logger LOG = LoggerFactory.getLogger(NettyConnection.class);
     private static final int LOW_WATER_BYTES = HIGH_WATER_BYTES / 2;
     private static final int CHUNK_BYTES = 32 << 10;
+    private static final int MOST_UNWEIGHED = 4;
     private static final long LINGER_MICROS = 2_000_000;
 
     private enum State {
@@ -45,24 +48,30 @@ final class NettyConnection implements Connection {
 
     private final NettyLoop loop;
     private final Frames.Encoder encoder;
+    private final LentBuffer buffer;
     private final Frames.Decoder decoder = new Frames.Decoder();
     private final Consumer<NettyConnection> flushLater;
     private final Deque<ByteBuf> chunks = new ArrayDeque<>();
     private final Deque<Envelope> uncopied = new ArrayDeque<>();
     private @Nullable SocketChannel channel;
+    private @Nullable FileDescriptor bare;
     private @Nullable Listener listener;
     private State state = State.OPEN;
     private long backlogBytes;
     private int uncopiedBytes;
+    /** How many of the uncopied messages have not said how large they are. */
+    private int unweighed;
+
     private long bytesRead;
     private boolean blocked;
     private boolean deaf;
     private boolean flushWanted;
     private int writesOpen;
 
-    NettyConnection(NettyLoop loop, Frames.Encoder encoder, Consumer<NettyConnection> flushLater) {
+    NettyConnection(NettyLoop loop, Frames.Encoder encoder, LentBuffer buffer, Consumer<NettyConnection> flushLater) {
         this.loop = loop;
         this.encoder = encoder;
+        this.buffer = buffer;
         this.flushLater = flushLater;
         queue(Frames.PREAMBLE);
         requestFlush();
@@ -84,6 +93,7 @@ final class NettyConnection implements Connection {
         if (Doorstep.hasTls(socket)) {
             decoder.setLimit(Doorstep.FRAME_BYTES);
         }
+        bare = Sockets.bare(socket);
         socket.pipeline().addLast(new Events());
         return true;
     }
@@ -100,7 +110,7 @@ final class NettyConnection implements Connection {
         int shared = envelope.message().sharedBytes();
         uncopied.add(envelope);
         uncopiedBytes += shared;
-        if (shared == 0) {
+        if (shared == 0 && ++unweighed > MOST_UNWEIGHED) {
             copyMessages();
         }
         blocked |= backlogBytes + uncopiedBytes > HIGH_WATER_BYTES;
@@ -109,6 +119,9 @@ final class NettyConnection implements Connection {
 
     @Override
     public boolean isWritable() {
+        if (unweighed > 0) {
+            copyMessages();
+        }
         return !blocked;
     }
 
@@ -141,24 +154,21 @@ final class NettyConnection implements Connection {
 
     void flush() {
         flushWanted = false;
-        copyMessages();
         SocketChannel socket = channel;
-        // While the socket is full, frames stay here, so that many small ones do not each hold a chunk.
         if (socket == null || !socket.isActive() || writesOpen > 0) {
+            copyMessages(); // While the socket is full, frames stay here, so that small ones share a chunk.
             return;
         }
-        for (ByteBuf chunk = chunks.poll(); chunk != null; chunk = chunks.poll()) {
-            int bytes = chunk.readableBytes();
-            writesOpen++;
-            socket.write(chunk).addListener(write -> {
-                if (write.isSuccess()) {
-                    onWritten(bytes);
-                } else {
-                    abort(write.cause());
-                }
-            });
+        if (chunks.isEmpty() && !uncopied.isEmpty()) {
+            chunks.add(buffer.borrow());
         }
-        socket.flush();
+        copyMessages();
+        if (bare != null && chunks.size() == 1 && chunks.element().hasMemoryAddress()) {
+            writeDirectly(bare, chunks.element());
+        }
+        if (!chunks.isEmpty()) {
+            writeThroughPipeline(socket);
+        }
     }
 
     void abortUnless(ChannelFuture step) {
@@ -196,6 +206,37 @@ final class NettyConnection implements Connection {
         abort(message.replaceFirst("^\\w+\\(\\.\\.\\) failed[^:]*: ", "").replaceFirst(": \\S*/\\S+$", ""));
     }
 
+    /** Writes what the socket takes at once. With cold caches, Netty's way there costs a third as much as the call. */
+    private void writeDirectly(FileDescriptor socket, ByteBuf chunk) {
+        try {
+            int bytes = socket.writeAddress(chunk.memoryAddress(), chunk.readerIndex(), chunk.writerIndex());
+            if (!chunk.skipBytes(bytes).isReadable()) {
+                chunks.remove().release();
+            }
+            onWritten(bytes);
+        } catch (IOException broken) {
+            abort(broken);
+        }
+    }
+
+    private void writeThroughPipeline(SocketChannel socket) {
+        for (ByteBuf chunk = chunks.poll(); chunk != null; chunk = chunks.poll()) {
+            int bytes = chunk.readableBytes();
+            writesOpen++;
+            socket.write(chunk).addListener(write -> {
+                if (!write.isSuccess()) {
+                    abort(write.cause());
+                    return;
+                }
+                if (--writesOpen == 0 && !chunks.isEmpty()) {
+                    requestFlush();
+                }
+                onWritten(bytes);
+            });
+        }
+        socket.flush();
+    }
+
     private void copyMessages() {
         for (Envelope next = uncopied.poll(); next != null; next = uncopied.poll()) {
             uncopiedBytes -= next.message().sharedBytes();
@@ -206,6 +247,8 @@ final class NettyConnection implements Connection {
                 abort(String.valueOf(tooLong.getMessage()));
             }
         }
+        unweighed = 0;
+        blocked |= backlogBytes > HIGH_WATER_BYTES;
     }
 
     private void queue(Bytes frame) {
@@ -227,9 +270,6 @@ final class NettyConnection implements Connection {
 
     private void onWritten(int bytes) {
         backlogBytes -= bytes;
-        if (--writesOpen == 0 && !chunks.isEmpty()) {
-            requestFlush();
-        }
         if (blocked && backlogBytes + uncopiedBytes <= LOW_WATER_BYTES) {
             blocked = false;
             tellLater(Listener::onWritable);

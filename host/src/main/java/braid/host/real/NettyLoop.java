@@ -91,8 +91,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
     @Override
     public Timer schedule(long delayMicros, Runnable task) {
-        Future<?> scheduled = thread.schedule(new Guarded(task), delayMicros, MICROSECONDS);
-        return () -> scheduled.cancel(false);
+        return new Scheduled(thread.schedule(new Guarded(task), delayMicros, MICROSECONDS));
     }
 
     @Override
@@ -136,6 +135,13 @@ public final class NettyLoop implements Loop, AutoCloseable {
         return first;
     }
 
+    private record Scheduled(Future<?> future) implements Timer {
+        @Override
+        public void cancel() {
+            future.cancel(false);
+        }
+    }
+
     /** No lambda, since without the optimising compiler making one is a call into the JVM. */
     private final class Guarded implements Runnable {
         private final Runnable task;
@@ -172,7 +178,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
         @Override
         protected void run() {
             super.run();
-            network.readBuffer.release();
+            network.buffer.free();
         }
     }
 }

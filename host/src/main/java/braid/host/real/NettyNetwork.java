@@ -32,7 +32,8 @@ final class NettyNetwork implements Network {
     private static final long ACCEPT_PAUSE_MICROS = 1_000_000;
     private static final Executor LOOK_UPS = Executors.newCachedThreadPool(new DefaultThreadFactory("look-up", true));
 
-    final ReadBuffer readBuffer = new ReadBuffer();
+    final LentBuffer buffer = new LentBuffer();
+    private final Reads reads = new Reads(buffer);
     private final NettyLoop loop;
     private final NetworkOptions options;
     private final Frames.Encoder encoder = new Frames.Encoder();
@@ -102,7 +103,7 @@ final class NettyNetwork implements Network {
     }
 
     private NettyConnection newConnection() {
-        return new NettyConnection(loop, encoder, unflushed::add);
+        return new NettyConnection(loop, encoder, buffer, unflushed::add);
     }
 
     private void lookUpAndDial(NettyConnection connection, Address target) {
@@ -170,6 +171,6 @@ final class NettyNetwork implements Network {
         channel.config()
                 .setTcpNoDelay(true)
                 .setAllocator(PooledByteBufAllocator.DEFAULT)
-                .setRecvByteBufAllocator(readBuffer);
+                .setRecvByteBufAllocator(reads);
     }
 }

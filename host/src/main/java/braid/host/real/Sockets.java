@@ -12,6 +12,8 @@ import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.unix.FileDescriptor;
+import org.jspecify.annotations.Nullable;
 
 /** Netty's best transport on this machine: epoll where its library loads, and NIO elsewhere. */
 public final class Sockets {
@@ -29,6 +31,11 @@ public final class Sockets {
 
     public static ServerSocketChannel newServerChannel() {
         return EPOLL ? new EpollServerSocketChannel() : new NioServerSocketChannel();
+    }
+
+    /** Returns a channel's socket if bytes may go straight to it, as they may while it has no handler such as TLS. */
+    static @Nullable FileDescriptor bare(SocketChannel channel) {
+        return channel instanceof EpollSocketChannel epoll && channel.pipeline().first() == null ? epoll.fd() : null;
     }
 
     /** Explains why a port could not be opened. */

@@ -10,13 +10,17 @@ import braid.link.LinkProtocol.Ping;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Limits;
+import braid.wire.ByteWriter;
 import braid.wire.Envelope;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.socket.SocketChannel;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -39,13 +43,11 @@ final class NettyNetworkTest {
     private final List<Throwable> failures = new CopyOnWriteArrayList<>();
     private final AtomicInteger writes = new AtomicInteger();
     private final NettyLoop loop = new NettyLoop(
-            "test",
-            new NetworkOptions(
-                    2, 0, channel -> {}, (channel, to) -> channel.pipeline().addLast(new WriteCounter())),
-            failures::add);
+            "test", new NetworkOptions(2, 0, channel -> {}, (channel, to) -> onDial(channel)), failures::add);
     private final Events server = new Events();
     private final Events client = new Events();
     private int port;
+    private volatile boolean withHandler;
 
     @BeforeEach
     void listen() throws IOException {
@@ -61,8 +63,10 @@ final class NettyNetworkTest {
         assertThat(failures).isEmpty();
     }
 
-    @Test
-    void messagesOfEverySizeArriveInOrderAndBeforeTheClose() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void messagesOfEverySizeArriveInOrderAndBeforeTheClose(boolean handler) throws Exception {
+        withHandler = handler;
         List<Envelope> sent =
                 List.of(PING, text(1), text(40_000), text(5_000_000), PING, text(Limits.FRAME_BYTES - 99));
         onLoop(() -> {
@@ -80,6 +84,7 @@ final class NettyNetworkTest {
 
     @Test
     void aTurnAndTheTasksItQueuesLeaveInOneWrite() throws Exception {
+        withHandler = true;
         Connection connection = connect(port);
         loop.execute(() -> connection.send(PING));
         server.next();
@@ -114,7 +119,33 @@ final class NettyNetworkTest {
     }
 
     @Test
-    void aSlowReaderPushesBackUntilItReads() throws Exception {
+    void whatAFullSocketLeavesIsSentLaterWhileOthersUseTheBuffer() throws Exception {
+        try (ServerSocket slow = loopbackServer()) {
+            Connection stalled = connect(slow.getLocalPort());
+            Connection healthy = connect(port);
+            ByteWriter expected = new ByteWriter();
+            expected.writeRaw(Frames.PREAMBLE);
+            for (int i = 0; i < 100; i++) {
+                Envelope envelope = text(200_000 + i);
+                expected.writeRaw(new Frames.Encoder().encode(envelope));
+                loop.execute(() -> {
+                    stalled.send(envelope);
+                    healthy.send(PING);
+                });
+                assertThat(server.next()).isEqualTo(PING);
+            }
+            assertThat(onLoop(stalled::isWritable)).isFalse();
+            try (Socket socket = slow.accept()) {
+                assertThat(Arrays.mismatch(socket.getInputStream().readNBytes(expected.size()), expected.toArray()))
+                        .isEqualTo(-1);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSlowReaderPushesBackUntilItReads(boolean handler) throws Exception {
+        withHandler = handler;
         try (ServerSocket slow = loopbackServer()) {
             Connection connection = connect(slow.getLocalPort());
             boolean writable = onLoop(() -> {
@@ -144,6 +175,15 @@ final class NettyNetworkTest {
             } while (event.equals("writable"));
             assertThat(event).asString().contains("64 MiB unread");
         }
+    }
+
+    @Test
+    void soDoesASenderThatNeverAsksWithinOneTurn() throws Exception {
+        Connection connection = connect(port);
+        Envelope megabyte = text(1 << 20);
+        loop.execute(() -> Collections.nCopies(2 * (NettyConnection.MAX_BACKLOG_BYTES >> 20), megabyte)
+                .forEach(connection::send));
+        assertThat(client.next()).asString().contains("64 MiB unread");
     }
 
     @Test
@@ -183,6 +223,12 @@ final class NettyNetworkTest {
     private boolean listenOnPort() {
         ((NettyNetwork) loop.network()).listen("127.0.0.1:" + port, connection -> server);
         return true;
+    }
+
+    private void onDial(SocketChannel channel) {
+        if (withHandler) {
+            channel.pipeline().addLast(new WriteCounter());
+        }
     }
 
     private Connection connect(int to) {
