@@ -67,8 +67,10 @@ public final class Dispatcher {
         greetingChecks.forEach(check -> check.accept(hello));
     }
 
-    void deliver(Link link, Message message) {
-        guard.deliver(link, message, passed -> handlerOf(passed, listeners).accept(link, passed));
+    /** Returns what takes a link's messages. */
+    Consumer<Message> receiverFor(Link link) {
+        Consumer<Message> handler = passed -> handlerOf(passed, listeners).accept(link, passed);
+        return message -> guard.deliver(link, message, handler);
     }
 
     CompletableFuture<? extends Message> answer(Link link, Message request) {

@@ -43,6 +43,7 @@ public final class Link {
     private final Links links;
     private final String name;
     private final Patience patience;
+    private final Consumer<Message> receiver;
     private final Map<Long, Call> calls = new LinkedHashMap<>();
     private final List<Consumer<BraidException>> closeListeners = new ArrayList<>();
     private final List<Runnable> writableListeners = new ArrayList<>();
@@ -59,6 +60,7 @@ public final class Link {
         this.links = links;
         this.name = name;
         this.patience = dialled ? DIALLER : ACCEPTOR;
+        this.receiver = links.dispatcher.receiverFor(this);
     }
 
     void start(Connection started) {
@@ -207,7 +209,7 @@ public final class Link {
         } else if (call > 0) {
             onRequest(call, message);
         } else if (!(message instanceof Ping)) {
-            links.dispatcher.deliver(this, message);
+            receiver.accept(message);
         }
     }
 

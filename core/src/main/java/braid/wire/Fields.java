@@ -1,7 +1,7 @@
 package braid.wire;
 
 /**
- * Writes and reads a record's fields by hand. A record that is encoded for nearly every change declares one as a static
+ * Writes and reads a record's fields by hand. A record that is encoded for nearly every change, or in every tick, declares one as a static
  * field named {@code FIELDS}, and {@link Records} then spares it the reflection.
  *
  * <p>Unlike {@link Records}, these fill in nothing: read a field that is added later only if bytes remain. List each

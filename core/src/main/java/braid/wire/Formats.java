@@ -3,7 +3,6 @@ package braid.wire;
 import java.lang.reflect.Field;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -24,7 +23,7 @@ final class Formats {
 
     static Format of(Type type) {
         if (type instanceof ParameterizedType list && list.getRawType() == List.class) {
-            return listOf(of(list.getActualTypeArguments()[0]));
+            return new ListFormat(of(list.getActualTypeArguments()[0]));
         }
         return BY_CLASS.get((Class<?>) type);
     }
@@ -70,26 +69,6 @@ final class Formats {
         } catch (IllegalAccessException e) {
             throw new IllegalStateException(e);
         }
-    }
-
-    private static Format listOf(Format element) {
-        return new Plain(
-                List.of(),
-                (out, value) -> {
-                    List<?> list = (List<?>) value;
-                    out.writeVarint(list.size());
-                    for (Object each : list) {
-                        element.write(out, each);
-                    }
-                },
-                in -> {
-                    int count = in.readLength();
-                    List<Object> list = new ArrayList<>(Math.min(count, 1024));
-                    for (int i = 0; i < count; i++) {
-                        list.add(element.read(in));
-                    }
-                    return list;
-                });
     }
 
     /** Constants go by name, so that their order is free to change. */

@@ -3,8 +3,8 @@ package braid.wire;
 /** A record with a {@link Tag} that can be sent on a connection. It is not changed once sent. */
 public interface Message {
     /**
-     * Returns about how large the message is, if the same bytes go to many; otherwise 0. Such a message is not copied
-     * until its connection writes, so that one warm buffer serves all of them in turn.
+     * Returns about how large the message is, if the same bytes go to many; otherwise 0. A connection can then count it
+     * without copying it, and one warm buffer serves all of them in turn.
      */
     default int sharedBytes() {
         return 0;

@@ -1,5 +1,6 @@
 package braid.wire;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,15 @@ public final class Records {
 
     public static <T> T read(ByteReader in, Class<T> type) {
         return type.cast(Formats.of(type).read(in));
+    }
+
+    public static <T> void writeList(ByteWriter out, Class<T> type, List<T> list) {
+        new ListFormat(Formats.of(type)).write(out, list);
+    }
+
+    @SuppressWarnings("unchecked") // A type's format reads only that type.
+    public static <T> List<T> readList(ByteReader in, Class<T> type) {
+        return (List<T>) new ListFormat(Formats.of(type)).read(in);
     }
 
     public static <T> void writeNullable(ByteWriter out, Class<T> type, @Nullable T value) {

@@ -1,6 +1,7 @@
 package braid.raft;
 
 import braid.wire.Bytes;
+import braid.wire.Fields;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,4 +17,6 @@ public record Entry(
         long term,
         long stamp,
         Bytes payload,
-        @Nullable Members members) {}
+        @Nullable Members members) {
+    static final Fields<Entry> FIELDS = RaftFields.ENTRY;
+}

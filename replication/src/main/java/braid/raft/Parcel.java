@@ -1,5 +1,6 @@
 package braid.raft;
 
+import braid.wire.Fields;
 import braid.wire.Tag;
 import java.util.List;
 
@@ -11,6 +12,8 @@ import java.util.List;
  * @param to the incarnation that it is meant for, or {@link #ANYONE}
  */
 public record Parcel(int shard, long term, long from, long to, Body body) {
+    static final Fields<Parcel> FIELDS = RaftFields.PARCEL;
+
     public static final long ANYONE = 0;
 
     /** The content of a parcel. */
@@ -50,7 +53,9 @@ public record Parcel(int shard, long term, long from, long to, Body body) {
     @Tag(5)
     public record Append(
             LogPosition previous, List<Entry> entries, long commit, long trustIndex, boolean inTouch, boolean wantsAck)
-            implements Body {}
+            implements Body {
+        static final Fields<Append> FIELDS = RaftFields.APPEND;
+    }
 
     /** Stands in for entries that the leader no longer has. */
     @Tag(6)
@@ -65,7 +70,9 @@ public record Parcel(int shard, long term, long from, long to, Body body) {
      */
     @Tag(7)
     public record Ack(long matched, long saved, boolean trusted, boolean wantsCommits, boolean wantsAppend)
-            implements Body {}
+            implements Body {
+        static final Fields<Ack> FIELDS = RaftFields.ACK;
+    }
 
     /** The follower lacks the entry before an {@link Append}; the logs cannot agree beyond {@code hint}. */
     @Tag(8)

@@ -21,6 +21,7 @@ public final class RaftLog {
     private final List<Slot> slots = new ArrayList<>();
     private final TreeMap<Long, Members> membersFrom = new TreeMap<>();
     private Slot base = new Slot(new Entry(0, 0, 0, Bytes.EMPTY, null), 0);
+    private long baseIndex;
     private Members members;
     private @Nullable Checkpoint checkpoint;
     private long savedIndex;
@@ -38,7 +39,7 @@ public final class RaftLog {
     }
 
     long baseIndex() {
-        return base.entry.index();
+        return baseIndex;
     }
 
     public long lastIndex() {
@@ -147,7 +148,7 @@ public final class RaftLog {
     /** Drops every entry. Until the next sync, the disk holds only what it did, of which the committed part is valid. */
     void replaceBy(Checkpoint installed, long commit) {
         slots.clear();
-        base = new Slot(new Entry(installed.index(), installed.term(), installed.stamp(), Bytes.EMPTY, null), 0);
+        rebase(installed.index(), installed.term(), installed.stamp(), 0);
         checkpoint = installed;
         members = installed.members();
         membersFrom.clear();
@@ -164,8 +165,7 @@ public final class RaftLog {
         if (index > baseIndex()) {
             Slot last = slot(index);
             slots.subList(0, (int) (index - baseIndex())).clear();
-            base = new Slot(
-                    new Entry(index, last.entry.term(), last.entry.stamp(), Bytes.EMPTY, null), last.payloadEnd);
+            rebase(index, last.entry.term(), last.entry.stamp(), last.payloadEnd);
             membersFrom.headMap(requireNonNull(membersFrom.floorKey(index))).clear();
         }
     }
@@ -180,6 +180,11 @@ public final class RaftLog {
 
     void onSynced() {
         savedIndex = savingIndex;
+    }
+
+    private void rebase(long index, long term, long stamp, long payloadEnd) {
+        baseIndex = index;
+        base = new Slot(new Entry(index, term, stamp, Bytes.EMPTY, null), payloadEnd);
     }
 
     private void truncateAfter(long index) {

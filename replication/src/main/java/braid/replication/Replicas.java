@@ -43,6 +43,7 @@ public final class Replicas {
     private final GroupCommit commits;
     private final Surroundings surroundings;
     private final Absences absences;
+    private final Runnable flush = this::flush;
     private final Map<Integer, HostedReplica> byShard = new TreeMap<>();
     /** A copy to go through, since a state machine may add or remove replicas. */
     private List<HostedReplica> all = List.of();
@@ -237,7 +238,7 @@ public final class Replicas {
     private void wake() {
         if (!flushDue) {
             flushDue = true;
-            loop.execute(this::flush);
+            loop.execute(flush);
         }
     }
 

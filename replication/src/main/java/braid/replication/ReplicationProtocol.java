@@ -1,7 +1,11 @@
 package braid.replication;
 
 import braid.raft.Parcel;
+import braid.wire.ByteReader;
+import braid.wire.ByteWriter;
+import braid.wire.Fields;
 import braid.wire.Message;
+import braid.wire.Records;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;
 import java.util.List;
@@ -20,5 +24,28 @@ public final class ReplicationProtocol implements Vocabulary.Protocol {
     @Tag(80)
     public record PeerMessage(
             long incarnation, long sequence, long token, long echo, boolean wanted, List<Parcel> parcels)
-            implements Message {}
+            implements Message {
+        static final Fields<PeerMessage> FIELDS = new Fields<>() {
+            @Override
+            public void write(ByteWriter out, PeerMessage message) {
+                out.writeSigned(message.incarnation());
+                out.writeSigned(message.sequence());
+                out.writeSigned(message.token());
+                out.writeSigned(message.echo());
+                out.writeByte(message.wanted() ? 1 : 0);
+                Records.writeList(out, Parcel.class, message.parcels());
+            }
+
+            @Override
+            public PeerMessage read(ByteReader in) {
+                return new PeerMessage(
+                        in.readSigned(),
+                        in.readSigned(),
+                        in.readSigned(),
+                        in.readSigned(),
+                        in.readByte() != 0,
+                        Records.readList(in, Parcel.class));
+            }
+        };
+    }
 }

@@ -4,6 +4,10 @@ import braid.raft.Checkpoint;
 import braid.raft.Entry;
 import braid.raft.HardState;
 import braid.raft.Tombstone;
+import braid.wire.ByteReader;
+import braid.wire.ByteWriter;
+import braid.wire.Fields;
+import braid.wire.Records;
 import braid.wire.Tag;
 import java.util.List;
 
@@ -16,7 +20,21 @@ sealed interface Stored {
 
     /** Entries that replace all from the index of the first, or, if they are copies, replace nothing. */
     @Tag(2)
-    record Entries(int shard, List<Entry> entries, boolean copies) implements Stored {}
+    record Entries(int shard, List<Entry> entries, boolean copies) implements Stored {
+        static final Fields<Entries> FIELDS = new Fields<>() {
+            @Override
+            public void write(ByteWriter out, Entries more) {
+                out.writeSigned(more.shard());
+                Records.writeList(out, Entry.class, more.entries());
+                out.writeByte(more.copies() ? 1 : 0);
+            }
+
+            @Override
+            public Entries read(ByteReader in) {
+                return new Entries((int) in.readSigned(), Records.readList(in, Entry.class), in.readByte() != 0);
+            }
+        };
+    }
 
     /** A checkpoint that replaces the entries up to its index, or all of them. */
     @Tag(3)

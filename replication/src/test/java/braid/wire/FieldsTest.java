@@ -7,6 +7,10 @@ import braid.model.Run;
 import braid.protocol.ReadProtocol.Deliver;
 import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;
+import braid.raft.Entry;
+import braid.raft.LogPosition;
+import braid.raft.Parcel;
+import braid.replication.ReplicationProtocol.PeerMessage;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
@@ -17,6 +21,7 @@ import java.util.Random;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Samples are made from each record's declaration, so a component that its {@link Fields} forget fails here. */
@@ -40,7 +45,8 @@ class FieldsTest {
     private final Random random = new Random(1);
 
     @ParameterizedTest
-    @ValueSource(classes = {Batch.class, Ack.class, Run.class, Deliver.class})
+    @MethodSource("writtenAsDeclared")
+    @ValueSource(classes = Deliver.class)
     <T> void everyComponentComesBack(Class<T> type) throws ReflectiveOperationException {
         assertThat(Formats.of(type)).isInstanceOf(HandFormat.class);
         for (int i = 0; i < SAMPLES; i++) {
@@ -52,9 +58,8 @@ class FieldsTest {
         }
     }
 
-    /** {@link Deliver} is not among these: it writes its page's components as its own. */
     @ParameterizedTest
-    @ValueSource(classes = {Batch.class, Ack.class, Run.class})
+    @MethodSource("writtenAsDeclared")
     <T> void theBytesAreThoseThatTheDeclarationGives(Class<T> type) throws ReflectiveOperationException {
         for (int i = 0; i < SAMPLES; i++) {
             T sample = type.cast(sampleOf(type));
@@ -69,6 +74,21 @@ class FieldsTest {
         assertThatThrownBy(() -> everyComponentComesBack(Forgetful.class))
                 .isInstanceOf(AssertionError.class)
                 .hasMessageContaining("addedLater");
+    }
+
+    /** {@link Deliver} is not among these: it writes its page's components as its own. */
+    static List<Class<?>> writtenAsDeclared() throws ClassNotFoundException {
+        return List.of(
+                Batch.class,
+                Ack.class,
+                Run.class,
+                PeerMessage.class,
+                Parcel.class,
+                Parcel.Append.class,
+                Parcel.Ack.class,
+                Entry.class,
+                LogPosition.class,
+                Class.forName("braid.replication.Stored$Entries"));
     }
 
     private Object sampleOf(Type type) throws ReflectiveOperationException {
@@ -89,6 +109,9 @@ class FieldsTest {
             return Bytes.utf8("bytes " + random.nextInt());
         }
         Class<?> named = (Class<?>) type;
+        if (named.isInterface()) {
+            return sampleOf(named.getPermittedSubclasses()[random.nextInt(named.getPermittedSubclasses().length)]);
+        }
         return named.isEnum()
                 ? named.getEnumConstants()[random.nextInt(named.getEnumConstants().length)]
                 : sampleOfRecord(named);
@@ -104,6 +127,7 @@ class FieldsTest {
         }
         Constructor<?> canonical = type.getDeclaredConstructor(
                 Arrays.stream(components).map(RecordComponent::getType).toArray(Class<?>[]::new));
+        canonical.setAccessible(true);
         return canonical.newInstance(values);
     }
 }

@@ -1,0 +1,109 @@
+package braid.raft;
+
+import braid.raft.Parcel.Ack;
+import braid.raft.Parcel.Append;
+import braid.raft.Parcel.Body;
+import braid.wire.ByteReader;
+import braid.wire.ByteWriter;
+import braid.wire.Fields;
+import braid.wire.Records;
+
+/** The {@link Fields} of the records that travel in every tick. */
+final class RaftFields {
+    static final Fields<Parcel> PARCEL = new Fields<>() {
+        @Override
+        public void write(ByteWriter out, Parcel parcel) {
+            out.writeSigned(parcel.shard());
+            out.writeSigned(parcel.term());
+            out.writeSigned(parcel.from());
+            out.writeSigned(parcel.to());
+            Records.write(out, Body.class, parcel.body());
+        }
+
+        @Override
+        public Parcel read(ByteReader in) {
+            return new Parcel(
+                    (int) in.readSigned(),
+                    in.readSigned(),
+                    in.readSigned(),
+                    in.readSigned(),
+                    Records.read(in, Body.class));
+        }
+    };
+
+    static final Fields<Append> APPEND = new Fields<>() {
+        @Override
+        public void write(ByteWriter out, Append append) {
+            Records.write(out, LogPosition.class, append.previous());
+            Records.writeList(out, Entry.class, append.entries());
+            out.writeSigned(append.commit());
+            out.writeSigned(append.trustIndex());
+            out.writeByte(append.inTouch() ? 1 : 0);
+            out.writeByte(append.wantsAck() ? 1 : 0);
+        }
+
+        @Override
+        public Append read(ByteReader in) {
+            return new Append(
+                    Records.read(in, LogPosition.class),
+                    Records.readList(in, Entry.class),
+                    in.readSigned(),
+                    in.readSigned(),
+                    in.readByte() != 0,
+                    in.readByte() != 0);
+        }
+    };
+
+    static final Fields<Ack> ACK = new Fields<>() {
+        @Override
+        public void write(ByteWriter out, Ack ack) {
+            out.writeSigned(ack.matched());
+            out.writeSigned(ack.saved());
+            out.writeByte(ack.trusted() ? 1 : 0);
+            out.writeByte(ack.wantsCommits() ? 1 : 0);
+            out.writeByte(ack.wantsAppend() ? 1 : 0);
+        }
+
+        @Override
+        public Ack read(ByteReader in) {
+            return new Ack(
+                    in.readSigned(), in.readSigned(), in.readByte() != 0, in.readByte() != 0, in.readByte() != 0);
+        }
+    };
+
+    static final Fields<Entry> ENTRY = new Fields<>() {
+        @Override
+        public void write(ByteWriter out, Entry entry) {
+            out.writeSigned(entry.index());
+            out.writeSigned(entry.term());
+            out.writeSigned(entry.stamp());
+            out.writeSized(entry.payload());
+            Records.writeNullable(out, Members.class, entry.members());
+        }
+
+        @Override
+        public Entry read(ByteReader in) {
+            return new Entry(
+                    in.readSigned(),
+                    in.readSigned(),
+                    in.readSigned(),
+                    in.readSized(),
+                    Records.readNullable(in, Members.class));
+        }
+    };
+
+    static final Fields<LogPosition> POSITION = new Fields<>() {
+        @Override
+        public void write(ByteWriter out, LogPosition position) {
+            out.writeSigned(position.term());
+            out.writeSigned(position.index());
+        }
+
+        @Override
+        public LogPosition read(ByteReader in) {
+            return new LogPosition(in.readSigned(), in.readSigned());
+        }
+    };
+
+    private RaftFields() {}
+}
