@@ -84,7 +84,8 @@ public final class Simulation {
             world.schedule(Math.min(aim, stormMicros), faults::strike);
         }
         Operator operator = new Operator(cluster, changes, log);
-        scatter(pick(0, 1, 3, 6), stormMicros, operator::reshape);
+        // It takes many moves before old layouts go while readers still have cursors in them.
+        scatter(cluster.plan.trims() ? pick(0, 3, 30, 30) : pick(0, 1, 3, 6), stormMicros, operator::reshape);
         scatter(pick(0, 0, 0, 1, 2), stormMicros, operator::changeNodes);
         scatter(pick(0, 1), stormMicros, operator::addFeed);
         // A team must see every change, so it takes part only where retention removes none.
