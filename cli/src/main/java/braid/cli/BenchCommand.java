@@ -27,7 +27,8 @@ import picocli.CommandLine.Option;
         name = "bench",
         description = {
             "Run a workload file, check every delivery, and report waits and costs.",
-            "It starts a new local cluster unless --server names one. The exit code is 0 only if every check held."
+            "It starts a new local cluster unless --server names one; it takes no default for that option.",
+            "The exit code is 0 only if every check held."
         },
         footer = {
             "  braid bench workloads/small.json --report out.json",
@@ -72,6 +73,11 @@ final class BenchCommand extends BraidCommand {
     @Option(names = "--meet-at", paramLabel = "HOST:PORT", description = "Where generator 0 listens for the others.")
     @Nullable
     String meetAt;
+
+    @Override
+    boolean canConnect() {
+        return true;
+    }
 
     @Override
     public Integer call() throws IOException, InterruptedException {

@@ -36,8 +36,6 @@ public final class Braid {
     static final int FAILED = 1;
     static final int MISUSED = 2;
 
-    private static final int HELP_COLUMNS = 100;
-
     /** In the order of the help. */
     private static final List<Class<?>> COMMANDS = List.of(
             ClusterCommand.class,
@@ -116,13 +114,11 @@ public final class Braid {
         commandsFor(arguments).forEach(line::addSubcommand);
         line.setExpandAtFiles(false) // A key or a value may start with @.
                 .setCaseInsensitiveEnumValuesAllowed(true)
-                .setUsageHelpWidth(HELP_COLUMNS)
-                .setUsageHelpLongOptionsMaxWidth(28)
                 .setOut(new PrintWriter(terminal.out(), true, StandardCharsets.UTF_8))
                 .setErr(new PrintWriter(terminal.err(), true, StandardCharsets.UTF_8))
                 .setParameterExceptionHandler(braid::onMisuse)
                 .setExecutionExceptionHandler((failure, command, parsed) -> braid.onFailure(failure));
-        styleHelp(line);
+        HelpStyle.apply(line);
         return line;
     }
 
@@ -135,17 +131,6 @@ public final class Braid {
             }
         }
         return COMMANDS;
-    }
-
-    /** Gives all help one shape, in which a command's footer is its examples. */
-    private static void styleHelp(CommandLine command) {
-        var usage = command.getCommandSpec().usageMessage();
-        usage.sortOptions(false).abbreviateSynopsis(true).optionListHeading("%nOptions:%n");
-        usage.parameterListHeading("%n").commandListHeading("%nCommands:%n");
-        if (usage.footer().length > 0) {
-            usage.footerHeading("%nExamples:%n");
-        }
-        command.getSubcommands().values().forEach(Braid::styleHelp);
     }
 
     private int onMisuse(ParameterException misuse, String[] arguments) {

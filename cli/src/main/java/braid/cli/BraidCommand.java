@@ -29,6 +29,11 @@ abstract class BraidCommand implements Callable<Integer> {
         return new Output(terminal().out(), root().json);
     }
 
+    /** Returns whether this command can work on a cluster that {@code --server} names. */
+    boolean canConnect() {
+        return false;
+    }
+
     /** Returns the value of {@code --server}, if that was given. */
     final Optional<String> givenServers() {
         return Optional.ofNullable(root().servers);

@@ -22,6 +22,11 @@ abstract class ClientCommand extends BraidCommand {
     }
 
     @Override
+    final boolean canConnect() {
+        return true;
+    }
+
+    @Override
     public final Integer call() throws IOException {
         BraidClient client = BraidClient.builder()
                 .servers(listening(servers()))

@@ -5,6 +5,7 @@ import braid.client.Groups;
 import braid.client.Start;
 import braid.json.GroupView;
 import braid.json.Starts;
+import braid.model.Words;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -150,12 +151,13 @@ final class GroupCommand {
     }
 
     private static String headline(GroupView group) {
-        return "Group '%s' reads %s. Workers: %d. Lag: %s changes, the oldest %s."
+        Long changes = group.lagChanges();
+        return "Group '%s' reads %s. Workers: %d. Lag: %s, the oldest %s."
                 .formatted(
                         group.name(),
                         String.join(", ", group.feeds()),
                         group.workers().size(),
-                        count(group.lagChanges()),
+                        changes == null ? "? changes" : Words.count(changes, "change"),
                         age(group.lagMs()));
     }
 

@@ -29,7 +29,7 @@ class GroupCommandTest {
             shell.run("put", "orders", "after", "2").succeeded();
             assertThat(shell.run("group", "list").succeeded()).containsPattern("search +orders +checkpoints +1");
             assertThat(shell.run("group", "show", "search").succeeded())
-                    .contains("Lag: 1 changes")
+                    .contains("Lag: 1 change,")
                     .contains("indexer");
             shell.run("group", "seek", "search", "--to", "earliest")
                     .failedWith(ErrorCode.CONFLICT, "active", "indexer");

@@ -31,6 +31,14 @@ final class HelpTest {
     }
 
     @Test
+    void onlyCommandsThatCanConnectShowTheOptionsForIt() {
+        assertThat(shell.run("tail", "--help").succeeded()).contains("--server", "--ca", "--token-file");
+        assertThat(shell.run("cluster", "up", "--help").succeeded())
+                .contains("--nodes", "--json")
+                .doesNotContain("--server", "--ca", "--token-file");
+    }
+
+    @Test
     void theManualNamesEveryCommand() throws IOException {
         String manual = Files.readString(Path.of("../docs/cli.md"));
         commands().stream()
