@@ -48,6 +48,11 @@ final class Exchange {
         void run() throws IOException;
     }
 
+    /** A step that needs a result. */
+    interface Next<T> {
+        void take(T result) throws IOException;
+    }
+
     private final Site site;
     private final Channel channel;
     private final HttpRequest request;
@@ -96,6 +101,10 @@ final class Exchange {
         return site.bearers.secretOf(request);
     }
 
+    HttpRequest request() {
+        return request;
+    }
+
     HttpMethod method() {
         return request.method();
     }
@@ -139,15 +148,22 @@ final class Exchange {
         }
     }
 
-    /** Answers with a result as JSON, when it comes. */
-    void reply(HttpResponseStatus status, CompletableFuture<?> result) {
+    /** Goes on when a result comes, even after the answer has ended, so that what was opened can be closed. */
+    <T> void when(CompletableFuture<T> result, Next<T> next, Next<BraidException> onRefusal) {
         result.whenComplete((value, failure) -> site.loop.execute(() -> {
             if (failure == null) {
-                attempt(() -> reply(status, JSON, (Json.write(value) + "\n").getBytes(UTF_8)));
+                attempt(() -> next.take(value));
+            } else if (Futures.cause(failure) instanceof BraidException refusal) {
+                attempt(() -> onRefusal.take(refusal));
             } else {
                 fail(failure);
             }
         }));
+    }
+
+    /** Answers with a result as JSON, when it comes. */
+    void reply(HttpResponseStatus status, CompletableFuture<?> result) {
+        when(result, value -> reply(status, JSON, (Json.write(value) + "\n").getBytes(UTF_8)), this::fail);
     }
 
     void reply(HttpResponseStatus status, String type, byte[] content) {
@@ -193,6 +209,10 @@ final class Exchange {
         channel.writeAndFlush(new DefaultHttpContent(copy));
     }
 
+    boolean hasEnded() {
+        return ended;
+    }
+
     boolean isStreaming() {
         return streaming;
     }
@@ -221,42 +241,19 @@ final class Exchange {
         }
     }
 
-    void start() {
-        attempt(() -> {
-            String origin = site.origins.admit(request);
-            if (origin != null) {
-                headers.set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, origin);
-                headers.set(HttpHeaderNames.ACCESS_CONTROL_EXPOSE_HEADERS, "Retry-After, Braid-Cursor");
-            }
-            try {
-                // A + is a time's zone far more often than a space.
-                QueryStringDecoder uri = new QueryStringDecoder(request.uri().replace("+", "%2B"));
-                path = uri.path();
-                query = uri.parameters();
-            } catch (IllegalArgumentException e) {
-                throw invalid("The address has a % that two hexadecimal digits do not follow.");
-            }
-            if (site.bearers.isAnonymous(request) || path.equals(MonitorRoutes.METRICS)) {
-                site.routes.dispatch(this);
-            } else {
-                dispatchAsBearer();
-            }
-        });
+    void parseAddress() {
+        try {
+            // A + is a time's zone far more often than a space.
+            QueryStringDecoder uri = new QueryStringDecoder(request.uri().replace("+", "%2B"));
+            path = uri.path();
+            query = uri.parameters();
+        } catch (IllegalArgumentException e) {
+            throw invalid("The address has a % that two hexadecimal digits do not follow.");
+        }
     }
 
-    private void dispatchAsBearer() {
-        var visit = site.bearers.admit(request, this::fail);
-        onEnd(visit.leave());
-        Futures.whenDone(
-                site.loop,
-                visit.caller(),
-                accepted -> {
-                    bearer = accepted;
-                    if (!ended) {
-                        attempt(() -> site.routes.dispatch(this));
-                    }
-                },
-                this::fail);
+    void actAs(Bearers.Bearer accepted) {
+        bearer = accepted;
     }
 
     void bind(String named, List<String> allowed) {

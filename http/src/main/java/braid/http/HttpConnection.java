@@ -150,7 +150,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         head = null;
         body = new ByteWriter();
         if (exchanges.size() == 1) {
-            exchanges.element().start();
+            site.reception.receive(exchanges.element());
         }
     }
 
@@ -161,7 +161,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         }
         site.bodyBytes.giveBack(done.body().length());
         if (!exchanges.isEmpty()) {
-            exchanges.element().start();
+            site.reception.receive(exchanges.element());
         } else if (refused) {
             channel.close();
         } else {

@@ -45,14 +45,10 @@ final class MonitorRoutes {
     }
 
     private void metrics(Exchange exchange) {
-        var unused = inTime(site.context.metrics().apply(exchange.secret()))
-                .whenComplete((metrics, failure) -> site.loop.execute(() -> {
-                    if (failure == null) {
-                        exchange.attempt(() -> exchange.reply(OK, Exposition.TYPE, Exposition.of(metrics)));
-                    } else {
-                        exchange.fail(failure);
-                    }
-                }));
+        exchange.when(
+                inTime(site.context.metrics().apply(exchange.secret())),
+                metrics -> exchange.reply(OK, Exposition.TYPE, Exposition.of(metrics)),
+                exchange::fail);
     }
 
     /** Any answer at all shows that the node's loop runs. */

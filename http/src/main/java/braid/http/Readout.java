@@ -5,14 +5,12 @@ import braid.client.Reader;
 import braid.client.Scan;
 import braid.host.Loop;
 import braid.json.StreamFinder;
-import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.Cursor;
 import braid.model.HandOff;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +42,6 @@ final class Readout {
     private @Nullable Place place;
     private @Nullable PageEnd pageEnd;
     private long count;
-    private boolean ended;
 
     Readout(Site site, Exchange exchange, Query query) throws IOException {
         this.loop = site.loop;
@@ -52,29 +49,18 @@ final class Readout {
         this.query = query;
         this.answer = Answer.in(query, exchange);
         site.readers.take(1);
-        exchange.onEnd(() -> {
-            ended = true;
-            site.readers.giveBack(1);
-        });
+        exchange.onEnd(() -> site.readers.giveBack(1));
     }
 
-    /** Goes on when a result comes, even after the answer has ended, so that what was opened can be closed. */
-    <T> void when(CompletableFuture<T> result, Consumer<T> next) {
-        var unused = result.whenComplete((value, failure) -> loop.execute(() -> {
-            if (failure == null) {
-                exchange.attempt(() -> next.accept(value));
-            } else if (Futures.cause(failure) instanceof BraidException refusal) {
-                exchange.attempt(() -> answer.fail(refusal));
-            } else {
-                exchange.fail(failure);
-            }
-        }));
+    /** Goes on when a result comes. A refusal is sent in the form of this answer. */
+    <T> void when(CompletableFuture<T> result, Exchange.Next<T> next) {
+        exchange.when(result, next, answer::fail);
     }
 
     /** Sends what a reader of one stream gives, and closes it at the end. Only a group's reader has a gate. */
     void start(Reader reader, @Nullable Gate gate) {
         exchange.onEnd(reader::close);
-        if (ended) {
+        if (exchange.hasEnded()) {
             return;
         }
         open = new Open(reader, new StreamFinder(exchange.client(), reader.feed()), gate);
@@ -111,7 +97,7 @@ final class Readout {
         }
         if (batch != null) {
             take(batch, open);
-            if (pageEnd != null && count > 0 && !ended) {
+            if (pageEnd != null && count > 0 && !exchange.hasEnded()) {
                 pageEnd.onBatch(batch.completeStamp());
             }
             exchange.resume();
@@ -151,7 +137,7 @@ final class Readout {
      */
     private void onHandOff(Cursor arrival, HandOff handOff, Open from) throws IOException {
         Gate gate = from.gate;
-        if (ended) {
+        if (exchange.hasEnded()) {
             return;
         }
         if (place == null || place.handOff() == null) {
@@ -162,7 +148,7 @@ final class Readout {
             return;
         }
         when(gate.waitingFor(handOff), givers -> {
-            if (ended) {
+            if (exchange.hasEnded()) {
                 return;
             }
             if (givers.isEmpty()) {
@@ -193,7 +179,7 @@ final class Readout {
     }
 
     private void end(boolean finished) throws IOException {
-        if (place != null && !ended) {
+        if (place != null && !exchange.hasEnded()) {
             answer.end(finished ? new Place(place.cursor(), true, null, null) : place);
         }
     }

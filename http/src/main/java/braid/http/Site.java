@@ -17,6 +17,7 @@ final class Site {
     final NettyLoop loop;
     final Bearers bearers;
     final Routes routes = new Routes();
+    final Reception reception = new Reception(this);
     final OriginGuard origins;
     final Quota connections;
     final Quota bodyBytes = new Quota(BODY_BYTES, "bytes of HTTP requests");
