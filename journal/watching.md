@@ -64,5 +64,23 @@ clock, so the cache of counts never hit. That change is the same for as long as 
 | Sought in every round | 0.52, 0.54, 0.49 | 1.13, 1.06, 1.09 |
 | Kept | 0.51, 0.50, 0.47 | 0.74, 0.69, 0.62 |
 
-An idle node pays a whole wake-up for each ping, so these overstate the cost under load. The pings on the reporter's 47
-links are what to remove next.
+An idle node pays a whole wake-up for each ping, so these overstate the cost under load.
+
+## Under the allowance
+
+Windows of 3 s cancel the machine's drift, and gave 0.18 ± 0.04 cores on 7.8, or 2.4%. Then three things changed together:
+
+- The reporter's questions go down a tree whose last step is a link that replication has anyway. It had 47 links to ping.
+- Counting a group's lag became cheaper.
+- Showing a group appended an entry to its shard, to prove that the node still led. The monitor does without that proof.
+
+Three runs then gave 0.065, 0.101 and 0.080 cores. The nodes themselves had become cheaper meanwhile, at 5.0 cores, so the
+allowance had shrunk to 0.10. The mean is 1.6%, and one run of the three is above 2%.
+
+| Where, mean of the three runs | Cores |
+| --- | --- |
+| The nodes' loops. By the profiler, 0.006 of it is lags and 0.020 the rest of the monitor. | 0.045 |
+| Compilers, still at work on code that runs once a second or less | 0.016 |
+| HTTP threads | 0.011 |
+
+If more margin is needed, the page's question to each leader, once a second, is the next thing to make rarer.
