@@ -40,8 +40,8 @@ final class GrowthProbe {
     private GrowthProbe(int nodes) {
         this.nodes = nodes;
         world.network().setLatency(900, 1_100);
-        cluster = new SimCluster(
-                world, new Plan(nodes, 2 * nodes, Policy.DEFAULT, Simulation.tuning(256 << 10, 64, 256 << 10, 8 << 20)));
+        var tuning = Simulation.tuning(256 << 10, 64, 256 << 10, 8 << 20, 5_000_000, 1 << 20);
+        cluster = new SimCluster(world, new Plan(nodes, 2 * nodes, Policy.DEFAULT, tuning));
         cluster.nodes.forEach(node -> hosts.add(node.name()));
     }
 

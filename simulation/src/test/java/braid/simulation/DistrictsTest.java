@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -60,6 +61,33 @@ class DistrictsTest extends Story {
         Set<String> junctions = passes.remove(only(writes, writer.host.name()));
         assertThat(passes.keySet()).isEqualTo(junctions);
         assertThat(passes.values()).map(Set::size).containsExactlyInAnyOrder(5, 2);
+    }
+
+    @Test
+    void aReaderGetsOnePageATickHoweverBatchesStraggleIn() {
+        start(36, SHARDS, 5_000, 12);
+        List<SimWriter> writers =
+                IntStream.range(0, 20).mapToObj(i -> new SimWriter(cluster)).toList();
+        String key = keyOfStream(4);
+        SimReader reader = reader(4).open();
+        Runnable aSecondOfWrites = () -> {
+            for (int round = 0; round < 200; round++) {
+                writers.forEach(each -> each.write(orders, key, "value"));
+                world.runFor(5_000);
+            }
+        };
+        network.setLatency(500, 6_000);
+        aSecondOfWrites.run();
+        AtomicInteger pages = new AtomicInteger();
+        network.intercept((from, to, envelope, forward) -> {
+            if (to.equals(reader.host.name()) && envelope.message() instanceof Deliver) {
+                pages.incrementAndGet();
+            }
+            forward.accept(envelope, 0);
+        });
+        aSecondOfWrites.run();
+
+        assertThat(pages).hasValueBetween(45, 55);
     }
 
     @Test
