@@ -60,7 +60,8 @@ final class Opener {
 
     /** Describes the feed, and refuses unless the cursors are its own and it has these streams. */
     CompletableFuture<Described> describe(List<Integer> streams) {
-        return switchboard.nodes.call(new Describe(options.feed), options.via).thenCompose(described -> {
+        Describe describe = new Describe(options.feed, false, knownIdentity());
+        return switchboard.nodes.call(describe, options.via).thenCompose(described -> {
             Feed feed = described.feed();
             options.start.cursors.forEach(cursor -> Intake.checkFeedOf(cursor, feed));
             for (int stream : streams) {
@@ -82,6 +83,13 @@ final class Opener {
                 ? locate(feed, streams, Edge.LATEST).thenApply(Located::stamp)
                 : completedFuture(Intake.NEVER);
         return lastStamp.thenApply(stamp -> new Intake(gate, switchboard, feed, options, stamp));
+    }
+
+    /** To follow a whole feed or a partition from a cursor needs no layout, so it need not wait for the catalog's leader. */
+    private long knownIdentity() {
+        List<Cursor> cursors = options.start.cursors;
+        boolean needsNoLayout = cursors.size() == 1 && cursors.get(0).stream() < 0 && !options.untilNow;
+        return needsNoLayout ? cursors.get(0).feedIdentity() : 0;
     }
 
     private CompletableFuture<List<Cursor>> cursors(Described described, List<Integer> streams) {

@@ -162,7 +162,7 @@ public final class Writer {
         }
         Futures.whenDone(
                 nodes.loop,
-                nodes.call(new Describe(name, true))
+                nodes.call(new Describe(name, true, 0))
                         .thenCombine(fetchRoutes(), (found, routed) -> tableOf(found.feed())),
                 table -> {
                     tables.put(name, table);

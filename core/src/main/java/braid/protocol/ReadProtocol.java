@@ -24,11 +24,16 @@ import java.util.List;
  * may be empty and end at the subscriber's own position.
  */
 public final class ReadProtocol implements Vocabulary.Protocol {
-    /** Looks up a table or a feed. With {@code toWrite}, a token that may not write it is refused. */
+    /**
+     * Looks up a table or a feed.
+     *
+     * @param toWrite a token that may not write it is refused
+     * @param knownIdentity 0, or a feed's identity: if the node's copy of the catalog has that feed, it need not be current
+     */
     @Tag(30)
-    public record Describe(String name, boolean toWrite) implements Request<Described> {
+    public record Describe(String name, boolean toWrite, long knownIdentity) implements Request<Described> {
         public Describe(String name) {
-            this(name, false);
+            this(name, false, 0);
         }
     }
 

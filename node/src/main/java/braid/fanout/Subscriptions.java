@@ -49,20 +49,23 @@ public final class Subscriptions {
     public void start() {
         Catalog catalog = context.catalog();
         Dispatcher dispatcher = context.dispatcher();
-        dispatcher.serve(
-                Describe.class,
-                (link, describe) -> catalog.refresh()
-                        .handle((fresh, behind) ->
-                                describe.name()) // While the catalog is down, this node's copy will do.
-                        .thenCompose(catalog::requireFeed)
-                        .thenApply(
-                                feed -> new Described(feed, catalog.recoveries().size())));
+        dispatcher.serve(Describe.class, (link, request) -> describe(request));
         dispatcher.on(Subscribe.class, this::subscribe);
         dispatcher.on(
                 Deliver.class,
                 (link, deliver) -> inlets.with(link, deliver.id(), Upstream.class, up -> up.onPage(deliver.page())));
         recoveries = catalog.recoveries().size();
         catalog.onChange(this::onCatalogChanged);
+    }
+
+    private CompletableFuture<Described> describe(Describe request) {
+        Catalog catalog = context.catalog();
+        Feed known = catalog.feed(request.name());
+        CompletableFuture<Void> current = known != null && known.identity() == request.knownIdentity()
+                ? CompletableFuture.completedFuture(null)
+                : catalog.refresh().exceptionally(down -> null); // While the catalog is down, this node's copy will do.
+        return current.thenCompose(done -> catalog.requireFeed(request.name()))
+                .thenApply(feed -> new Described(feed, catalog.recoveries().size()));
     }
 
     private void subscribe(Link link, Subscribe request) {

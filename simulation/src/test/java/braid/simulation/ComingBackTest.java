@@ -2,9 +2,13 @@ package braid.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.catalog.Catalog;
+import braid.client.ReadOptions;
+import braid.client.Start;
 import braid.config.NodeConfig.Policy;
 import braid.config.NodeConfig.Tuning;
 import braid.model.Cursor;
+import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.View;
 import braid.simulation.SimCluster.Plan;
@@ -39,6 +43,35 @@ class ComingBackTest extends Story {
             assertThat(sum(node -> node.counter("partition_reads_total"))).isEqualTo(reads);
             assertThat(sum(node -> node.counter("merged_changes_total"))).isEqualTo(merged);
         }
+    }
+
+    @Test
+    void theNextPageAddsNothingToTheCatalogsLog() {
+        Cursor cursor = leave(reader().fromLatest().open());
+        Write missed = save("key");
+        long entries = catalogEntries();
+
+        for (SimNode door : cluster.nodes) {
+            SimReader page = reader().via(door).after(cursor).open();
+            leave(page);
+            assertThat(page.changes).containsExactly(missed);
+        }
+        assertThat(catalogEntries()).isEqualTo(entries);
+    }
+
+    @Test
+    void aCursorOfAFeedThatWasMadeAnewMeanwhileIsRefusedOnEveryNode() {
+        Cursor cursor = leave(reader().fromLatest().open());
+        world.await(cluster.operator.admin().dropFeed("changes"));
+        cluster.createFeed("changes", List.of("orders"), List.of(), 2);
+        moment();
+
+        for (SimNode door : cluster.nodes) {
+            ReadOptions options =
+                    ReadOptions.feed("changes").from(Start.after(cursor)).via(door.address());
+            assertRefused(ErrorCode.CURSOR_FOREIGN, () -> world.await(cluster.operator.openReader(options)));
+        }
+        assertThat(mergers()).isZero();
     }
 
     @Test
@@ -85,6 +118,15 @@ class ComingBackTest extends Story {
 
     private void moment() {
         world.runFor(Duration.ofMillis(200));
+    }
+
+    private long catalogEntries() {
+        return leaderOf(Catalog.SHARD)
+                .node()
+                .shards()
+                .replicas()
+                .status(Catalog.SHARD)
+                .lastIndex();
     }
 
     private long mergers() {
