@@ -1,9 +1,10 @@
 package braid.server;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import java.io.IOException;
-import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -20,6 +21,8 @@ public final class Configuration {
     private static final String BYTE_ORDER_MARK = "\uFEFF";
     /** Comes with text that is pasted from a web page. */
     private static final String NO_BREAK_SPACE = "\u00A0";
+    /** What decoding leaves for a byte of another encoding. */
+    private static final String UNDECODABLE = "\uFFFD";
 
     private record Line(int number, String value) {}
 
@@ -77,6 +80,9 @@ public final class Configuration {
         if (line.isEmpty()) {
             return;
         }
+        if (line.contains(UNDECODABLE)) {
+            throw Values.invalid("The file is not UTF-8 text. Save it as UTF-8.");
+        }
         int equals = line.indexOf('=');
         if (equals < 0) {
             throw Values.invalid("Expected 'name = value', or a comment that starts with #.");
@@ -106,11 +112,9 @@ public final class Configuration {
 
     private static List<String> linesOf(Path file) {
         try {
-            return Files.readAllLines(file);
+            return new String(Files.readAllBytes(file), UTF_8).lines().toList();
         } catch (NoSuchFileException e) {
             throw new BraidException(ErrorCode.NOT_FOUND, "There is no configuration file " + file + ".");
-        } catch (CharacterCodingException e) {
-            throw Values.invalid(file + " is not UTF-8 text. Save it as UTF-8.");
         } catch (IOException e) {
             throw Values.invalid("Cannot read " + file + ": " + e);
         }

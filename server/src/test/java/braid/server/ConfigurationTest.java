@@ -1,5 +1,6 @@
 package braid.server;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -34,7 +35,7 @@ final class ConfigurationTest {
         assertThat(asShipped.policy()).isEqualTo(Policy.DEFAULT);
         assertThat(asShipped.tuning())
                 .usingRecursiveComparison()
-                .ignoringFields("historyBytesPerSecond") // It is no setting, and follows the machine's cores.
+                .ignoringFields("historyBytesPerSecond", "readersTogether") // No settings: they follow the cores.
                 .isEqualTo(Tuning.DEFAULT);
         String defaults =
                 "listen|advertise|cluster.size|retention|replace.after|\\w+.listen|\\w+.advertise|tuning.ring";
@@ -108,6 +109,15 @@ final class ConfigurationTest {
         assertThatThrownBy(() -> config("data = d")).hasMessageContaining("Add the line 'id = ...'");
         Path file = Files.writeString(folder.resolve("wide.conf"), LEAST, UTF_16);
         assertThatThrownBy(() -> Configuration.read(file)).hasMessageContaining("Save it as UTF-8");
+    }
+
+    @Test
+    void anAccentInAnotherEncodingIsFoundByItsLineAndHarmsNoComment() throws IOException {
+        Path file = Files.writeString(folder.resolve("latin.conf"), LEAST + "# été\r\n", ISO_8859_1);
+        assertThat(Settings.nodeConfig(Configuration.read(file))).isEqualTo(config(LEAST));
+
+        Files.writeString(file, LEAST + "zone = zürich\r\n", ISO_8859_1);
+        assertThatThrownBy(() -> Configuration.read(file)).hasMessageContainingAll("line 4", "not UTF-8");
     }
 
     private NodeConfig config(String text) throws IOException {
