@@ -5,8 +5,10 @@ import braid.journal.Journal;
 import braid.link.Futures;
 import braid.wire.ByteWriter;
 import braid.wire.Records;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /** Writes every replica's records to the journal, and syncs them together, one sync at a time. */
@@ -19,8 +21,8 @@ final class GroupCommit {
 
         void onSynced();
 
-        /** Must write again all that is still needed from before this segment. */
-        void onReleasing(long segment);
+        /** Returns the steps that write again all that is still needed from before this segment. */
+        List<Runnable> copiesFor(long segment);
     }
 
     private final Loop loop;
@@ -28,16 +30,20 @@ final class GroupCommit {
     private final Listener listener;
     private final ByteWriter scratch = new ByteWriter();
     private final Linger linger = new Linger();
+    private final int copyBytes;
+    private final Queue<Runnable> copies = new ArrayDeque<>();
     private List<Runnable> waiters = new ArrayList<>();
     private Loop.@Nullable Timer lingering;
     private boolean written;
     private boolean syncing;
     private int ticksSyncing;
     private long releasing;
+    private long bytesWritten;
 
-    GroupCommit(Loop loop, Journal journal, Listener listener) {
+    GroupCommit(Loop loop, Journal journal, int copyBytes, Listener listener) {
         this.loop = loop;
         this.journal = journal;
+        this.copyBytes = copyBytes;
         this.listener = listener;
         this.releasing = journal.releaseWanted();
     }
@@ -46,6 +52,7 @@ final class GroupCommit {
         scratch.clear();
         Records.write(scratch, Stored.class, record);
         footprint.add(record, journal.append(scratch.view()));
+        bytesWritten += scratch.size();
         written = true;
     }
 
@@ -77,7 +84,7 @@ final class GroupCommit {
 
     /** Starts a sync if one is needed, now or after a short wait. */
     void flush() {
-        if (syncing || (!written && waiters.isEmpty())) {
+        if (syncing || (!written && waiters.isEmpty() && copies.isEmpty())) {
             return;
         }
         long wait = linger.microsLeft(loop.nowMicros());
@@ -93,18 +100,27 @@ final class GroupCommit {
             lingering.cancel();
             lingering = null;
         }
-        long segment = journal.releaseWanted();
-        if (segment > releasing) {
-            releasing = segment;
-            listener.onReleasing(segment);
-            whenDurable(() -> journal.releaseBefore(segment));
-        }
+        copyForward();
         List<Runnable> served = waiters;
         waiters = new ArrayList<>();
         written = false;
         syncing = true;
         listener.onSyncStarted();
         Futures.whenDone(loop, journal.sync(), durable -> onSynced(served), loop::fail);
+    }
+
+    /** Copies only so much with each sync, so that many shards make neither a stall nor a huge buffer. */
+    private void copyForward() {
+        if (copies.isEmpty() && journal.releaseWanted() > releasing) {
+            long segment = journal.releaseWanted();
+            releasing = segment;
+            copies.addAll(listener.copiesFor(segment));
+            copies.add(() -> whenDurable(() -> journal.releaseBefore(segment)));
+        }
+        long limit = bytesWritten + copyBytes;
+        while (!copies.isEmpty() && bytesWritten < limit) {
+            copies.remove().run();
+        }
     }
 
     private void onSynced(List<Runnable> served) {

@@ -149,8 +149,11 @@ final class HostedReplica implements Replica {
         }
     }
 
+    /** One that has been removed since the release began must not come back. */
     void copyForward(long segment) {
-        io.copyForward(raft, segment);
+        if (!removed) {
+            io.copyForward(raft, segment);
+        }
     }
 
     /** Stops at once. The state machine keeps its files until {@link #onRemovalSaved}, since a crash would undo this. */

@@ -16,6 +16,7 @@ import braid.replication.ReplicationProtocol.PeerMessage;
 import braid.wire.Message;
 import braid.wire.Records;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -57,7 +58,7 @@ public final class Replicas {
         this.loop = loop;
         this.factory = factory;
         contacts = new Contacts(self, loop.random().nextLong() | 1, transport, new ContactEvents());
-        commits = new GroupCommit(loop, journal, new SyncEvents());
+        commits = new GroupCommit(loop, journal, 4 * budgets.appendBytes(), new SyncEvents());
         surroundings = new Surroundings(self, loop, contacts, commits, budgets, this::wake, () -> electionsWon++);
         absences = new Absences(surroundings, this::create);
     }
@@ -323,9 +324,11 @@ public final class Replicas {
         }
 
         @Override
-        public void onReleasing(long segment) {
-            all.forEach(replica -> replica.copyForward(segment));
-            absences.copyForward();
+        public List<Runnable> copiesFor(long segment) {
+            List<Runnable> copies = new ArrayList<>();
+            all.forEach(replica -> copies.add(() -> replica.copyForward(segment)));
+            copies.add(absences::copyForward);
+            return copies;
         }
     }
 }

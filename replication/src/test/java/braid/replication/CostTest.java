@@ -5,7 +5,9 @@ import static braid.replication.Cluster.B;
 import static braid.replication.Cluster.C;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.raft.Members;
 import braid.raft.Raft;
+import braid.testing.SimDisk;
 import braid.wire.Bytes;
 import java.time.Duration;
 import java.util.List;
@@ -14,6 +16,7 @@ import org.junit.jupiter.api.Test;
 /** What replication costs in messages, syncs and disk. All times are simulated. */
 class CostTest {
     private static final List<Integer> NODES = List.of(A, B, C);
+    private static final int IDLE_SHARDS = 100;
 
     @Test
     void idleShardsAreSilentAndNodesBeatFiveTimesASecond() {
@@ -114,6 +117,60 @@ class CostTest {
         NODES.forEach(cluster::start);
         cluster.await(() -> cluster.hasAgreed(0) && cluster.hasAgreed(1));
         assertThat(cluster.history(1).contains("long ago")).isTrue();
+    }
+
+    @Test
+    void manyIdleShardsAreCopiedForwardAFewWithEachSync() {
+        Cluster cluster = withIdleShardsOfOneKilobyte();
+        SimDisk disk = cluster.host(A).disk();
+        long start = disk.bytesWritten();
+        long[] writtenAtLastLook = {start};
+        long[] mostAtOnce = {0};
+        cluster.keepWriting(100, 2_000);
+        cluster.await(() -> {
+            mostAtOnce[0] = Math.max(mostAtOnce[0], disk.bytesWritten() - writtenAtLastLook[0]);
+            writtenAtLastLook[0] = disk.bytesWritten();
+            return disk.bytesWritten() - start > 10 * IDLE_SHARDS * 1024;
+        });
+
+        assertThat(mostAtOnce[0]).isLessThanOrEqualTo(cluster.segmentBytes);
+    }
+
+    @Test
+    void aReplicaThatIsRemovedWhileOthersAreCopiedForwardDoesNotComeBackInItsSuccessor() {
+        Cluster cluster = withIdleShardsOfOneKilobyte();
+        SimDisk disk = cluster.host(A).disk();
+        long[] writtenAtLastLook = {disk.bytesWritten()};
+        cluster.keepWriting(100, 2_000);
+        cluster.await(() -> {
+            long atOnce = disk.bytesWritten() - writtenAtLastLook[0];
+            writtenAtLastLook[0] += atOnce;
+            return atOnce >= 4L * cluster.budgets.appendBytes() && atOnce < cluster.segmentBytes;
+        });
+        cluster.isolate(A);
+        for (int shard = 1; shard <= IDLE_SHARDS; shard++) {
+            cluster.replicas(A).remove(shard);
+            cluster.replicas(A).ensure(shard, Members.of(NODES), false);
+        }
+        cluster.run(200);
+        cluster.crash(A);
+        cluster.start(A);
+
+        for (int shard = 1; shard <= IDLE_SHARDS; shard++) {
+            assertThat(cluster.replicas(A).status(shard).lastIndex()).isZero();
+        }
+    }
+
+    private static Cluster withIdleShardsOfOneKilobyte() {
+        Cluster cluster = Cluster.of(3, 3);
+        for (int shard = 1; shard <= IDLE_SHARDS; shard++) {
+            int id = shard;
+            cluster.createShard(id, NODES);
+            cluster.await(() -> cluster.hasAgreed(id));
+            cluster.leader(id).propose(Bytes.of(new byte[1024]));
+        }
+        cluster.run(200);
+        return cluster;
     }
 
     /** Returns three nodes that take turns to lead the shards. */
