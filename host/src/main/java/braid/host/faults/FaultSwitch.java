@@ -119,6 +119,11 @@ public final class FaultSwitch implements Network {
         }
 
         @Override
+        public void ignoreInput() {
+            requireNonNull(connection).ignoreInput();
+        }
+
+        @Override
         public void close() {
             isClosed = true;
             if (passes()) {
