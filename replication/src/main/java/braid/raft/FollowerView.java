@@ -5,4 +5,4 @@ package braid.raft;
  *
  * @param savedIndex how much of the log it has made durable
  */
-public record FollowerView(int node, long savedIndex, boolean trusted) {}
+public record FollowerView(int node, long savedIndex, boolean trusted, boolean reachable) {}

@@ -47,7 +47,7 @@ final class Leadership {
 
     List<FollowerView> followers() {
         return followers.stream()
-                .map(each -> new FollowerView(each.node, each.saved(), each.isTrusted()))
+                .map(each -> new FollowerView(each.node, each.saved(), each.isTrusted(), self.reaches(each.node)))
                 .toList();
     }
 

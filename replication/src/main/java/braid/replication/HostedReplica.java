@@ -13,7 +13,6 @@ import braid.raft.Raft;
 import braid.raft.Role;
 import braid.raft.Tombstone;
 import braid.wire.Bytes;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -174,13 +173,6 @@ final class HostedReplica implements Replica {
 
     ReplicaStatus status() {
         Entry last = raft.log().lastEntry();
-        List<ReplicaStatus.Follower> followers = raft.followers().stream()
-                .map(each -> new ReplicaStatus.Follower(
-                        each.node(),
-                        each.savedIndex(),
-                        each.trusted(),
-                        node.contacts().isReachable(each.node())))
-                .toList();
         return new ReplicaStatus(
                 shard,
                 raft.role(),
@@ -193,7 +185,7 @@ final class HostedReplica implements Replica {
                 last.term(),
                 last.stamp(),
                 raft.commitIndex(),
-                followers,
+                raft.followers(),
                 raft.waitingFor());
     }
 

@@ -1,5 +1,6 @@
 package braid.replication;
 
+import braid.raft.FollowerView;
 import braid.raft.Members;
 import braid.raft.Role;
 import java.util.List;
@@ -24,21 +25,14 @@ public record ReplicaStatus(
         long lastTerm,
         long lastStamp,
         long commitIndex,
-        List<Follower> followers,
+        List<FollowerView> followers,
         List<Integer> waitingFor) {
-
-    /**
-     * A member as its leader sees it.
-     *
-     * @param savedIndex how much of the log it has made durable
-     */
-    public record Follower(int node, long savedIndex, boolean trusted, boolean reachable) {}
 
     /** Returns whether this is a leader whose shard would keep a trusted majority without that node. */
     public boolean survivesLossOf(int node) {
         long others = followers.stream()
-                .filter(each -> each.node != node && each.trusted && each.reachable)
-                .filter(each -> members.voters().contains(each.node))
+                .filter(each -> each.node() != node && each.trusted() && each.reachable())
+                .filter(each -> members.isVoter(each.node()))
                 .count();
         return role == Role.LEADER
                 && others + (node == leader ? 0 : 1) > members.voters().size() / 2;

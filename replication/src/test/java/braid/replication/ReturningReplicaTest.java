@@ -7,6 +7,7 @@ import static braid.replication.Cluster.D;
 import static braid.replication.Cluster.E;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.raft.FollowerView;
 import braid.raft.LogPosition;
 import braid.raft.Members;
 import braid.raft.Parcel;
@@ -139,7 +140,7 @@ class ReturningReplicaTest {
         cluster.start(B);
         cluster.run(1_000);
 
-        assertThat(cluster.status(A).followers()).contains(new ReplicaStatus.Follower(B, first, false, true));
+        assertThat(cluster.status(A).followers()).contains(new FollowerView(B, first, false, true));
         assertThat(cluster.status(A).commitIndex()).isLessThan(first);
     }
 

@@ -36,7 +36,9 @@ final class NettyConnection implements Connection {
     private static final Logger LOG = LoggerFactory.getLogger(NettyConnection.class);
     private static final int LOW_WATER_BYTES = HIGH_WATER_BYTES / 2;
     private static final int CHUNK_BYTES = 32 << 10;
+    /** Messages of unknown size that may wait uncopied, and so uncounted, for the end of the turn. */
     private static final int MOST_UNWEIGHED = 4;
+
     private static final long LINGER_MICROS = 2_000_000;
 
     private enum State {
@@ -59,9 +61,7 @@ final class NettyConnection implements Connection {
     private State state = State.OPEN;
     private long backlogBytes;
     private int uncopiedBytes;
-    /** How many of the uncopied messages have not said how large they are. */
     private int unweighed;
-
     private long bytesRead;
     private boolean blocked;
     private boolean deaf;
@@ -206,7 +206,7 @@ final class NettyConnection implements Connection {
         abort(message.replaceFirst("^\\w+\\(\\.\\.\\) failed[^:]*: ", "").replaceFirst(": \\S*/\\S+$", ""));
     }
 
-    /** Writes what the socket takes at once. With cold caches, Netty's way there costs a third as much as the call. */
+    /** Writes what the socket takes at once. With cold caches, the way through the pipeline is long. */
     private void writeDirectly(FileDescriptor socket, ByteBuf chunk) {
         try {
             int bytes = socket.writeAddress(chunk.memoryAddress(), chunk.readerIndex(), chunk.writerIndex());
