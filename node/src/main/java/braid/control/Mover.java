@@ -175,6 +175,9 @@ final class Mover {
                     .fences()
                     .forEach((home, streams) ->
                             fences.add(context.leaders().call(new Fence(home, feed.id(), streams, proposal.number))));
+            if (fences.isEmpty()) { // It only adds streams that get nothing, so any recent stamp will do.
+                fences.add(context.leaders().call(new Close(feed.homes().get(0), Stamps.NONE)));
+            }
         }
         context.loop().schedule(DEADLINE_MICROS, () -> highest.complete(OptionalLong.empty()));
         Futures.whenDone(

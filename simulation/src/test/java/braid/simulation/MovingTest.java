@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.model.Cursor;
 import braid.protocol.AdminProtocol.Reshaped;
+import braid.protocol.AdminProtocol.Shape;
 import braid.simulation.SimCluster.Plan;
 import braid.simulation.check.Write;
 import java.time.Duration;
@@ -16,6 +17,25 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Ways in which other change feeds lost, reordered or stalled changes when partitions moved. */
 class MovingTest extends Story {
+    @Test
+    void aResizeThatGivesTheNewStreamNothingTakesEffectAndALaterMoveFillsIt() {
+        start(3, 2, 1, 1);
+        SimReader first = reader(0).open();
+        Write before = save("key");
+
+        Reshaped resized = world.await(cluster.operator.admin().reshape("changes", new Shape.Resize(2)));
+        assertThat(resized.partitionsMoved()).isZero();
+        assertThat(resized.feed().streams()).isEqualTo(2);
+        SimReader second = reader(1).open();
+        Write between = save("key");
+        world.await(move("key", 1));
+        Write after = save("key");
+
+        awaitCaughtUp(first, second);
+        assertThat(first.changes).containsExactly(before, between);
+        assertThat(second.changes).containsExactly(after);
+    }
+
     /** Cosmos DB's Go SDK, issue 26767: a split lost half a range. */
     @Test
     void cursorsSavedBeforeMovesInACircleResumeExactly() {
