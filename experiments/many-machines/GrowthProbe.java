@@ -41,7 +41,7 @@ final class GrowthProbe {
         this.nodes = nodes;
         world.network().setLatency(900, 1_100);
         var tuning = Simulation.tuning(256 << 10, 64, 256 << 10, 8 << 20, 5_000_000, 1 << 20);
-        cluster = new SimCluster(world, new Plan(nodes, 2 * nodes, Policy.DEFAULT, tuning));
+        cluster = new SimCluster(world, new Plan(nodes, 2 * nodes, Policy.DEFAULT, tuning).inZones(3));
         cluster.nodes.forEach(node -> hosts.add(node.name()));
     }
 

@@ -12,12 +12,15 @@ import braid.protocol.WriteProtocol.Write;
 import braid.protocol.WriteProtocol.Written;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A writer's lanes, whose batches travel together: one message to each gateway a tick. Owned by the loop. */
@@ -54,18 +57,14 @@ final class Lanes {
         nodes.onLost((link, why) -> all.forEach(lane -> lane.onLost(link, why)));
     }
 
-    /** Puts each district's gateways in order: at random, but the same again when the routes have not changed. */
     void follow(Routes routes) {
         if (gatewaysFromShard.isEmpty()) {
             dice = nodes.loop.random().nextLong();
         }
         gatewaysFromShard.clear();
         for (District district : routes.districts()) {
-            List<String> gateways =
-                    new ArrayList<>(district.gateways().isEmpty() ? nodes.known() : district.gateways());
-            nodes.learn(gateways);
-            Collections.shuffle(gateways, new Random(dice));
-            gatewaysFromShard.put(district.firstShard(), gateways);
+            nodes.learn(district.gateways());
+            gatewaysFromShard.put(district.firstShard(), inOrder(district));
         }
         for (int shard = 0; shard < byShard.size(); shard++) {
             Lane lane = byShard.get(shard);
@@ -111,6 +110,25 @@ final class Lanes {
     void close(BraidException why) {
         closed = true;
         all.forEach(lane -> lane.fail(why));
+    }
+
+    /**
+     * Returns a district's gateways in the order in which to try them: at random, but the same again when the routes have
+     * not changed. The zones take turns, so that the loss of one costs one silence.
+     */
+    private List<String> inOrder(District district) {
+        List<String> named = district.gateways().isEmpty() ? nodes.known() : district.gateways();
+        List<Integer> places =
+                new ArrayList<>(IntStream.range(0, named.size()).boxed().toList());
+        Collections.shuffle(places, new Random(dice));
+        Map<String, Integer> turnsOfZone = new HashMap<>();
+        int[] turns = new int[named.size()];
+        for (int place : places) {
+            String zone = place < district.zones().size() ? district.zones().get(place) : "";
+            turns[place] = turnsOfZone.merge(zone, 1, Integer::sum);
+        }
+        places.sort(Comparator.comparingInt(place -> turns[place]));
+        return places.stream().map(named::get).toList();
     }
 
     private static void send(Link gateway, List<Batch> batches) {

@@ -30,6 +30,8 @@ final class Nodes {
     private static final long SHUNNED_MICROS = 5_000_000;
     /** A paused node accepts connections. Whoever is fleeing one fault should not sit out a second silence. */
     private static final long GREETING_MICROS = 300_000;
+    /** If so many in a row are slow to greet, all may be, and a large cluster has no end of others to try. */
+    private static final int MOST_PASSED_OVER = 2;
 
     private static final class Contact {
         @Nullable
@@ -58,6 +60,7 @@ final class Nodes {
     private @Nullable String lastUsed;
     private @Nullable BraidException closed;
     private long cluster;
+    private int passedOver;
 
     Nodes(Loop loop, Network network, List<String> seeds, String token, long timeoutMicros) {
         this.loop = loop;
@@ -201,7 +204,11 @@ final class Nodes {
     private void checkGreeting(Contact contact, Link link) {
         if (link.remote() != null) {
             contact.slowToGreet = false;
-        } else if (!contact.slowToGreet && contacts.values().stream().anyMatch(Contact::hasGreeted)) {
+            passedOver = 0;
+        } else if (!contact.slowToGreet
+                && passedOver < MOST_PASSED_OVER
+                && contacts.values().stream().anyMatch(Contact::hasGreeted)) {
+            passedOver++;
             contact.slowToGreet = true;
             link.close();
         }

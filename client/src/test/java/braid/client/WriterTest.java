@@ -280,8 +280,8 @@ class WriterTest {
     private void script(String node, Dispatcher dispatcher) {
         dispatcher.serve(
                 GetRoutes.class,
-                (link, get) ->
-                        completedFuture(new Routes(List.of(new District(0, ScriptedCluster.ADDRESSES)), TICK_MICROS)));
+                (link, get) -> completedFuture(
+                        new Routes(List.of(new District(0, ScriptedCluster.ADDRESSES, List.of())), TICK_MICROS)));
         dispatcher.serve(OpenLane.class, (link, open) -> completedFuture(new LaneOpened(1)));
         dispatcher.on(Write.class, (link, write) -> {
             received.add(new Received(node, link, write));

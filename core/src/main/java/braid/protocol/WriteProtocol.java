@@ -36,8 +36,12 @@ public final class WriteProtocol implements Vocabulary.Protocol {
     @Tag(11)
     public record Routes(List<District> districts, long tickMicros) implements Message {}
 
-    /** The shards from {@code firstShard} up to the next district's, and the addresses of their best gateways. */
-    public record District(int firstShard, List<String> gateways) {}
+    /**
+     * The shards from {@code firstShard} up to the next district's, and the addresses of their best gateways.
+     *
+     * @param zones the zone of each gateway; nodes before version 3 name none
+     */
+    public record District(int firstShard, List<String> gateways, List<String> zones) {}
 
     /** Asks for the stamp that a new lane's batches must carry. Nodes pass it on by the way that a {@link Pass} takes. */
     @Tag(12)

@@ -97,7 +97,7 @@ public final class Districts {
             int first = part * count() / parts;
             List<Integer> nodes =
                     at(context.isLarge() ? Stop.ENTRANCE : Stop.GATEWAY, first, (part + 1) * count() / parts);
-            routes.add(new District(first * SHARDS, addresses(nodes)));
+            routes.add(route(first, nodes));
         }
         return new Routes(routes, context.tickMicros());
     }
@@ -112,6 +112,15 @@ public final class Districts {
 
     Roles rolesOf(int district) {
         return roles.computeIfAbsent(district, this::cast);
+    }
+
+    private District route(int firstDistrict, List<Integer> nodes) {
+        List<Integer> known =
+                nodes.stream().filter(node -> catalog.addressOf(node) != null).toList();
+        return new District(
+                firstDistrict * SHARDS,
+                addresses(known),
+                known.stream().map(this::zoneOf).toList());
     }
 
     private Roles cast(int district) {

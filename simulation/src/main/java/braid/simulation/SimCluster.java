@@ -42,7 +42,20 @@ final class SimCluster {
     private static final long PATIENCE_MICROS = 60_000_000;
 
     /** What a cluster is made with. */
-    record Plan(int nodes, int shards, Policy policy, Tuning tuning) {
+    record Plan(int nodes, int shards, Policy policy, Tuning tuning, int zones) {
+        Plan(int nodes, int shards, Policy policy, Tuning tuning) {
+            this(nodes, shards, policy, tuning, 0);
+        }
+
+        Plan inZones(int count) {
+            return new Plan(nodes, shards, policy, tuning, count);
+        }
+
+        /** The nodes take turns. */
+        String zoneOf(int node) {
+            return zones == 0 ? "" : "z" + node % zones;
+        }
+
         /** Returns whether a dead node is replaced soon enough for a run to wait for it. */
         boolean replacesNodes() {
             return policy.replaceAfter().compareTo(Policy.DEFAULT.replaceAfter()) < 0;
@@ -86,7 +99,17 @@ final class SimCluster {
         SimNode node = new SimNode(
                 world,
                 new NodeConfig(
-                        id, address, address, "", founders, plan.nodes, plan.shards, "", "", plan.policy, plan.tuning),
+                        id,
+                        address,
+                        address,
+                        plan.zoneOf(id),
+                        founders,
+                        plan.nodes,
+                        plan.shards,
+                        "",
+                        "",
+                        plan.policy,
+                        plan.tuning),
                 this::watchCatalog);
         nodes.add(node);
         node.restart();

@@ -3,8 +3,11 @@ package braid.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.catalog.Catalog;
+import braid.config.NodeConfig.Policy;
+import braid.config.NodeConfig.Tuning;
 import braid.protocol.ReadProtocol.Deliver;
 import braid.protocol.WriteProtocol;
+import braid.simulation.SimCluster.Plan;
 import braid.simulation.check.Write;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -14,6 +17,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -128,6 +132,38 @@ class DistrictsTest extends Story {
 
         Write late = writer.write(orders, key, "value");
         assertThat(await(() -> team.changes.contains(late))).isLessThan(Duration.ofSeconds(2));
+    }
+
+    @Test
+    void aWriterThatLosesAZoneTriesAnotherNext() {
+        start(new Plan(36, SHARDS, Policy.DEFAULT, Tuning.DEFAULT).inZones(3), 5_000, 12);
+        String key = keyIn(100);
+        List<SimWriter> writers =
+                IntStream.range(0, 60).mapToObj(i -> new SimWriter(cluster)).toList();
+        for (int second = 0; second < 20; second++) { // Until each has no link but that to its entrance.
+            writers.forEach(each -> each.write(orders, key, "value"));
+            pass(1);
+        }
+        cluster.nodes.stream().filter(node -> node.id() % 3 == 1).forEach(node -> network.isolate(node.name()));
+
+        writers.forEach(each -> each.write(orders, key, "value"));
+        assertThat(await(() -> writers.stream().allMatch(SimWriter::isDone))).isLessThan(Duration.ofMillis(1_200));
+    }
+
+    @Test
+    void aWriterSettlesWhenEveryEntranceIsSlowToGreet() {
+        start(36, SHARDS, 5_000, 12);
+        String key = keyIn(100);
+        SimWriter fresh = new SimWriter(cluster);
+        AtomicReference<String> seed = new AtomicReference<>();
+        network.intercept((from, to, envelope, forward) -> {
+            boolean slow = to.equals(fresh.host.name())
+                    && !from.equals(seed.updateAndGet(first -> first == null ? from : first));
+            forward.accept(envelope, slow ? 350_000 : 0);
+        });
+
+        fresh.write(orders, key, "value");
+        assertThat(await(fresh::isDone)).isLessThan(Duration.ofSeconds(2));
     }
 
     @Test
