@@ -38,5 +38,6 @@ the current ones are in [docs/](../README.md#documentation). Options that were b
 | [checker](checker.md) | Checking every delivery of a benchmark without remembering the writes |
 | [baseline](baseline.md) | The baseline that speed is compared against |
 | [kafka-tuning](kafka-tuning.md) | The settings tried for Kafka's side of the comparison |
-| [scaling](scaling.md) | What runs on separate machines showed; entrances and relays |
+| [scaling](scaling.md) | From 48 machines to 912: entrances, junctions and relays |
+| [timetable](timetable.md) | When a large cluster's leaders propose |
 | [merging](merging.md) | One common order against a vector cursor, relays against direct subscriptions, and adaptive batching |

@@ -4,7 +4,7 @@
 
 **Problem.** The target is 1,000 nodes, with a p99 of 100 ms and at most 1.5 times the CPU for each write of 48 nodes. The
 simulation counts messages and links, but computing takes no time in it, so only machines can show the cost.
-[docs/scaling.md](../docs/scaling.md) has the machines and the tables.
+[docs/scaling.md](../docs/scaling.md) describes the machines, and has the present figures.
 
 **What ran.** We asked for 249 servers. Fourteen did not start, which left 76 in the smallest zone, so the cluster had 228.
 There was no time for 1,000, and it was not run. Neither was a catalog without a majority on these machines, nor load on
@@ -44,10 +44,9 @@ through HTTP. The record shows the HTTP reader 4.7 s behind as the cluster becam
 nine seconds later. It asks a random node for each page, so it keeps meeting a door that is still cold, on a single core. That
 cause was a guess.
 
-## What changed after that
+## Version 0.2.0, without machines
 
-**No machines.** Every request for machines after 0.1.0 was refused, also for as few as 13. So what follows rests on the
-simulation and on processes of one machine. Whether it meets the targets for wait and CPU is not known.
+No machines could be had for this version. So this part rests on the simulation and on processes of one machine.
 
 ### Writers times districts
 
@@ -125,8 +124,62 @@ link. Searching less brought them to 0.5 and 0.2 s. A plan for 1,000 nodes with 
 The founders used to form the first cell. The catalog could then never lose its majority without six shards losing theirs, and a
 writer's buffer fills behind any shard that is down. They are now in three cells.
 
-### Left as it is
+## Version 0.3.0, on up to 912 machines
 
-A feed keeps every layout until it is dropped: with 500 streams, about 1,300 moves fill the catalog. Dropping the old ones is not
-enough. A cursor from before a dropped hand-off would be read under the wrong layout, so each stream needs a recorded horizon that
-mergers check, and nodes of 0.1.0 would not check it.
+### What the machines add
+
+Their network runs through tunnels on each machine's own core. A message costs about 115 µs there, more than Braid spends on it, so
+counting messages mattered even more than on loopback.
+
+Tidewell's p99 on 48 one-core servers was 62 ms one day and 115 ms the next, and in the second run every other second was bad. I looked for a
+timer of 2 s in Braid, and found none. With nothing of ours running, a spinning loop lost 10 to 55% of its core for 0.3 s in every 2 s, on all
+machines at once. The cause is outside Braid, probably the tunnels' own upkeep: that set had 126 machines, the first 78. Above 256 machines, where
+tunnels open only on demand, the pattern is gone. So figures are comparable only within one set of machines.
+
+### Junctions
+
+The entrances of 0.2.0 held 240 machines at a p99 of 73 ms and 47 µs a write, but they were the fullest nodes: 70% of the core inside the machine,
+and all of it as its host counted. A zone cut then overloaded the remaining ones, and the longest wait was 13.5 s. At 912 each would have had
+19 districts to send to and hear from.
+
+| Messages a tick at 912 nodes, on paper | Entrance | Junction | Gateway |
+| --- | --- | --- | --- |
+| An entrance sends to every district, as in 0.2.0 | 80 | | 70 |
+| **Twice the entrances, and a junction for each five districts** | 30 | 26 | 42 |
+
+That is the third stop which I had turned down above, for its CPU. It did cost: 52 µs a write, until [leaders proposed once a tick](timetable.md).
+
+### Writers that scatter
+
+Three faults of the client showed only with many entrances. Each has a test that fails without its fix.
+
+| Fault | Seen | Fix |
+| --- | --- | --- |
+| A lane whose leader had died took its entrance for dead, and moved. Each link in use costs its entrance a message a tick. | Part of the 13.5 s above | It waits 2 s with an entrance that works for other shards. |
+| Fallbacks were shuffled, so that a lost node's writers would not all go to one other. After a zone cut, a third of the tries met another dead node, for 0.9 s each. | 3.6 s on 240 machines, 4.5 s in their simulation, and 15.7 s on 912 | The zones take turns in that order. |
+| A node that did not greet in 0.3 s was passed over, but never twice. With 114 entrances there was always a new one. | Found by reading, after each start of the load on 912 had waits of 6 to 9 s. 3.8 s against 1.35 in a test. | At most two are passed over in a row. |
+
+The second was my own doing: the shuffle came with the first fix. The last two fixes came after the run on 912 machines, so how much of its
+15.7 s and 9 s they remove is not known. That network also delays first packets to a new peer, by seconds if many start at once.
+
+### Tidewell's last milliseconds
+
+Single runs on the same 48 two-core servers, with the quick compiler unless noted. A relay's *linger* is how long it holds the pages that
+it has for one that is late.
+
+| Readers at a relay | Linger | Other change | Wait p50 | p99 | Server cores |
+| --- | --- | --- | --- | --- | --- |
+| 32 | 10 ms | | 33 ms | 54 | 6.9 |
+| 8 | 10 ms | | 30 | 48 | 7.7 |
+| 8 | 2.5 ms | | 29 | 45 | 7.8 |
+| 8 | 2.5 ms | Both compilers | 28 | 43 | 8.2 |
+| 8 | 2.5 ms | Gateways and leaders linger 2.5 ms too | 28 | 44 | 9.7 |
+| 16 | 10 ms | A tick of 15 ms | 28 | 44 | 8.2 |
+| **16** | **2.5 ms** | | 29 | 45 | 7.1 |
+| 16 | 2.5 ms | A heap of 512 MB | 29 | 46 | 7.1 |
+
+On loopback 32 readers were 5% cheaper at the same wait. On a network such a relay sends 2.9 MB a tick, one reader after another. A short linger
+is cheap only at the last stop: earlier ones multiply the messages after them. On one-core servers a tick of 10 ms made things worse (129 ms
+against 62), and so did six gateways with the short linger (151 against 115, in the noisy set).
+
+With one core the optimising compiler gave 25 s of waits in the seconds, and then 7.1 cores against 7.5. Such a node now uses the quick one alone.
