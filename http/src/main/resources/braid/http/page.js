@@ -130,8 +130,8 @@ function showGroups({groups, findings}) {
     const properties = {className: finding?.severity ?? "good", title: finding?.cause ?? group.name};
     return element("tr", properties, ...cells.map((text) => element("td", {}, text)));
   };
-  // Whole seconds, so that groups that keep up do not trade places all the time.
-  const behind = (group) => group.lag_ms === null ? Number.MAX_SAFE_INTEGER : Math.floor(group.lag_ms / 2000);
+  // Whole seconds as shown, so that groups that keep up do not trade places all the time.
+  const behind = ({lag_ms: ms}) => ms === null ? Number.MAX_SAFE_INTEGER : ms < 1000 ? 0 : Math.round(ms / 1000);
   const rows = [...groups ?? []].sort((one, other) => behind(other) - behind(one)).map(rowOf);
   const headings = ["Group", "Feed", "Workers", "Changes", "Lag", "Expires in"].map((text) => element("th", {}, text));
   byId("groups").replaceChildren(rows.length
