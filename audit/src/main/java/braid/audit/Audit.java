@@ -28,6 +28,7 @@ public final class Audit implements Callable<Integer> {
             Promise.RETRY_HINT,
             Promise.EXPIRY,
             Promise.HEAD_START,
+            Promise.OLD_LAYOUTS,
             Promise.RECOVERY,
             Promise.ACCESS,
             Promise.BAD_CURSOR,

@@ -61,6 +61,7 @@ public final class Checker {
         return switch (subject) {
             case EXPIRY -> Promise.EXPIRY;
             case HEAD_START -> Promise.HEAD_START;
+            case OLD_LAYOUTS -> Promise.OLD_LAYOUTS;
             case RECOVERY -> Promise.RECOVERY;
             case ACCESS -> Promise.ACCESS;
             case BAD_CURSOR -> Promise.BAD_CURSOR;

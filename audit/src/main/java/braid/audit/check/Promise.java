@@ -21,6 +21,7 @@ public enum Promise {
     IDLE("An idle partition is never read"),
     EXPIRY("A cursor fails before a trimmed change, and resumes after it"),
     HEAD_START("No trim overtakes a reader in its first seconds from earliest"),
+    OLD_LAYOUTS("A dropped layout expires only the cursors of its streams from before it"),
     RECOVERY("After a forced recovery, a cursor past the loss fails and one before it resumes"),
     ACCESS("Only a live token with the right can read or write"),
     BAD_CURSOR("A damaged cursor, or one of another feed, stream or cluster, is an error"),

@@ -82,6 +82,7 @@ public final class Run {
             foreign = BadCursors.firstMarkIn(cluster);
             new Retention(recorder, cluster).run();
             new HeadStart(recorder, cluster).run();
+            new OldLayouts(recorder, cluster).run();
         }
         try (LocalCluster cluster = LocalCluster.up(folder.resolve(RECOVERY), three.withSecurity(true))) {
             new BadCursors(recorder, cluster).run(foreign, random);

@@ -133,6 +133,7 @@ public sealed interface Event {
         public enum Subject {
             EXPIRY,
             HEAD_START,
+            OLD_LAYOUTS,
             RECOVERY,
             ACCESS,
             BAD_CURSOR,

@@ -65,6 +65,7 @@ class CheckerTest {
         events.add(new Counters(0, true, 10, 0));
         events.add(new Probed(Subject.EXPIRY, "late", "CURSOR_EXPIRED", "CURSOR_EXPIRED"));
         events.add(new Probed(Subject.HEAD_START, "slow", "unbroken", "unbroken"));
+        events.add(new Probed(Subject.OLD_LAYOUTS, "whole", "[second]", "[second]"));
         events.add(new Probed(Subject.RECOVERY, "ahead", "CURSOR_UNSAFE", "CURSOR_UNSAFE"));
         events.add(new Probed(Subject.ACCESS, "revoked", "UNAUTHENTICATED", "UNAUTHENTICATED"));
         events.add(new Probed(Subject.BAD_CURSOR, "changed", "CURSOR_DAMAGED", "CURSOR_DAMAGED"));
@@ -262,6 +263,12 @@ class CheckerTest {
     void aTrimThatOvertakesAStartAtEarliest() {
         events.add(new Probed(Subject.HEAD_START, "slow", "unbroken", "CURSOR_EXPIRED"));
         assertBreaks(Promise.HEAD_START);
+    }
+
+    @Test
+    void aDroppedLayoutThatExpiresALaterCursor() {
+        events.add(new Probed(Subject.OLD_LAYOUTS, "whole", "[second]", "CURSOR_EXPIRED"));
+        assertBreaks(Promise.OLD_LAYOUTS);
     }
 
     @Test
