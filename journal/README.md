@@ -23,7 +23,7 @@ the current ones are in [docs/](../README.md#documentation). Options that were b
 | [groups](groups.md) | One register for a group, and which reports release a hand-off |
 | [overload](overload.md) | Coming back after many readers fall behind together |
 | [idle](idle.md) | What an idle cluster costs, and how soon a lone change arrives |
-| [http](http.md) | An HTTP door with no state, and its safe retries |
+| [http](http.md) | An HTTP door with no state, its safe retries, and pages that keep up |
 | [kafka-brokers](kafka-brokers.md) | Which nodes Kafka clients are sent to |
 | [kafka-reads](kafka-reads.md) | Serving 240 Kafka consumers, also when they are behind |
 | [kafka-offsets](kafka-offsets.md) | Offsets that stay safe through a forced recovery and a trim |

@@ -21,6 +21,45 @@ durable checkpoints, and holds a stream at a hand-off until its givers' checkpoi
 on reaching a hand-off, so the reader can commit its own arrival before it waits. The price is that HTTP readers divide
 the streams themselves.
 
+## Pages of a whole feed
+
+On 48 machines of one core, the audit's reader of pages waited up to 11.4 s on a healthy cluster. It asks a random node for
+each page. A page ended after one batch, and each request opened a merger over every shard, which took 200 to 350 ms. So a
+reader that was once behind could gain less with a request than the request took.
+
+| Option | Verdict |
+| --- | --- |
+| Keep the reader open in the door between pages | Not built. The next request goes to another door. |
+| **Keep the merger and its pages for 2 s after its last reader** | Done. All doors lead to the same merger. A node keeps eight, and only of whole feeds. |
+| Go on until the page is complete through the time of the request | Built, and dropped. When delivery was slow already, it held changes for up to 0.2 s more: the longest waits were 627 to 1,149 ms in four runs, against 612 to 1,205 before. |
+| **Go on while the page gains on the present** | Done. A pause of 25 ms ends it, and 0.2 s in any case. |
+| **Read a page through the door's own node** | Done. Finding a relay and dialling it took two round trips, and seated one more reader for each page. |
+| **Resume without bringing the catalog up to date** | Done, for a whole feed or a partition. That was the surprise: on saturated cores, describing a feed alone took 240 ms in the median, as long as a page. |
+
+The runs below alternate between `e54a40b` and `56ea673`, on a shared 32-core virtual machine with a load of up to 63.
+
+Eight nodes with 200 shards shared four cores, under `audit/run --server ... --seconds 30 --load 3000`. That is too much for
+four cores: in all six runs the 1 s check broke, and each time for some other reader too. So they compare, and prove no promise.
+
+| Longest healthy wait in ms, seeds 1, 2 and 3 | Before | After |
+| --- | --- | --- |
+| Pages | 1,464, 1,723, 2,569 | 1,000, 1,451, 1,025 |
+| Lines of the same feed, for comparison | 818, 1,226, 1,005 | 681, 899, 745 |
+
+One more run, just before the last of these commits, had a load of 18. It kept the promise, with 445 ms for pages and 298 for lines.
+
+Twelve nodes with 500 shards on four cores held 600,000 changes of 100 bytes. A reader caught up through random doors, beside
+a live one, with 30 ms between pages. Each cell is one run.
+
+| | Before | After |
+| --- | --- | --- |
+| Changes a second, with pages of 1,000 | 3,100 | 12,800 |
+| With pages of 10,000 | 6,200 | 58,300 |
+| Median time of a page of 1,000 | 295 ms | 28 ms |
+| The first page through each cold door | 452 to 708 ms | 305 to 528 ms |
+
+With a core to itself, a door's first page took 120 to 140 ms, most of it to link lambdas.
+
 ## Speed
 
 The target was one reader at 150,000 changes a second. From history the first version gave 290,000, so the door looked
