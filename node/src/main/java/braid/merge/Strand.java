@@ -44,9 +44,12 @@ final class Strand extends Inlet {
         return runs.isEmpty() ? Stamps.NONE : runs.getLast().stamp();
     }
 
-    /** Asks the shard to close a stamp at which something waits, and to say so. */
+    /**
+     * Asks the shard to close a stamp at which something waits, and to say so. It asks again only after the answer, or a
+     * merger of hundreds of shards would have ever more to do once it fell behind.
+     */
     void askToClose(long stamp) {
-        if (stamp > through() && stamp > raised && runs.isEmpty()) {
+        if (stamp > through() && raised <= through() && runs.isEmpty()) {
             raised = stamp;
             await(stamp);
             send(new Raise(interest.shard(), stamp));

@@ -7,6 +7,7 @@ import braid.config.NodeConfig.Policy;
 import braid.config.NodeConfig.Tuning;
 import braid.protocol.ReadProtocol.Deliver;
 import braid.protocol.WriteProtocol;
+import braid.shard.ShardProtocol.Raise;
 import braid.simulation.SimCluster.Plan;
 import braid.simulation.check.Write;
 import java.time.Duration;
@@ -92,6 +93,28 @@ class DistrictsTest extends Story {
         aSecondOfWrites.run();
 
         assertThat(pages).hasValueBetween(45, 55);
+    }
+
+    @Test
+    void aMergerAsksAShardToCloseNoFasterThanItAnswers() {
+        start(36, SHARDS, 5_000, 12);
+        SimReader whole = reader().open();
+        String key = keyIn(0);
+        startLoad(i -> key);
+        pass(1);
+        String slow = leaderOf(30).name();
+        AtomicInteger raises = new AtomicInteger();
+        network.intercept((from, to, envelope, forward) -> {
+            if (envelope.message() instanceof Raise raise && raise.shard() == 30) {
+                raises.incrementAndGet();
+            }
+            forward.accept(envelope, from.equals(slow) ? 200_000 : 0);
+        });
+        pass(2);
+        stopLoad();
+
+        assertThat(raises).hasValueBetween(5, 12);
+        awaitCaughtUp(whole);
     }
 
     @Test
