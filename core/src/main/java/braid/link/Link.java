@@ -55,6 +55,9 @@ public final class Link {
     private int requestsOpen;
     private int sweepsSinceSent;
     private int sweepsSinceHeard;
+    private boolean spokeSinceHeard;
+    private int timesMissed;
+    private int sweepsSinceMissed;
 
     Link(Links links, String name, boolean dialled) {
         this.links = links;
@@ -164,9 +167,11 @@ public final class Link {
             close(unavailable("no answer"));
             return;
         }
-        sweepsSinceSent++;
-        if (isPingDue()) {
-            send(new Ping());
+        sweepsSinceMissed++;
+        if (missesDialler()) {
+            send(new Ping(++timesMissed));
+        } else if (++sweepsSinceSent >= patience.pingAfterSweeps) {
+            send(new Ping(0));
         }
         if (!calls.isEmpty()) {
             long now = links.loop.nowMicros();
@@ -178,22 +183,26 @@ public final class Link {
         }
     }
 
-    /**
-     * A node that no longer hears another stops pinging it, or the other would go on talking to the deaf. One that was
-     * only paused then pings before it gives up, which sets the pings going again.
-     */
-    private boolean isPingDue() {
-        boolean toNode = node() != LinkProtocol.CLIENT;
-        if (patience.equals(DIALLER) && toNode && sweepsSinceHeard == DIALLER.closeAfterSweeps - 2) {
-            return true;
+    /** Returns whether the node that dialled should have been heard by now. It may just have nothing to say. */
+    private boolean missesDialler() {
+        int expectedSweeps = (spokeSinceHeard ? 0 : DIALLER.pingAfterSweeps) + DIALLER.closeAfterSweeps;
+        return patience.equals(ACCEPTOR) && node() != LinkProtocol.CLIENT && sweepsSinceHeard > expectedSweeps;
+    }
+
+    /** Answers a node that misses this one, and gives up if that has not helped: the link is dead in one direction. */
+    private void onMissed(int times) {
+        if (times == 1) {
+            sweepsSinceMissed = 0;
+            send(new Ping(0));
+        } else if (sweepsSinceMissed > DIALLER.closeAfterSweeps) {
+            close(unavailable("it does not hear this node"));
         }
-        return sweepsSinceSent >= patience.pingAfterSweeps
-                && !(toNode && sweepsSinceHeard > DIALLER.pingAfterSweeps + DIALLER.closeAfterSweeps);
     }
 
     private void send(long call, Message message) {
         if (closed == null) {
             sweepsSinceSent = 0;
+            spokeSinceHeard |= !(message instanceof Ping);
             requireNonNull(connection).send(new Envelope(call, message));
         }
     }
@@ -208,8 +217,10 @@ public final class Link {
             links.dispatcher.greet(this, remote);
         } else if (call > 0) {
             onRequest(call, message);
-        } else if (!(message instanceof Ping)) {
+        } else if (!(message instanceof Ping ping)) {
             receiver.accept(message);
+        } else if (ping.timesMissed() > 0) {
+            onMissed(ping.timesMissed());
         }
     }
 
@@ -266,6 +277,8 @@ public final class Link {
         @Override
         public void onMessage(Envelope envelope) {
             sweepsSinceHeard = 0;
+            timesMissed = 0;
+            spokeSinceHeard = false;
             try {
                 if (closed == null && !doomed) {
                     receive(envelope.call(), envelope.message());

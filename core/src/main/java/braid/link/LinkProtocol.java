@@ -32,9 +32,13 @@ public final class LinkProtocol implements Vocabulary.Protocol {
         }
     }
 
-    /** Sent when there was nothing else to send, so that silence means trouble. */
+    /**
+     * Sent when there was nothing else to send, so that silence means trouble.
+     *
+     * @param timesMissed above 0, asks for a sign of life, and says how often in a row
+     */
     @Tag(2)
-    public record Ping() implements Message {}
+    public record Ping(int timesMissed) implements Message {}
 
     /** A refusal: of a request if it is a reply, otherwise of the whole link. */
     @Tag(3)

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import braid.link.LinkProtocol.Hello;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.protocol.ReadProtocol.Credit;
 import braid.protocol.StatsProtocol.GetStats;
 import braid.protocol.StatsProtocol.Stats;
 import braid.testing.SimHost;
@@ -47,6 +48,23 @@ class LinkTest {
         Link link = connect(Hello.of(7, 0, ""), Hello.of(7, 1, ""));
         world.network().cutOneWay("client", "server");
         world.runFor(Duration.ofSeconds(6));
+        assertThat(link.isOpen()).isFalse();
+    }
+
+    @Test
+    void aNodeThatIsTalkedToButNoLongerHeardFindsOutWithinTwoSeconds() throws IOException {
+        Dispatcher talker = new Dispatcher();
+        talker.on(Credit.class, (back, first) -> server.loop().every(100_000, () -> back.send(first)));
+        new Links(server.loop(), server.network(), talker, () -> Hello.of(7, 0, "")).listen("server:1");
+        Dispatcher listener = new Dispatcher();
+        listener.on(Credit.class, (from, ignored) -> {});
+        Link link = new Links(client.loop(), client.network(), listener, () -> Hello.of(7, 1, "")).dial("server:1");
+        link.send(new Credit(1, 1));
+        world.runFor(Duration.ofMinutes(1));
+        assertThat(link.isOpen()).isTrue();
+
+        world.network().cutOneWay("client", "server");
+        world.runFor(Duration.ofSeconds(2));
         assertThat(link.isOpen()).isFalse();
     }
 

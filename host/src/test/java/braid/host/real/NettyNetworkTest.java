@@ -38,7 +38,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 final class NettyNetworkTest {
-    private static final Envelope PING = new Envelope(0, new Ping());
+    private static final Envelope PING = new Envelope(0, new Ping(0));
 
     private final List<Throwable> failures = new CopyOnWriteArrayList<>();
     private final AtomicInteger writes = new AtomicInteger();
