@@ -3,6 +3,7 @@ package braid.host.tls;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -38,6 +39,10 @@ public final class Secrets {
             return Files.readString(file).replace("\uFEFF", "").strip();
         } catch (NoSuchFileException e) {
             throw new BraidException(ErrorCode.NOT_FOUND, "There is no file " + name + ".");
+        } catch (AccessDeniedException e) {
+            throw new BraidException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "This user may not read " + name + ". Give it to the user that runs Braid, with chown.");
         } catch (IOException e) {
             throw new BraidException(
                     ErrorCode.INVALID_ARGUMENT,
