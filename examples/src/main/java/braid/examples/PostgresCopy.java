@@ -13,6 +13,8 @@ import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * Applies a feed to PostgreSQL exactly once, with each key in order. Run any number of copies, and stop them any way.
@@ -22,6 +24,7 @@ import java.time.Duration;
  */
 public final class PostgresCopy {
     private static final Duration SESSION = Duration.ofSeconds(3);
+    private static final Duration IDLE_SAVES_APART = Duration.ofMinutes(1);
 
     /** A deleted key keeps its row, with no value. */
     private static final String SCHEMA = """
@@ -67,11 +70,18 @@ public final class PostgresCopy {
                 .ownCursors(cursors)
                 .sessionTimeout(SESSION);
         try (GroupWorker worker = braid.join(options)) {
-            // A prefix feed's cursor also moves past other keys' changes, and would expire with them.
-            boolean savesEmptyBatches = !worker.feed().prefixes().isEmpty();
+            // A cursor that stands still expires: with old layouts, and on a prefix feed with other keys' changes.
+            long idleNanos = worker.feed().prefixes().isEmpty() ? IDLE_SAVES_APART.toNanos() : 0;
+            Map<Integer, Long> savedAt = new HashMap<>();
             while (true) {
                 Batch batch = worker.poll(Duration.ofSeconds(1));
-                if (batch != null && (savesEmptyBatches || !batch.isEmpty()) && save(batch, cursors, database)) {
+                if (batch == null) {
+                    continue;
+                }
+                long now = System.nanoTime();
+                boolean isDue = now - savedAt.computeIfAbsent(batch.stream(), stream -> now) >= idleNanos;
+                if ((isDue || !batch.isEmpty()) && save(batch, cursors, database)) {
+                    savedAt.put(batch.stream(), now);
                     worker.done(batch.cursor());
                 }
             }
