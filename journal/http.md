@@ -46,7 +46,8 @@ four cores: in all six runs the 1 s check broke, and each time for some other re
 | Pages | 1,464, 1,723, 2,569 | 1,000, 1,451, 1,025 |
 | Lines of the same feed, for comparison | 818, 1,226, 1,005 | 681, 899, 745 |
 
-One more run, just before the last of these commits, had a load of 18. It kept the promise, with 445 ms for pages and 298 for lines.
+One more run with all the changes met a load of 18. It kept the promise, with 445 ms for pages and 298 for lines. Four runs
+without the last change gave 691 to 1,283 ms.
 
 Twelve nodes with 500 shards on four cores held 600,000 changes of 100 bytes. A reader caught up through random doors, beside
 a live one, with 30 ms between pages. Each cell is one run.
