@@ -38,6 +38,15 @@ public final class Merger implements PageSource {
     /** A page of at least this part of the largest is compressed off the loop. For less, the trip costs more. */
     private static final int LARGE_PAGE_DIVISOR = 8;
 
+    /**
+     * Asking a shard to close costs three messages and a log entry. So a merger of hundreds of shards rests this long for
+     * each that it has asked, or it would take all of its node.
+     */
+    private static final long REST_MICROS_A_SHARD = 150;
+
+    /** No more shards than a district has are asked without a rest. */
+    private static final int MOST_ASKED_FREELY = 96;
+
     static final long HEARTBEAT_MICROS = 1_000_000;
 
     private final Mergers mergers;
@@ -62,6 +71,7 @@ public final class Merger implements PageSource {
     private long credit = WINDOW_BYTES;
     private long lastPageAt = Long.MIN_VALUE / 2;
     private boolean scheduled;
+    private boolean resting;
     private boolean closed;
 
     Merger(Mergers mergers, Feed feed, View view, Position after, Sink sink) {
@@ -213,12 +223,29 @@ public final class Merger implements PageSource {
         List<Run> runs = new ArrayList<>();
         for (Strand strand : strands) {
             strand.drainTo(runs, through);
-            strand.askToClose(needed);
         }
+        askToClose(needed);
         runs.sort(Run.STREAM_ORDER);
         ready.addAll(runs);
         merged = through;
         return true;
+    }
+
+    private void askToClose(long stamp) {
+        if (resting) {
+            return;
+        }
+        int asked = 0;
+        for (Strand strand : strands) {
+            asked += strand.askToClose(stamp) ? 1 : 0;
+        }
+        if (asked > 0 && strands.size() > MOST_ASKED_FREELY) {
+            resting = true;
+            context.loop().schedule(asked * REST_MICROS_A_SHARD, () -> {
+                resting = false;
+                advanceSoon();
+            });
+        }
     }
 
     /** Returns whether a page with no change in it is worth sending. The very first always is. */

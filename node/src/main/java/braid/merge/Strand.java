@@ -45,15 +45,19 @@ final class Strand extends Inlet {
     }
 
     /**
-     * Asks the shard to close a stamp at which something waits, and to say so. It asks again only after the answer, or a
-     * merger of hundreds of shards would have ever more to do once it fell behind.
+     * Asks the shard to close a stamp at which something waits, and to say so. It asks again only after the answer.
+     * Runs that wait here are no reason to hold back: a wide merger would then gain only one tick in a round of asking.
+     *
+     * @return whether it asked
      */
-    void askToClose(long stamp) {
-        if (stamp > through() && raised <= through() && runs.isEmpty()) {
-            raised = stamp;
-            await(stamp);
-            send(new Raise(interest.shard(), stamp));
+    boolean askToClose(long stamp) {
+        if (stamp <= through() || raised > through()) {
+            return false;
         }
+        raised = stamp;
+        await(stamp);
+        send(new Raise(interest.shard(), stamp));
+        return true;
     }
 
     void drainTo(List<Run> into, long stamp) {
