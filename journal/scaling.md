@@ -156,7 +156,7 @@ Three faults of the client showed only with many entrances. Each has a test that
 | Fault | Seen | Fix |
 | --- | --- | --- |
 | A lane whose leader had died took its entrance for dead, and moved. Each link in use costs its entrance a message a tick. | Part of the 13.5 s above | It waits 2 s with an entrance that works for other shards. |
-| Fallbacks were shuffled, so that a lost node's writers would not all go to one other. After a zone cut, a third of the tries met another dead node, for 0.9 s each. | 3.6 s on 240 machines, 4.5 s in their simulation, and 15.7 s on 912 | The zones take turns in that order. |
+| Fallbacks were shuffled, so that a lost node's writers would not all go to one other. After a zone cut, a third of the tries met another dead node, for 0.9 s each. | 3.6 s on 240 machines, 4.5 s in their simulation, and 15.7 s on 912 | The zones take turns in that order: 1.2 s in that simulation. |
 | A node that did not greet in 0.3 s was passed over, but never twice. With 114 entrances there was always a new one. | Found by reading, after each start of the load on 912 had waits of 6 to 9 s. 3.8 s against 1.35 in a test. | At most two are passed over in a row. |
 
 The second was my own doing: the shuffle came with the first fix. The last two fixes came after the run on 912 machines, so how much of its

@@ -118,6 +118,20 @@ class DistrictsTest extends Story {
     }
 
     @Test
+    void aMergerOfEveryShardKeepsUpOnASlowNetwork() {
+        start(36, SHARDS, 5_000, 12);
+        SimReader whole = reader().open();
+        network.setLatency(20_000, 20_000);
+        startLoad(i -> "key" + i);
+        pass(5);
+
+        Write last = writer.write(orders, "key", "value");
+        await(last::isAcknowledged);
+        assertThat(await(() -> whole.changes.contains(last))).isLessThan(Duration.ofMillis(500));
+        stopLoad();
+    }
+
+    @Test
     void aBusyWriterKeepsToItsEntranceWhileALeaderIsReplaced() {
         start(36, SHARDS, 5_000, 12);
         List<String> keys = List.of(keyIn(0), keyIn(100));
