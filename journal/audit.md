@@ -29,9 +29,28 @@ flood lost none of the flood's, nor did any other fault show in the record. That
 | --- | --- | --- |
 | 3 | An idempotent Java producer was told that 4 saved records were invalid. Then 310 were saved twice, and keys fell out of order. | The intake remembered five batches, as many as may be in flight on one connection. After a change of broker more can pass an unanswered one. An older retry now gets `DUPLICATE_SEQUENCE_NUMBER`. A longer memory would only have made it rarer. |
 | 5, 13 | A valid cursor got a final `NOT_FOUND`. | A node that was cut off described the feed from before a resize, and the client believed that the stream did not exist. |
+| 402 | A resize never took effect. | Its new streams got no partitions, so no stream was fenced, and the highest of no fences was taken for an abort. |
 
 The cause of the first is inferred from the error and the code, since the record does not hold batches. Each has a test
 that fails without its fix.
+
+## On separate machines
+
+On 48 servers of one core, these runs broke the 1-second promise and led to fixes. Its limit was never changed.
+
+| Seed, shards | Code | Longest wait when healthy | Cause |
+| --- | --- | --- | --- |
+| 301, 96 | Early in 0.3.0 | **11.4 s**, for HTTP pages | Each page of a whole feed opened a merger over every shard, and gained less than that took. See [HTTP](http.md#pages-of-a-whole-feed). |
+| 301, 96 | With the first changes to pages | **1,219 ms** | |
+| 301, 96 | With the later ones | 692 ms | |
+| 303, 576 | Before `4794dec` | **4.3 s**, and 0.7 to 1.2 s for much of the run | A round of asking gained only one tick, and a link stalled in one direction. See [the wide merger](wide-mergers.md). |
+| 303, 576 | `4794dec`, in a diagnostic run | **1,277 ms**, once | Not known. |
+| 301, 96 | `4c79be8` | 214 ms | |
+| 303, 576 | `4c79be8` | 493 ms | |
+
+The last two were on other machines, and their schedules of faults were written anew, with the same kinds. So they do not show
+how much the fixes gained, nor that the wait of 1,277 ms is gone. In a healthy half minute of each, the median server was
+12 to 13% busy and the busiest 71 to 78%.
 
 ## What it cannot find
 
