@@ -1,5 +1,7 @@
 package braid.client;
 
+import static braid.protocol.Arguments.require;
+
 import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -16,9 +18,10 @@ final class Addresses {
                 Arrays.stream(text.split(",", -1)).map(String::strip).distinct().toList();
         for (String address : addresses) {
             Matcher parts = ADDRESS.matcher(address);
-            Arguments.require(
+            require(
                     parts.matches() && Integer.parseInt(parts.group(1)) <= 0xFFFF,
-                    "'" + address + "' is not a node's address. Write HOST:PORT, with commas between several.");
+                    "'%s' is not a node's address. Write HOST:PORT, with commas between several.",
+                    address);
         }
         return addresses;
     }

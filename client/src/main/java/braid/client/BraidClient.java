@@ -1,5 +1,7 @@
 package braid.client;
 
+import static braid.protocol.Arguments.require;
+
 import braid.host.Loop;
 import braid.host.Network;
 import braid.host.real.NettyLoop;
@@ -203,14 +205,14 @@ public final class BraidClient implements AutoCloseable {
 
         /** Sets how long a request is retried; 15 s by default. Writes and open readers retry for ever. */
         public Builder timeout(Duration retryFor) {
-            Arguments.require(!retryFor.isNegative(), "The timeout cannot be negative.");
+            require(!retryFor.isNegative(), "The timeout cannot be negative.");
             timeout = retryFor.compareTo(Duration.ofDays(365)) < 0 ? retryFor : Duration.ofDays(365);
             return this;
         }
 
         /** Bounds the writes that are not saved yet; 64 MiB by default. One shard may take half. */
         public Builder writeBufferBytes(long bytes) {
-            Arguments.require(bytes > 0, "The buffer must have a positive size.");
+            require(bytes > 0, "The buffer must have a positive size.");
             writeBufferBytes = bytes;
             return this;
         }
@@ -229,7 +231,7 @@ public final class BraidClient implements AutoCloseable {
         }
 
         public BraidClient build() {
-            Arguments.require(!servers.isEmpty(), "Name at least one node of the cluster.");
+            require(!servers.isEmpty(), "Name at least one node of the cluster.");
             if (loop != null && network != null) {
                 return new BraidClient(this, loop, network, null);
             }

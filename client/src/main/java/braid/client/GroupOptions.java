@@ -1,5 +1,7 @@
 package braid.client;
 
+import static braid.protocol.Arguments.require;
+
 import braid.protocol.GroupProtocol;
 import braid.protocol.GroupProtocol.Choice;
 import java.time.Duration;
@@ -47,15 +49,14 @@ public final class GroupOptions {
 
     /** Takes the streams whose number modulo {@code workers} is {@code index}, also those that a resize makes. */
     public GroupOptions share(int index, int workers) {
-        Arguments.require(
-                index >= 0 && index < workers, "A worker's index must be from 0 to one less than their number.");
+        require(index >= 0 && index < workers, "A worker's index must be from 0 to one less than their number.");
         choice = new Choice(List.of(), index, workers);
         return this;
     }
 
     /** Takes exactly these streams. Of two workers that choose a stream, the later gets it. */
     public GroupOptions streams(Collection<Integer> numbers) {
-        choice = new Choice(Arguments.streams(numbers), 0, 0);
+        choice = new Choice(ReadOptions.checkedStreams(numbers), 0, 0);
         return this;
     }
 
@@ -83,7 +84,7 @@ public final class GroupOptions {
 
     /** Sets how long the worker's process may be silent before its streams go to others; 10 s by default. */
     public GroupOptions sessionTimeout(Duration timeout) {
-        Arguments.require(
+        require(
                 timeout.compareTo(Duration.ofMillis(GroupProtocol.MIN_SESSION_MILLIS)) >= 0
                         && timeout.compareTo(Duration.ofMillis(GroupProtocol.MAX_SESSION_MILLIS)) <= 0,
                 "The session timeout must be from 2 seconds to 1 hour.");

@@ -1,5 +1,6 @@
 package braid.client;
 
+import static braid.protocol.Arguments.require;
 import static java.util.Objects.requireNonNull;
 
 import braid.link.Futures;
@@ -96,9 +97,10 @@ public final class Groups {
 
     private CompletableFuture<GroupStatus> showNative(String group) {
         return show(group).thenApply(status -> {
-            Arguments.require(
+            require(
                     status.group().kind() != Kind.KAFKA,
-                    "'" + group + "' is a Kafka group, which has offsets instead of cursors. Use Kafka's tools on it.");
+                    "'%s' is a Kafka group, which has offsets instead of cursors. Use Kafka's tools on it.",
+                    group);
             return status;
         });
     }

@@ -1,5 +1,7 @@
 package braid.client;
 
+import static braid.protocol.Arguments.require;
+
 import braid.model.Cursor;
 import braid.model.View;
 import java.util.Arrays;
@@ -29,7 +31,7 @@ public final class ReadOptions {
 
     /** Reads these streams, each under its own cursor. Their hand-offs must be handled; see {@link Reader#pass}. */
     public ReadOptions streams(Collection<Integer> numbers) {
-        streams = Arguments.streams(numbers);
+        streams = checkedStreams(numbers);
         return this;
     }
 
@@ -45,7 +47,7 @@ public final class ReadOptions {
 
     /** Reads one partition of a table. */
     public ReadOptions partition(int partition) {
-        Arguments.require(partition >= 0 && partition < Integer.MAX_VALUE, "There is no partition " + partition + ".");
+        require(partition >= 0 && partition < Integer.MAX_VALUE, "There is no partition %d.", partition);
         streams = List.of(View.partition(partition));
         return this;
     }
@@ -75,7 +77,7 @@ public final class ReadOptions {
 
     /** Bounds the compressed pages that wait for {@code poll}; each stream may overshoot by a page. Default 16 MiB. */
     public ReadOptions bufferBytes(int bytes) {
-        Arguments.require(bytes > 0, "The buffer must have a positive size.");
+        require(bytes > 0, "The buffer must have a positive size.");
         bufferBytes = bytes;
         return this;
     }
@@ -87,5 +89,12 @@ public final class ReadOptions {
         return start.cursors.isEmpty()
                 ? List.of(View.WHOLE_FEED)
                 : start.cursors.stream().map(Cursor::stream).toList();
+    }
+
+    /** Returns streams' numbers in order, each once. */
+    static List<Integer> checkedStreams(Collection<Integer> numbers) {
+        require(!numbers.isEmpty(), "Name at least one stream.");
+        require(numbers.stream().allMatch(stream -> stream >= 0), "Streams are numbered from 0.");
+        return numbers.stream().distinct().sorted().toList();
     }
 }

@@ -1,5 +1,7 @@
 package braid.client;
 
+import static braid.protocol.Arguments.require;
+
 import braid.model.BraidException;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
@@ -69,15 +71,14 @@ public final class Reader implements Source {
      */
     public void pass(int stream) {
         Subscription subscription = streams.get(stream);
-        Arguments.require(
-                subscription != null && subscription.slot.pass(), "Stream " + stream + " is not at a hand-off.");
+        require(subscription != null && subscription.slot.pass(), "Stream %d is not at a hand-off.", stream);
     }
 
     /** Also reads the stream of this cursor, such as one that a resize has made. Any thread may call. */
     public void add(Cursor after) {
-        Arguments.require(intake.lastStamp == Intake.NEVER, "A reader that ends cannot take more streams.");
+        require(intake.lastStamp == Intake.NEVER, "A reader that ends cannot take more streams.");
         streams.compute(after.stream(), (stream, present) -> {
-            Arguments.require(present == null, "The reader has stream " + stream + " already.");
+            require(present == null, "The reader has stream %d already.", stream);
             return intake.open(after, 0);
         });
         intake.connect();

@@ -1,5 +1,7 @@
 package braid.client;
 
+import static braid.protocol.Arguments.require;
+
 import braid.model.Cursor;
 import braid.model.Feed;
 import braid.model.Position;
@@ -56,7 +58,7 @@ public final class Start {
     }
 
     public static Start after(Collection<Cursor> cursors) {
-        Arguments.require(
+        require(
                 cursors.stream().map(Cursor::stream).distinct().count() == cursors.size(),
                 "Two cursors are for the same stream. Pass one.");
         return new Start(List.copyOf(cursors), null, NO_STAMP);
@@ -72,8 +74,7 @@ public final class Start {
     }
 
     Start forAllStreams() {
-        Arguments.require(
-                cursors.isEmpty(), "A group starts at one point for all its streams: earliest, latest or a time.");
+        require(cursors.isEmpty(), "A group starts at one point for all its streams: earliest, latest or a time.");
         return this;
     }
 
@@ -82,7 +83,7 @@ public final class Start {
         if (edge != null) {
             return locator.apply(edge);
         }
-        Arguments.require(
+        require(
                 stamp != NO_STAMP,
                 "A stream has no cursor to start after. Pass one for each, or say where the others start.");
         return CompletableFuture.completedFuture(new Located(stamp, described.recoveries()));

@@ -1,5 +1,7 @@
 package braid.client;
 
+import static braid.protocol.Arguments.require;
+
 import braid.host.tls.Secrets;
 import braid.model.Right;
 import braid.model.Token;
@@ -26,7 +28,7 @@ public final class Tokens {
 
     /** Makes a token of a secret from {@link Secrets#newToken()}, for a caller who stores that first. */
     public CompletableFuture<Void> register(String secret, String name, String owner, List<Right> rights) {
-        Arguments.require(Secrets.isToken(secret), "A token's secret must come from Secrets.newToken().");
+        require(Secrets.isToken(secret), "A token's secret must come from Secrets.newToken().");
         return client.call(new CreateToken(new Token(name, owner, Token.hashOf(secret), rights, false)))
                 .thenAccept(done -> {});
     }

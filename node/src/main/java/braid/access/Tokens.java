@@ -1,5 +1,7 @@
 package braid.access;
 
+import static braid.protocol.Arguments.require;
+
 import braid.catalog.Catalog;
 import braid.catalog.Kind;
 import braid.control.Draft;
@@ -114,21 +116,17 @@ final class Tokens {
         require(HASH.matcher(token.hash()).matches() && !token.revoked(), "A new token needs the hash of a secret.");
         require(
                 !token.rights().isEmpty() && token.rights().size() <= MAX_RIGHTS,
-                "A token has 1 to " + MAX_RIGHTS + " rights. Give --read, --write, --admin or --see.");
+                "A token has 1 to %d rights. Give --read, --write, --admin or --see.",
+                MAX_RIGHTS);
         for (Right right : token.rights()) {
             require(
                     NAMES.matcher(right.names()).matches(),
-                    "'" + right.names() + "' is neither the name of a table or feed, nor the start of one and a *.");
+                    "'%s' is neither the name of a table or feed, nor the start of one and a *.",
+                    right.names());
         }
     }
 
     private static int bytesOf(Token token) {
         return Records.encode(Token.class, token).length();
-    }
-
-    private static void require(boolean condition, String message) {
-        if (!condition) {
-            throw new BraidException(ErrorCode.INVALID_ARGUMENT, message);
-        }
     }
 }
