@@ -183,3 +183,12 @@ is cheap only at the last stop: earlier ones multiply the messages after them. O
 against 62), and so did six gateways with the short linger (151 against 115, in the noisy set).
 
 With one core the optimising compiler gave 25 s of waits in the seconds, and then 7.1 cores against 7.5. Such a node now uses the quick one alone.
+
+### The same runs on another day
+
+With the final code, on machines of the same description, 48 servers took 16 µs a write instead of 34, and Tidewell on one core had a p99 of
+32 ms instead of 62. On one machine, the code between the two days saves far less than that, so most of it is the machines. I had taken the one-core miss for a
+property of Braid, and it is one of slow cores under a costly network. It also means that 912 servers can only be compared with the 48 of their own day.
+
+On 240 of these faster servers a zone cut took 2.2 s, against 3.6 s before the zones took turns, and the load started with a longest wait of 0.8 s.
+Since both the code and the machines changed, that shows that the fixes do no harm, and not how much they gain.
