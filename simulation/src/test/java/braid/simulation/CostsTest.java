@@ -48,6 +48,25 @@ class CostsTest extends Story {
         assertThat(bytesSent).allSatisfy(bytes -> assertThat(bytes).isCloseTo(bytesSent.get(0), withinPercentage(20)));
     }
 
+    @Test
+    void partitionsThatHaveGoneIdleCostNoFileAndNoTimer() {
+        start(3, 3, 100_000, 3);
+        team().fromLatest().open();
+        List<Long> files = new ArrayList<>();
+        List<Long> tasks = new ArrayList<>();
+        for (int keys : List.of(10, 5_000)) {
+            long filesBefore = files();
+            save(5_000, i -> "key" + i % keys);
+            pass(15);
+            files.add(files() - filesBefore);
+            long tasksBefore = world.tasksScheduled();
+            pass(10);
+            tasks.add(world.tasksScheduled() - tasksBefore);
+        }
+        assertThat(files.get(1)).isLessThanOrEqualTo(2 * files.get(0));
+        assertThat(tasks.get(1)).isCloseTo(tasks.get(0), withinPercentage(20));
+    }
+
     /** TiCDC, issue 3110: one node's restart caused an hour of scanning. */
     @Test
     void aRestartReadsTheSameWithSixtyTeamsAsWithOne() {
@@ -141,6 +160,10 @@ class CostsTest extends Story {
 
         // Each alone would merge 45 times as much. The few who start before the hindmost is known do read alone.
         assertThat(sum(node -> node.counter("merged_changes_total")) - once).isLessThan(10 * once);
+    }
+
+    private long files() {
+        return sum(node -> node.host.disk().list("").size());
     }
 
     private void fillHistory(int hundreds) {

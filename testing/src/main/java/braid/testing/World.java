@@ -71,6 +71,11 @@ public final class World {
         return fingerprint;
     }
 
+    /** Returns how many tasks and timers have been scheduled, on all machines and in the network. */
+    public long tasksScheduled() {
+        return scheduled;
+    }
+
     /** Runs a task that belongs to no machine, so that no crash or pause touches it. */
     public Loop.Timer schedule(long delayMicros, Runnable task) {
         Event event = new Event(now + Math.max(0, delayMicros), scheduled++, task);
