@@ -41,3 +41,17 @@ and spends 2.7 ms on 190 changes, with cold caches, in code from the quick compi
 | Napping between the messages of one tick | Not built. By a count of wake-ups it would save about 4%. |
 
 The default stays at 20 ms there: the wait counts first.
+
+**Version 0.3.0** took 5.2 cores against Kafka's 10.0, so I looked for the last 4%. A profile of all 48 nodes was still flat: system calls 34%, sealing
+history 10%, applying entries 8%, the compiler 5%, and no Java method over 1.5%. These are single runs on another, faster machine, where three runs with
+no change took 3.7 to 3.9 cores:
+
+| JVM options | Server cores |
+| --- | --- |
+| The quick compiler inlines larger methods | 4.2 |
+| It inlines methods with deeper stacks | 3.8 |
+| The serial collector | 3.8 |
+| One compiler thread, and trusting final fields | 3.9 |
+| The optimising compiler alone | 5.4 |
+
+None gained. A tick of 25 ms should close the gap, but would only trade wait for cores, and Tidewell on slow machines has 5 ms to spare.
