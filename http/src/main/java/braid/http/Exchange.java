@@ -60,6 +60,7 @@ final class Exchange {
     private final Runnable onAnswered;
     private final HttpHeaders headers = new DefaultHttpHeaders();
     private final List<Runnable> endListeners = new ArrayList<>();
+    private final List<Runnable> goneListeners = new ArrayList<>();
     private Map<String, List<String>> query = Map.of();
     private String path = "";
     private String name = "";
@@ -68,6 +69,7 @@ final class Exchange {
     private boolean keepAlive;
     private boolean streaming;
     private boolean ended;
+    private boolean gone;
 
     Exchange(Site site, Channel channel, HttpRequest request, Bytes body, Runnable onAnswered) {
         this.site = site;
@@ -241,6 +243,15 @@ final class Exchange {
         }
     }
 
+    /** Like {@link #onEnd}, but waits until the socket has taken all of the answer, which is in memory until then. */
+    void onGone(Runnable listener) {
+        if (gone) {
+            listener.run();
+        } else {
+            goneListeners.add(listener);
+        }
+    }
+
     void parseAddress() {
         try {
             // A + is a time's zone far more often than a space.
@@ -273,10 +284,22 @@ final class Exchange {
         site.loop.execute(() -> attempt(onWritable));
     }
 
-    void abandon() {
+    /** Says that nothing more of the answer will leave, because all has or the connection is lost. */
+    void release() {
+        end();
+        if (!gone) {
+            gone = true;
+            goneListeners.forEach(Runnable::run);
+        }
+    }
+
+    /** Lets go of whatever made the answer, so that a reader who is slow to take it keeps only the socket's copy. */
+    private void end() {
         if (!ended) {
             ended = true;
             endListeners.forEach(Runnable::run);
+            endListeners.clear();
+            onWritable = () -> {};
         }
     }
 
@@ -295,8 +318,9 @@ final class Exchange {
     }
 
     private void finishWith(Object last) {
-        abandon();
+        end();
         channel.writeAndFlush(last).addListener(written -> {
+            release();
             if (keepAlive && written.isSuccess()) {
                 site.loop.execute(onAnswered);
             } else {

@@ -100,7 +100,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         site.connections.giveBack(counted ? 1 : 0);
         for (Exchange exchange = exchanges.poll(); exchange != null; exchange = exchanges.poll()) {
             site.bodyBytes.giveBack(exchange.body().length());
-            exchange.abandon();
+            exchange.release();
         }
     }
 

@@ -22,8 +22,6 @@ final class Readout {
     private static final long FIRST_WORD_MICROS = 200_000;
 
     private static final long HEARTBEAT_MICROS = 15_000_000;
-    private static final int PAGE_BYTES = 4 << 20;
-
     private static final long HELD_MICROS = 200_000;
 
     /** Says which givers of a hand-off a group has not committed up to it. */
@@ -38,6 +36,7 @@ final class Readout {
     private final Exchange exchange;
     private final Query query;
     private final Answer answer;
+    private final PageRoom.Share room;
     private @Nullable Open open;
     private @Nullable Place place;
     private @Nullable PageEnd pageEnd;
@@ -48,8 +47,10 @@ final class Readout {
         this.exchange = exchange;
         this.query = query;
         this.answer = Answer.in(query, exchange);
+        this.room = site.pageRoom.newShare();
         site.readers.take(1);
-        exchange.onEnd(() -> site.readers.giveBack(1));
+        exchange.onGone(() -> site.readers.giveBack(1));
+        exchange.onGone(room::giveBack);
     }
 
     /** Goes on when a result comes. A refusal is sent in the form of this answer. */
@@ -117,6 +118,9 @@ final class Readout {
             answer.change(change, from.streams.streamOf(batch, change), cursor);
             place = Place.at(cursor);
             count++;
+            if (query.format() == Query.Format.PAGE) {
+                room.growTo(answer.bytes());
+            }
         }
         HandOff handOff = batch.handOff();
         if (handOff != null) {
@@ -169,7 +173,7 @@ final class Readout {
     }
 
     private boolean isFull() {
-        return count >= query.limit() || (query.format() == Query.Format.PAGE && answer.bytes() >= PAGE_BYTES);
+        return count >= query.limit() || room.isFull();
     }
 
     private void beat() throws IOException {

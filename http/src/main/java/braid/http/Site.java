@@ -22,6 +22,7 @@ final class Site {
     final Quota connections;
     final Quota bodyBytes = new Quota(BODY_BYTES, "bytes of HTTP requests");
     final Quota readers = new Quota(READERS, "HTTP readers");
+    final PageRoom pageRoom = new PageRoom();
 
     Site(Door.Context context, NettyLoop loop) {
         this.context = context;

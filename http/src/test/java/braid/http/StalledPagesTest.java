@@ -1,0 +1,106 @@
+package braid.http;
+
+import static braid.model.ErrorCode.OVERLOADED;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.host.real.Address;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Readers that ask for a page and do not take it cost a node a bounded amount. */
+final class StalledPagesTest extends DoorFixture {
+    private static final int CHANGES = 5;
+    private static final int VALUE_BYTES = 1_000_000;
+
+    /** More than a socket's buffers take. */
+    private static final int WHOLE_PAGE_BYTES = 10 * VALUE_BYTES;
+
+    private final List<Socket> stalled = new ArrayList<>();
+    private String page;
+
+    @BeforeEach
+    void writeOneLargePage() {
+        String plain = "{\"key\": \"k\", \"value\": \"" + "v".repeat(VALUE_BYTES) + "\"}\n";
+        curl.post(changes, plain.repeat(CHANGES - 1) + plain.replace("vv", "\\u0001\\u0001"))
+                .ok();
+        page = changes + "?until_now=true";
+    }
+
+    @AfterEach
+    void hangUp() throws IOException {
+        for (Socket socket : stalled) {
+            socket.close();
+        }
+        stalled.clear();
+    }
+
+    @Test
+    void pagesShrinkWhileTooMuchIsUnsentAndStillMissNothing() throws IOException {
+        int whole = 0;
+        for (int i = 0; i < 16; i++) {
+            whole += lengthOf(stall(curl, page)) > WHOLE_PAGE_BYTES ? 1 : 0;
+        }
+        assertThat(whole).as("whole pages that fit in 64 MiB").isBetween(1, 7);
+
+        List<String> values = new ArrayList<>();
+        String cursor = "earliest";
+        for (boolean finished = false; !finished; ) {
+            JsonNode part = curl.get(page + "&from=" + cursor).ok();
+            values.addAll(values(part));
+            cursor = part.get("cursor").asText();
+            finished = part.get("finished").asBoolean();
+        }
+        assertThat(values.size()).isEqualTo(CHANGES);
+
+        hangUp();
+        while (saved().size() < CHANGES) {
+            Thread.onSpinWait();
+        }
+    }
+
+    @Test
+    void aReadCountsAsOpenUntilItsPageIsTaken() throws IOException {
+        Curl other = node(1);
+        assertThat(lengthOf(stall(other, page))).isGreaterThan(WHOLE_PAGE_BYTES);
+        List<BufferedReader> idle = new ArrayList<>();
+        while (stalled.size() < Site.READERS) {
+            idle.add(stall(other, changes + "?format=lines&from=latest"));
+        }
+        for (BufferedReader reader : idle) {
+            assertThat(reader.readLine()).contains(" 200 ");
+        }
+        other.get(page + "&from=latest").isRefusal(429, OVERLOADED, "readers");
+
+        stalled.get(0).close();
+        while (other.get(page + "&from=latest").status() == 429) {
+            Thread.onSpinWait();
+        }
+    }
+
+    private BufferedReader stall(Curl door, String path) throws IOException {
+        Socket socket = new Socket();
+        stalled.add(socket);
+        socket.setReceiveBufferSize(4096);
+        socket.connect(Address.parse(door.address()).resolve());
+        socket.getOutputStream().write(("GET " + path + " HTTP/1.1\r\nHost: localhost\r\n\r\n").getBytes(UTF_8));
+        return new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
+    }
+
+    private static int lengthOf(BufferedReader answer) {
+        String header = "content-length: ";
+        return answer.lines()
+                .filter(line -> line.startsWith(header))
+                .mapToInt(line -> Integer.parseInt(line.substring(header.length())))
+                .findFirst()
+                .orElseThrow();
+    }
+}
