@@ -7,6 +7,7 @@ import braid.wire.Bytes;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.CharConversionException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -82,6 +83,8 @@ final class Body {
                     .readTree(body.array(), body.offset(), body.length());
         } catch (JsonProcessingException e) {
             throw Exchange.invalid("Not valid JSON (" + Json.explain(e) + ").");
+        } catch (CharConversionException e) {
+            throw Exchange.invalid("Not text. Send JSON in UTF-8.");
         }
     }
 

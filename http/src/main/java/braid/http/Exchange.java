@@ -111,6 +111,7 @@ final class Exchange {
         return request.method();
     }
 
+    /** Returns the path with its escapes, since a group's name may have a slash. */
     String path() {
         return path;
     }
@@ -256,7 +257,8 @@ final class Exchange {
         try {
             // A + is a time's zone far more often than a space.
             QueryStringDecoder uri = new QueryStringDecoder(request.uri().replace("+", "%2B"));
-            path = uri.path();
+            String unused = uri.path(); // Checks the escapes.
+            path = uri.rawPath();
             query = uri.parameters();
         } catch (IllegalArgumentException e) {
             throw invalid("The address has a % that two hexadecimal digits do not follow.");
@@ -268,7 +270,7 @@ final class Exchange {
     }
 
     void bind(String named, List<String> allowed) {
-        name = named;
+        name = QueryStringDecoder.decodeComponent(named);
         query.forEach((parameter, values) -> {
             if (!allowed.contains(parameter)) {
                 throw invalid("There is no parameter '" + parameter + "'. This path takes "

@@ -137,6 +137,16 @@ final class ReadingTest extends DoorFixture {
     }
 
     @Test
+    void aGroupsNameMayHaveCharactersThatAPathMustEscape() {
+        String escaped = "team%2Fsearch%20100%25+";
+        JsonNode page =
+                curl.get(changes + "?stream=0&until_now=true&group=" + escaped).ok();
+        String body = "{\"feed\": \"" + table + "\", \"cursor\": " + page.get("cursor") + "}";
+        curl.post("/v1/groups/" + escaped + "/checkpoints", body).ok();
+        assertThat(curl.get("/v1/groups/" + escaped).ok().get("name").asText()).isEqualTo("team/search 100%+");
+    }
+
+    @Test
     void badReadsAreRefusedInEveryFormat() {
         for (String format : List.of("page", "lines", "events")) {
             String path = changes + "?format=" + format;

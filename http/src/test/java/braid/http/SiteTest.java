@@ -46,6 +46,7 @@ final class SiteTest extends DoorFixture {
                 .isRefusal(400, INVALID_ARGUMENT, "whole number");
         curl.post("/v1/tables", "{\"name\": \"a\", \"partitions\": 1, \"stream\": 1}")
                 .isRefusal(400, INVALID_ARGUMENT, "\"stream\"");
+        curl.post("/v1/tables", "\0{\0\0").isRefusal(400, INVALID_ARGUMENT, "UTF-8");
         curl.get("/v2").isRefusal(404, NOT_FOUND, "openapi.json");
     }
 
