@@ -45,7 +45,7 @@ abstract sealed class Answer {
     final void send(Query.Format format) throws IOException {
         json.flush();
         exchange.send(format.type, buffer.view());
-        buffer.reset();
+        buffer.clear();
     }
 
     final void writePlaceObject(Place place) throws IOException {
@@ -176,8 +176,18 @@ abstract sealed class Answer {
     }
 
     private static final class Buffer extends ByteArrayOutputStream {
+        private static final int KEPT_BYTES = 256 << 10;
+
         Bytes view() {
             return new Bytes(buf, 0, count);
+        }
+
+        /** Empties it, and gives up the room that a large change took. */
+        void clear() {
+            reset();
+            if (buf.length > KEPT_BYTES) {
+                buf = new byte[KEPT_BYTES];
+            }
         }
     }
 }

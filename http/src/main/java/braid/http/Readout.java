@@ -24,6 +24,9 @@ final class Readout {
     private static final long HEARTBEAT_MICROS = 15_000_000;
     private static final long HELD_MICROS = 200_000;
 
+    /** A stream is sent in parts of this size, since the JSON of one batch can take many MiB. */
+    private static final int PART_BYTES = 128 << 10;
+
     /** Says which givers of a hand-off a group has not committed up to it. */
     interface Gate {
         CompletableFuture<List<Integer>> waitingFor(HandOff handOff);
@@ -32,12 +35,16 @@ final class Readout {
     private record Open(
             Reader source, StreamFinder streams, @Nullable Gate gate) {}
 
+    /** A batch, and how far it is in the answer. */
+    private record Taking(Batch batch, Scan change) {}
+
     private final Loop loop;
     private final Exchange exchange;
     private final Query query;
     private final Answer answer;
     private final PageRoom.Share room;
     private @Nullable Open open;
+    private @Nullable Taking unfinished;
     private @Nullable Place place;
     private @Nullable PageEnd pageEnd;
     private long count;
@@ -80,9 +87,14 @@ final class Readout {
         reader.onReady(() -> exchange.attempt(this::pump));
     }
 
-    /** Takes one batch, and leaves the next to a later task, so that readers take turns. */
+    /** Takes one batch or a part of it, and leaves the next to a later task, so that readers take turns. */
     private void pump() throws IOException {
         if (open == null || !exchange.isWritable()) {
+            return;
+        }
+        if (unfinished != null) {
+            take(unfinished, open);
+            exchange.resume();
             return;
         }
         Batch batch;
@@ -97,7 +109,8 @@ final class Readout {
             return;
         }
         if (batch != null) {
-            take(batch, open);
+            open.streams.onBatch(batch);
+            take(new Taking(batch, batch.scan()), open);
             if (pageEnd != null && count > 0 && !exchange.hasEnded()) {
                 pageEnd.onBatch(batch.completeStamp());
             }
@@ -107,9 +120,10 @@ final class Readout {
         }
     }
 
-    private void take(Batch batch, Open from) throws IOException {
-        from.streams.onBatch(batch);
-        for (Scan change = batch.scan(); change.next(); ) {
+    private void take(Taking taking, Open from) throws IOException {
+        Batch batch = taking.batch;
+        unfinished = null;
+        for (Scan change = taking.change; change.next(); ) {
             if (isFull()) {
                 end(false);
                 return;
@@ -120,6 +134,10 @@ final class Readout {
             count++;
             if (query.format() == Query.Format.PAGE) {
                 room.growTo(answer.bytes());
+            } else if (answer.bytes() >= PART_BYTES) {
+                answer.send(query.format());
+                unfinished = taking;
+                return;
             }
         }
         HandOff handOff = batch.handOff();

@@ -11,13 +11,16 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.Socket;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Readers that ask for a page and do not take it cost a node a bounded amount. */
-final class StalledPagesTest extends DoorFixture {
+/** Readers that ask for much and do not take it cost a node a bounded amount. */
+final class StalledReadersTest extends DoorFixture {
     private static final int CHANGES = 5;
     private static final int VALUE_BYTES = 1_000_000;
 
@@ -84,6 +87,29 @@ final class StalledPagesTest extends DoorFixture {
         while (other.get(page + "&from=latest").status() == 429) {
             Thread.onSpinWait();
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"lines", "events"})
+    void aStreamIsMadeInSmallPartsHoweverManyChangesWereSavedTogether(String format) throws IOException {
+        String cursor = curl.get(page + "&from=latest").ok().get("cursor").asText();
+        String writer = curl.post("/v1/tables/" + table + "/writers", "")
+                .ok()
+                .get("writer")
+                .asText();
+        curl.post(changes + "?number=1&writer=" + writer, lines(0, 20_000)).ok();
+
+        String path = page + "&format=" + format + "&from=" + cursor;
+        List<Integer> parts = stall(curl, path)
+                .lines()
+                .filter(line -> line.matches("[0-9a-f]+"))
+                .map(size -> Integer.parseInt(size, 16))
+                .takeWhile(size -> size > 0)
+                .toList();
+        assertThat(Collections.max(parts)).isLessThan(256 << 10);
+        assertThat(curl.stream(path).filter(line -> line.contains("\"key\"")).toList())
+                .hasSize(20_000)
+                .doesNotHaveDuplicates();
     }
 
     private BufferedReader stall(Curl door, String path) throws IOException {
