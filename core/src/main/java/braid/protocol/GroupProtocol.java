@@ -12,7 +12,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Groups. Tags 180 to 209.
+ * Groups. Tags 180 to 199.
  *
  * <p>A worker joins, and from then on always has a {@link Sync} open. Each one says all that the worker knows, and each
  * answer all that it must know, so any of them may be lost, late or repeated.

@@ -139,10 +139,9 @@ final class LagMeter {
         }
         return unprocessed
                 .apply(probe)
-                .exceptionallyCompose(error ->
-                        Futures.cause(error) instanceof BraidException no && no.code() == ErrorCode.CURSOR_EXPIRED
-                                ? CompletableFuture.completedFuture(0L)
-                                : CompletableFuture.failedFuture(error))
+                .exceptionallyCompose(error -> Futures.isRefusal(error, ErrorCode.CURSOR_EXPIRED)
+                        ? CompletableFuture.completedFuture(0L)
+                        : CompletableFuture.failedFuture(error))
                 .thenCompose(changes -> {
                     long low = changes > 0 ? clear : probe;
                     long high = changes > 0 ? probe : above;
