@@ -119,7 +119,7 @@ final class Nodes {
     /** Does the same, but only through these nodes if any are named. */
     <R extends Message> CompletableFuture<R> call(Request<R> request, List<String> only) {
         CompletableFuture<R> result = new CompletableFuture<>();
-        attempt(request, route(only), loop.nowMicros() + timeoutMicros, result);
+        attempt(request, route(only), loop.nowMicros() + timeoutMicros, null, result);
         return result;
     }
 
@@ -151,17 +151,24 @@ final class Nodes {
         }
     }
 
+    /** Tries until the deadline. {@code lastAnswer} is a live node's refusal, which says more than a dead one's silence. */
     private <R extends Message> void attempt(
-            Request<R> request, Route route, long deadline, CompletableFuture<R> result) {
+            Request<R> request,
+            Route route,
+            long deadline,
+            @Nullable BraidException lastAnswer,
+            CompletableFuture<R> result) {
         if (closed != null) {
             result.completeExceptionally(closed);
             return;
         }
-        Futures.whenDone(loop, route.link().call(request), result::complete, refusal -> {
+        Link link = route.link();
+        Futures.whenDone(loop, link.call(request), result::complete, refusal -> {
+            BraidException answer = link.isOpen() || !refusal.isRetryable() ? refusal : lastAnswer;
             if (refusal.isRetryable() && loop.nowMicros() < deadline) {
-                loop.schedule(route.moveOn(refusal), () -> attempt(request, route, deadline, result));
+                loop.schedule(route.moveOn(refusal), () -> attempt(request, route, deadline, answer, result));
             } else {
-                result.completeExceptionally(refusal);
+                result.completeExceptionally(answer != null ? answer : refusal);
             }
         });
     }
