@@ -12,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -113,6 +114,7 @@ public final class Braid {
         CommandLine line = new CommandLine(braid);
         commandsFor(arguments).forEach(line::addSubcommand);
         line.setExpandAtFiles(false) // A key or a value may start with @.
+                .setPosixClusteredShortOptionsAllowed(false) // Or a key such as -h7 would only show the help.
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setOut(new PrintWriter(terminal.out(), true, StandardCharsets.UTF_8))
                 .setErr(new PrintWriter(terminal.err(), true, StandardCharsets.UTF_8))
@@ -145,10 +147,17 @@ public final class Braid {
             return MISUSED;
         }
         String hint = misuse instanceof UnmatchedArgumentException unknown ? suggestion(unknown) : "";
+        if (command.getCommand() instanceof WriteCommand && hasWordWithOneDash(arguments)) {
+            hint = " A key or a value that starts with a dash goes after --.";
+        }
         String cause = String.valueOf(misuse.getMessage()).replaceAll("^Error: |\\.$", "");
         String name = command.getCommandSpec().qualifiedName();
         report(new BraidException(ErrorCode.INVALID_ARGUMENT, cause + "." + hint + " See '" + name + " --help'."));
         return MISUSED;
+    }
+
+    private static boolean hasWordWithOneDash(String[] arguments) {
+        return Stream.of(arguments).takeWhile(word -> !word.equals("--")).anyMatch(word -> word.matches("(?s)-[^-].*"));
     }
 
     private static String suggestion(UnmatchedArgumentException unknown) {

@@ -87,6 +87,17 @@ final class PutAndTailTest {
     }
 
     @Test
+    void aKeyOrValueThatLooksLikeAnOptionIsRefusedUnlessItFollowsTwoDashes() {
+        shell.run("put", table, "k", "-hello").failedWith(INVALID_ARGUMENT, "goes after --");
+        shell.run("delete", table, "-h7Zq").failedWith(INVALID_ARGUMENT, "goes after --");
+        shell.run("put", table, "k", "-x").failedWith(INVALID_ARGUMENT, "goes after --");
+        shell.run("put", table, "k", "v", "--haeder", "a=b").failedWith(INVALID_ARGUMENT, "mean --header?");
+        shell.run("put", table, "--", "-h", "-hello").succeeded();
+
+        assertThat(tail()).extracting(change -> change.get("value").asText()).containsExactly("-hello");
+    }
+
+    @Test
     void tailPrintsWhatPutCanReadAndBytesStayBytes() {
         String lines = """
                 {"key_base64":"/wA=","value_base64":"7aCA","headers":{"h":["1",{"base64":"/w=="}]}}
