@@ -12,6 +12,7 @@ import braid.json.Starts;
 import braid.json.StreamFinder;
 import braid.model.Cursor;
 import braid.model.HandOff;
+import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.function.BiPredicate;
@@ -115,6 +116,7 @@ final class TailCommand extends ClientCommand {
         }
     }
 
+    @SuppressWarnings("try") // The body has no use for the resource that leaves.
     private void work(BraidClient client, String name) throws IOException {
         if (partition != null) {
             throw invalid("A group reads streams. Give --group or --partition, not both.");
@@ -130,19 +132,17 @@ final class TailCommand extends ClientCommand {
         }
         GroupWorker worker = client.join(untilNow ? options.untilNow() : options);
         // Ctrl-C is how a tail ends. Leaving saves its progress, and frees its streams at once.
-        try (OnInterrupt interrupt = new OnInterrupt()) {
-            try {
-                print(
-                        client,
-                        worker,
-                        (batch, printed) -> {
-                            worker.done(printed);
-                            return true;
-                        },
-                        interrupt::hasCome);
-            } finally {
-                client.await(worker.leave());
-            }
+        // As a resource, a failure to leave does not hide the failure that ended the reading.
+        try (OnInterrupt interrupt = new OnInterrupt();
+                Closeable leaving = () -> client.await(worker.leave())) {
+            print(
+                    client,
+                    worker,
+                    (batch, printed) -> {
+                        worker.done(printed);
+                        return true;
+                    },
+                    interrupt::hasCome);
         }
     }
 

@@ -105,6 +105,23 @@ final class NativeSecurityTest extends SecuredFixture {
     }
 
     @Test
+    void aTailInAGroupSaysThatItsTokenWasRevoked(@TempDir Path folder) throws Exception {
+        Issued key = cluster.token(Level.READ, "changes");
+        Path file = Files.writeString(folder.resolve("token"), key.secret());
+        Shell shell = new Shell(cluster.nodes.servers());
+        String ca = "--ca=" + cluster.ca();
+        String token = "--token-file=" + file;
+        CompletableFuture<Shell.Result> tail = supplyAsync(
+                () -> shell.run("tail", "changes", "--group=audit", "--join", "--from=earliest", ca, token));
+        while (!shell.run("group", "show", "audit", ca, token).out().contains("Workers: 1. Lag: 0")) {
+            Thread.sleep(100);
+        }
+        cluster.revoke(key);
+
+        tail.join().failedWith(UNAUTHENTICATED, "was revoked");
+    }
+
+    @Test
     void aFeedsReaderReadsThatFeedAndNothingElse() {
         BraidClient search = cluster.connect(cluster.token(Level.READ, "changes"));
         assertThat(keysIn(search, "changes")).contains("order-1");
