@@ -1,6 +1,7 @@
 package braid.cli;
 
 import braid.authority.Authority;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,7 +48,18 @@ final class SecurityCommand {
         @Override
         public Integer call() {
             Authority authority = new Authority(folder);
+            hosts.replaceAll(String::strip);
+            aliases.replaceAll(String::strip);
+            List<String> kept = hosts.stream()
+                    .filter(host -> Files.exists(authority.host(host).key()))
+                    .toList();
             authority.provide(hosts, aliases);
+            if (!aliases.isEmpty() && !kept.isEmpty()) {
+                terminal()
+                        .err()
+                        .println("--also adds no name to a certificate that exists. To make it anew, first"
+                                + " delete its folder: " + String.join(", ", kept) + ".");
+            }
             List<String> folders = hosts.stream()
                     .map(host -> authority.host(host).path().toString())
                     .toList();
@@ -67,8 +79,10 @@ final class SecurityCommand {
 
     /** Returns the shell line after which commands use the first token. */
     static String exportsFor(Authority authority) {
-        return "export BRAID_CA='%s' BRAID_TOKEN_FILE='%s'"
-                .formatted(
-                        authority.ca().toAbsolutePath(), authority.firstToken().toAbsolutePath());
+        return "export BRAID_CA=" + quoted(authority.ca()) + " BRAID_TOKEN_FILE=" + quoted(authority.firstToken());
+    }
+
+    private static String quoted(Path file) {
+        return "'" + file.toAbsolutePath().toString().replace("'", "'\\''") + "'";
     }
 }

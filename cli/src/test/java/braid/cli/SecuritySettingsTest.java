@@ -67,6 +67,35 @@ final class SecuritySettingsTest {
     }
 
     @Test
+    void aSecondRunSaysWhichHostsDidNotGetItsExtraNames() {
+        Authority authority = authority("keys", "a.example");
+        Shell.Result result = new Shell("")
+                .run(
+                        "security",
+                        "init",
+                        "--dir",
+                        authority.folder(),
+                        "--hosts",
+                        "a.example, b.example",
+                        "--also",
+                        "lb");
+
+        assertThat(result.succeeded()).contains("hosts/b.example");
+        assertThat(result.err()).contains("--also", "a.example").doesNotContain("b.example");
+    }
+
+    @Test
+    void theExportLineWorksWhateverTheFolderIsCalled() throws IOException {
+        Authority authority = authority("Bob's %s $HOME");
+        String script = SecurityCommand.exportsFor(authority) + "; cat \"$BRAID_CA\" \"$BRAID_TOKEN_FILE\"";
+        Process shell =
+                new ProcessBuilder("sh", "-c", script).redirectErrorStream(true).start();
+
+        assertThat(shell.getInputStream())
+                .hasContent(Files.readString(authority.ca()) + Files.readString(authority.firstToken()));
+    }
+
+    @Test
     void aTokenFileMayComeFromWindowsAndATokenIsNeverQuoted() throws IOException {
         String ca = authority("keys").ca().toString();
         String token = Secrets.newToken();
