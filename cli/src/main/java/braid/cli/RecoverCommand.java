@@ -5,7 +5,7 @@ import braid.model.Stamps;
 import braid.model.Words;
 import braid.protocol.AdminProtocol.Recovered;
 import braid.protocol.AdminProtocol.Stalled;
-import braid.server.Values;
+import java.time.Instant;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -32,22 +32,24 @@ final class RecoverCommand extends ClientCommand {
 
     @Override
     void run(BraidClient client) {
-        int shard = name.equals("catalog")
-                ? CATALOG
-                : Values.between(0, Integer.MAX_VALUE).apply(name);
+        if (!name.matches("catalog|\\d{1,9}")) {
+            throw invalid("'" + name + "' is not a shard. Give one shard's number, or 'catalog'.");
+        }
+        int shard = name.equals("catalog") ? CATALOG : Integer.parseInt(name);
         Recovered recovered = client.await(
                 force ? client.admin().recover(shard) : client.admin().previewRecovery(shard));
-        String keptUntil = Stamps.toInstant(recovered.stamp()).toString();
-        StringBuilder text = new StringBuilder("%s %s from node %d, whose log ends at %s.\n"
+        Instant end = Stamps.toInstant(recovered.stamp());
+        String keptUntil = end.toString();
+        StringBuilder text = new StringBuilder("%s %s from node %d, whose log %s.\n"
                 .formatted(
                         force ? "Recovered" : "This would recover",
                         Words.shards(List.of(shard)),
                         recovered.survivor(),
-                        keptUntil));
+                        end.equals(Instant.EPOCH) ? "has no changes" : "ends at " + keptUntil));
         text.append("Whatever was saved later, only on nodes %s, %s lost.\n"
                 .formatted(Words.ranges(recovered.missing()), force ? "is" : "would be"));
         if (!recovered.streams().isEmpty()) {
-            text.append("Readers of these streams get CURSOR_UNSAFE if they have read past that time: ")
+            text.append("Readers of these streams get CURSOR_UNSAFE if they have read past that point: ")
                     .append(StatusCommand.streams(recovered.streams()))
                     .append('\n');
         }

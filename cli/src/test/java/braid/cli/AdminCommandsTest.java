@@ -78,6 +78,18 @@ class AdminCommandsTest {
         }
     }
 
+    @Test
+    void aRecoverySaysThatALogHasNoChangesInsteadOfDatingIt(@TempDir Path folder) {
+        try (LocalCluster cluster = LocalCluster.up(folder, ClusterPlan.of(3))) {
+            Shell shell = new Shell(cluster.address(0));
+            cluster.kill(1);
+            cluster.kill(2);
+
+            shell.run("cluster", "recover", "all").failedWith(ErrorCode.INVALID_ARGUMENT, "or 'catalog'");
+            assertThat(shell.run("cluster", "recover", 0).succeeded()).contains("whose log has no changes");
+        }
+    }
+
     private static JsonNode json(Shell shell, Object... arguments) {
         return shell.run(
                         Stream.concat(Stream.of(arguments), Stream.of("--json")).toArray())
