@@ -44,6 +44,17 @@ final class PackagingIT {
     }
 
     @Test
+    void preparingWorksUnderANameWithAQuoteAndSaysWhyItFails() throws Exception {
+        String output = bash("""
+                mkdir "Bob's" && cd "Bob's" && tar --strip-components=1 -xzf "$ROOT"/cli/target/braid-*.tar.gz
+                bin/braid-prepare
+                test -s lib/braid.jar.jsa
+                if JAVA_HOME=$PWD/nowhere bin/braid-prepare; then exit 1; fi
+                """);
+        assertThat(output).contains("needs Java 17", "Braid works without it");
+    }
+
+    @Test
     void theDemoRunsFromTheArchive() throws Exception {
         assertThat(bash("tar --strip-components=1 -xzf \"$ROOT\"/cli/target/braid-*.tar.gz && bin/braid demo"))
                 .contains("OK: ");
