@@ -7,6 +7,7 @@ import braid.host.Loop;
 import braid.json.StreamFinder;
 import braid.model.BraidException;
 import braid.model.Cursor;
+import braid.model.ErrorCode;
 import braid.model.HandOff;
 import java.io.IOException;
 import java.util.List;
@@ -23,6 +24,7 @@ final class Readout {
 
     private static final long HEARTBEAT_MICROS = 15_000_000;
     private static final long HELD_MICROS = 200_000;
+    private static final int RESUME_AFTER_MILLIS = 1_000;
 
     /** A stream is sent in parts of this size, since the JSON of one batch can take many MiB. */
     private static final int PART_BYTES = 128 << 10;
@@ -43,6 +45,7 @@ final class Readout {
     private final Query query;
     private final Answer answer;
     private final PageRoom.Share room;
+    private final StreamRoom.Share streamRoom;
     private @Nullable Open open;
     private @Nullable Taking unfinished;
     private @Nullable Place place;
@@ -55,7 +58,9 @@ final class Readout {
         this.query = query;
         this.answer = Answer.in(query, exchange);
         this.room = site.pageRoom.newShare();
+        this.streamRoom = site.streamRoom.newShare(() -> exchange.attempt(this::makeRoom));
         site.readers.take(1);
+        exchange.onEnd(streamRoom::giveBack);
         exchange.onGone(() -> site.readers.giveBack(1));
         exchange.onGone(room::giveBack);
     }
@@ -123,6 +128,9 @@ final class Readout {
     private void take(Taking taking, Open from) throws IOException {
         Batch batch = taking.batch;
         unfinished = null;
+        if (query.format() != Query.Format.PAGE) {
+            streamRoom.onSending(batch.page().rawBytes());
+        }
         for (Scan change = taking.change; change.next(); ) {
             if (isFull()) {
                 end(false);
@@ -182,6 +190,13 @@ final class Readout {
                 loop.schedule(HELD_MICROS, () -> exchange.attempt(() -> onHandOff(arrival, handOff, from)));
             }
         });
+    }
+
+    private void makeRoom() throws IOException {
+        answer.fail(new BraidException(
+                ErrorCode.OVERLOADED,
+                "This node is short of memory for HTTP streams, and this one had waited longest. Resume from your last cursor.",
+                RESUME_AFTER_MILLIS));
     }
 
     private void onPatienceSpent() throws IOException {

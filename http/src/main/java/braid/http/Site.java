@@ -23,6 +23,7 @@ final class Site {
     final Quota bodyBytes = new Quota(BODY_BYTES, "bytes of HTTP requests");
     final Quota readers = new Quota(READERS, "HTTP readers");
     final PageRoom pageRoom = new PageRoom();
+    final StreamRoom streamRoom = new StreamRoom(Runtime.getRuntime().maxMemory() / 4);
 
     Site(Door.Context context, NettyLoop loop) {
         this.context = context;
