@@ -80,3 +80,19 @@ One run each, on a shared 32-core virtual machine whose load was 20 to 60; the p
 
 A run of Serial with 128 MB young met a load of 76, the writers too fell far behind, and it says nothing. So the shipped
 options meet the target when the node gets its cores, and a node this busy does better with a larger young generation.
+
+## Readers that stop reading
+
+The door allows 512 open reads, and I had taken that for a bound on memory. It was not one. About 400 clients that asked for a page of 4 MiB and
+never took it stopped a default node, since a page left the count before it was sent. With that mended, 510 stalled streams over bulk-loaded changes still
+held 1.3 GB: each keeps a batch of up to 1 MiB, its expanded copy and the next. That is more than the heap on a machine of 4 GiB.
+
+| Option | Against it |
+| --- | --- |
+| Allow fewer readers | Most hold a few KB, and would be refused for nothing. |
+| A deadline for a stalled reader | They can all arrive before it. |
+| Refuse new readers when the room is full | Stalled readers would then shut out healthy ones. |
+| **Pages get shorter, and the stream that has waited longest is ended** | A healthy but quiet stream can be ended too. It resumes from its cursor. |
+
+The same 510 streams now hold 270 to 340 MB, and one that was ended in the middle resumed with all of its 600,000 changes, each once. The other options
+were not built.

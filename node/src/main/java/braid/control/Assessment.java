@@ -71,7 +71,7 @@ final class Assessment {
     }
 
     private ClusterStatus assess(NodeConfig asked) {
-        if (2 * census.reports().size() <= catalog.nodes()) {
+        if (catalog.nodes() > 0 && 2 * census.reports().size() <= catalog.nodes()) {
             problems.add(
                     "Node %d, which gave this answer, hears from only %d of %d nodes. It may be the one that is cut off: ask another with --server."
                             .formatted(asked.id(), census.reports().size(), catalog.nodes()));

@@ -1,6 +1,7 @@
 package braid.monitor;
 
 import static braid.monitor.Phrases.named;
+import static braid.monitor.Phrases.shellWord;
 import static braid.monitor.Phrases.time;
 import static braid.protocol.MonitorProtocol.Severity.CRITICAL;
 import static braid.protocol.MonitorProtocol.Severity.NOTE;
@@ -64,7 +65,7 @@ final class GroupDoctor {
                     Ailment.GROUP_EXPIRED,
                     "Retention has removed changes of " + nameOf(expired) + " that the group had not processed.",
                     "Reload the group's copy, then run 'braid group seek %s --to earliest'. If nobody needs the group, run 'braid group drop %s'."
-                            .formatted(name, name));
+                            .formatted(shellWord(name), shellWord(name)));
         } else if (!expiring.isEmpty()) {
             long left =
                     expiring.stream().mapToLong(Stream::expiresInMillis).min().orElseThrow();
@@ -83,7 +84,7 @@ final class GroupDoctor {
                     NOTE,
                     Ailment.LAG_UNKNOWN,
                     "Its lag is not fully known. " + problem,
-                    "See 'braid group show " + name + "'.");
+                    "See 'braid group show " + shellWord(name) + "'.");
         }
     }
 
@@ -131,7 +132,7 @@ final class GroupDoctor {
 
     private String remedyFor(List<Stream> streams) {
         if (progress.group().workers().isEmpty()) {
-            return "Start the group's workers, or if nobody needs it, run 'braid group drop " + name + "'.";
+            return "Start the group's workers, or if nobody needs it, run 'braid group drop " + shellWord(name) + "'.";
         }
         List<Stream> unread = streams.stream()
                 .filter(stream -> stream.status().worker().isEmpty())

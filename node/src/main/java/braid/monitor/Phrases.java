@@ -37,4 +37,9 @@ final class Phrases {
                 .map(feed -> named("stream", feed.getValue()) + " of " + feed.getKey())
                 .collect(joining("; "));
     }
+
+    /** Writes a user's text so that a shell takes it for one word. Quotes would clash with those around a command. */
+    static String shellWord(String text) {
+        return text.replaceAll("[^\\p{L}\\p{N}_./:@-]", "\\\\$0");
+    }
 }

@@ -146,6 +146,23 @@ final class DoctorTest {
     }
 
     @Test
+    void aGroupsNameStaysOneWordInTheCommandsOfARemedy() {
+        Ward ward = new Ward(3);
+        GroupWorker worker = ward.work(ward.hire("Bob's $(x) é", "indexer", 0, 1, 2, 3));
+        ward.world.await(worker.leave());
+        ward.write(1);
+        ward.runFor(60);
+        assertThat(ward.only(Ailment.GROUP_BEHIND).remedy()).contains("braid group drop Bob\\'s\\ \\$\\(x\\)\\ é'");
+    }
+
+    @Test
+    void aClusterThatLacksAFounderSaysSo() {
+        Finding finding = Ward.unformed(3).findings().get(0);
+        assertThat(finding.ailment()).isEqualTo(Ailment.NOT_FORMED);
+        assertThat(finding.cause()).contains("founders");
+    }
+
+    @Test
     void aClusterThatLacksANodeSaysSo() {
         Ward ward = Ward.unformed(4);
         Finding finding = ward.findings().get(0);
