@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -32,8 +33,21 @@ public record Feed(
         long oldestKept,
         List<Horizon> horizons) {
 
+    /** What Kafka allows in a topic's name, less what a command line would take for an option. */
+    private static final Pattern NAME = Pattern.compile("[A-Za-z0-9_][A-Za-z0-9_.-]{0,127}");
+
     /** A stream can be read from this hand-off on. The layouts that it had before are gone, and so are their changes. */
     public record Horizon(int stream, HandOff handOff) {}
+
+    /** Throws unless a table or feed may have this name. */
+    public static void checkName(String name) {
+        if (!NAME.matcher(name).matches()) {
+            throw new BraidException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "A name has 1 to 128 of the letters A to Z, digits, '_', '.' and '-', and starts with neither of the"
+                            + " last two. '" + name + "' does not.");
+        }
+    }
 
     /** Returns a new feed, in which each stream's home is the middle one of its shards. */
     public static Feed create(

@@ -4,6 +4,7 @@ import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Limits;
 import java.util.Collection;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.apache.kafka.common.protocol.Errors;
@@ -12,6 +13,11 @@ import org.apache.kafka.common.protocol.Errors;
 record Call<Q>(Broker broker, Connection connection, Head head, Q request) {
     /** Twice the partitions of the largest topic. */
     private static final int MAX_PARTITIONS = 2 * Limits.STREAMS;
+
+    /** Ends the connection if the request names too many topics or groups. */
+    void requireFew(Collection<?> names) {
+        requireFew(names, name -> List.of());
+    }
 
     /** Ends the connection if the request names too many partitions, since each may cost a call to the cluster. */
     <T> void requireFew(Collection<T> topics, Function<T, Collection<?>> partitions) {
@@ -22,7 +28,7 @@ record Call<Q>(Broker broker, Connection connection, Head head, Q request) {
         if (named > MAX_PARTITIONS) {
             throw new BraidException(
                     ErrorCode.TOO_LARGE,
-                    "A request may name %d partitions or topics, not %d. Divide them among more clients."
+                    "A request may name %d partitions, topics or groups, not %d. Divide them among more clients."
                             .formatted(MAX_PARTITIONS, named));
         }
     }

@@ -76,6 +76,7 @@ final class Commits {
     }
 
     static CompletableFuture<OffsetDeleteResponseData> delete(Call<OffsetDeleteRequestData> call) {
+        call.requireFew(call.request().topics(), topic -> topic.partitions());
         OffsetDeleteResponseData reply = new OffsetDeleteResponseData();
         List<TopicPartition> partitions = new ArrayList<>();
         for (var topic : call.request().topics()) {

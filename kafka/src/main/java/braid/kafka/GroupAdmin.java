@@ -49,6 +49,7 @@ final class GroupAdmin {
     }
 
     static CompletableFuture<DescribeGroupsResponseData> describe(Call<DescribeGroupsRequestData> call) {
+        call.requireFew(call.request().groups());
         return Futures.all(call.request().groups().stream()
                         .map(name -> call.withGroup(
                                         name,
@@ -60,6 +61,7 @@ final class GroupAdmin {
     }
 
     static CompletableFuture<DeleteGroupsResponseData> delete(Call<DeleteGroupsRequestData> call) {
+        call.requireFew(call.request().groupsNames());
         return Futures.all(call.request().groupsNames().stream()
                         .map(name -> call.withGroup(name, stored -> delete(call.caller(), name, stored), error -> error)
                                 .thenApply(error -> new DeletableGroupResult()

@@ -5,6 +5,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import braid.client.Admin;
 import braid.link.Futures;
 import braid.model.ErrorCode;
+import braid.model.Feed;
+import braid.model.Limits;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.config.ConfigResource;
@@ -26,6 +28,7 @@ final class TopicAdmin {
     private TopicAdmin() {}
 
     static CompletableFuture<CreateTopicsResponseData> create(Call<CreateTopicsRequestData> call) {
+        call.requireFew(call.request().topics());
         return Futures.all(call.request().topics().stream()
                         .map(topic -> create(call, topic))
                         .toList())
@@ -38,6 +41,7 @@ final class TopicAdmin {
 
     /** A topic has no settings of its own. */
     static CompletableFuture<DescribeConfigsResponseData> describeConfigs(Call<DescribeConfigsRequestData> call) {
+        call.requireFew(call.request().resources());
         return Futures.all(call.request().resources().stream()
                         .map(resource -> describe(call.caller(), resource))
                         .toList())
@@ -54,12 +58,15 @@ final class TopicAdmin {
             return completedFuture(result.setErrorCode(Errors.INVALID_CONFIG.code())
                     .setErrorMessage("Braid places replicas itself, and its topics have no settings. Leave them out."));
         }
-        if (topic.numPartitions() < 1 && topic.numPartitions() != -1) {
-            return completedFuture(result.setErrorCode(Errors.INVALID_PARTITIONS.code()));
+        if ((topic.numPartitions() < 1 && topic.numPartitions() != -1) || topic.numPartitions() > Limits.STREAMS) {
+            return completedFuture(result.setErrorCode(Errors.INVALID_PARTITIONS.code())
+                    .setErrorMessage("A topic has 1 to " + Limits.STREAMS + " partitions."));
         }
         int streams = topic.numPartitions() == -1 ? Admin.DEFAULT_STREAMS : topic.numPartitions();
         CompletableFuture<CreatableTopicResult> created = call.request().validateOnly()
-                ? checkAbsent(call.caller(), result)
+                ? completedFuture(topic.name())
+                        .thenAccept(Feed::checkName)
+                        .thenCompose(valid -> checkAbsent(call.caller(), result))
                 : call.caller()
                         .client
                         .admin()

@@ -68,7 +68,7 @@ final class Topics {
                             .map(feed -> describe(feed, leaderOfSection))
                             .toList());
         }
-        call.requireFew(asked, topic -> List.of());
+        call.requireFew(asked);
         return Futures.all(asked.stream()
                 .map(MetadataRequestTopic::name)
                 .distinct()

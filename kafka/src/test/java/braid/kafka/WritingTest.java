@@ -7,11 +7,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import braid.client.Change;
 import braid.client.ReadOptions;
 import braid.client.Reader;
+import java.io.EOFException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.CreateTopicsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -21,6 +23,12 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.TransactionalIdAuthorizationException;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.DeleteGroupsRequestData;
+import org.apache.kafka.common.message.DescribeConfigsRequestData;
+import org.apache.kafka.common.message.DescribeGroupsRequestData;
+import org.apache.kafka.common.message.OffsetDeleteRequestData;
+import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.junit.jupiter.api.Test;
@@ -210,5 +218,46 @@ class WritingTest extends ClusterFixture {
         }
         assertThat(cluster.braid.await(cluster.braid.describe("made")).isTable())
                 .isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "two words, 1, INVALID_TOPIC_EXCEPTION",
+        "-option, 1, INVALID_TOPIC_EXCEPTION",
+        "wide, 4097, INVALID_PARTITIONS"
+    })
+    void validatingATopicRefusesWhatCreatingItWould(String name, int partitions, Errors error) {
+        List<NewTopic> topic = List.of(new NewTopic(name, partitions, (short) 3));
+        try (var admin = cluster.admin()) {
+            for (boolean validateOnly : List.of(true, false)) {
+                var options = new CreateTopicsOptions().validateOnly(validateOnly);
+                assertThatThrownBy(admin.createTopics(topic, options).all()::get)
+                        .hasCauseInstanceOf(error.exception().getClass());
+            }
+        }
+    }
+
+    @Test
+    void adminRequestThatNamesTooMuchEndsItsConnection() throws Exception {
+        List<String> names = IntStream.range(0, 8193).mapToObj(i -> "n" + i).toList();
+        var create = new CreateTopicsRequestData().setValidateOnly(true);
+        var configs = new DescribeConfigsRequestData();
+        var offsets = new OffsetDeleteRequestData();
+        for (String name : names) {
+            create.topics().add(new CreateTopicsRequestData.CreatableTopic().setName(name));
+            configs.resources().add(new DescribeConfigsRequestData.DescribeConfigsResource().setResourceName(name));
+            offsets.topics().add(new OffsetDeleteRequestData.OffsetDeleteRequestTopic().setName(name));
+        }
+        for (ApiMessage request : List.of(
+                create,
+                configs,
+                offsets,
+                new DescribeGroupsRequestData().setGroups(names),
+                new DeleteGroupsRequestData().setGroupsNames(names))) {
+            try (Wire wire = new Wire(cluster.nodes.kafkaAddress(0))) {
+                assertThatThrownBy(() -> wire.call(request, request.lowestSupportedVersion()))
+                        .isInstanceOf(EOFException.class);
+            }
+        }
     }
 }

@@ -30,13 +30,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.regex.Pattern;
 
 /** Creates, lists and drops tables and feeds. */
 final class Definitions {
-    /** What Kafka allows in a topic's name, less what a command line would take for an option. */
-    private static final Pattern NAME = Pattern.compile("[A-Za-z0-9_][A-Za-z0-9_.-]{0,127}");
-
     private static final int MAX_DELIMITER_CHARS = 16;
     private static final int MAX_FEED_TABLES = 1024;
     private static final int MAX_PREFIXES = 1024;
@@ -89,11 +85,7 @@ final class Definitions {
     }
 
     private CompletableFuture<Created> create(long ticket, String name, Function<Draft, Feed> maker) {
-        require(
-                NAME.matcher(name).matches(),
-                "A name has 1 to 128 of the letters A to Z, digits, '_', '.' and '-', and starts with neither of the"
-                        + " last two. '%s' does not.",
-                name);
+        Feed.checkName(name);
         return editor.decide(draft -> {
             Feed existing = catalog.feed(name);
             if (existing != null
