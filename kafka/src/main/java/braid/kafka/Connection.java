@@ -4,6 +4,7 @@ import braid.link.Futures;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPromise;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
@@ -27,17 +28,34 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
     private static final int REQUEST_OVERHEAD_BYTES = 8 << 10;
 
+    /** A connection may have this much unanswered whatever the others have, so that heartbeats and fetches go on. */
+    private static final int ASSURED_BYTES = 32 << 10;
+
+    /** Cuts the input into requests, and accounts for the buffer of the one that is unfinished. */
+    private final class Framer extends LengthFieldBasedFrameDecoder {
+        Framer() {
+            super(REQUEST_BYTES, 0, 4, 0, 4);
+        }
+
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object input) throws Exception {
+            super.channelRead(context, input);
+            arriving.set(internalBuffer().capacity());
+            broker.arriving.makeWay();
+        }
+    }
+
     private static final class Exchange {
         final Head head;
-        final int weight;
+        final int bytes;
         boolean wantsReply = true;
 
         @Nullable
         ApiMessage reply;
 
-        Exchange(Head head, int weight) {
+        Exchange(Head head, int bytes) {
             this.head = head;
-            this.weight = weight;
+            this.bytes = bytes;
         }
     }
 
@@ -52,19 +70,29 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     private final String host;
     private final ArrayDeque<ByteBuffer> waiting = new ArrayDeque<>();
     private final ArrayDeque<Exchange> started = new ArrayDeque<>();
+    private final Room.Share arriving;
+    private final Room.Share unanswered;
+    private final Room.Share unsent;
     private @Nullable Exchange exclusive;
     private long backlogBytes;
     private boolean advancing;
+
+    /** Whether a request was discarded, after which no later one may take effect. Only the socket's thread uses it. */
+    private boolean refused;
 
     Connection(Broker broker, SocketChannel channel, String host, Login login) {
         this.login = login;
         this.broker = broker;
         this.channel = channel;
         this.host = host;
+        this.arriving =
+                broker.arriving.newShare(() -> drop("its request was unfinished, and others needed the memory"));
+        this.unanswered = broker.unanswered.newShare(() -> {});
+        this.unsent = broker.unsent.newShare(() -> drop("it did not take its reply, and others needed the memory"));
         if (!login.isDone()) {
             channel.pipeline().addLast(login.limit(this, broker.loop));
         }
-        channel.pipeline().addLast(new LengthFieldBasedFrameDecoder(REQUEST_BYTES, 0, 4, 0, 4), this);
+        channel.pipeline().addLast(new Framer(), this);
         channel.closeFuture().addListener(closed -> broker.loop.execute(this::onClosed));
         channel.config().setAutoRead(true);
     }
@@ -98,7 +126,13 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+        refused |= broker.unanswered.isFull() && unanswered.bytes() + frame.readableBytes() > ASSURED_BYTES;
+        if (refused) {
+            drop("the door has too many unanswered requests");
+            return;
+        }
         byte[] request = ByteBufUtil.getBytes(frame);
+        unanswered.add(request.length);
         broker.loop.execute(() -> {
             waiting.add(ByteBuffer.wrap(request));
             backlogBytes += request.length + REQUEST_OVERHEAD_BYTES;
@@ -125,7 +159,11 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     private void onClosed() {
         broker.forget(this);
         login.end();
+        arriving.close();
+        unsent.close();
         advance();
+        // Its requests may still be at work, and one that fails is never answered.
+        broker.loop.schedule(unanswered.bytes() > 0 ? Broker.CALL_TIMEOUT.toNanos() / 1000 : 0, unanswered::close);
     }
 
     /** Requests that came before the end of the connection still count: with acks=0 a producer waits for nothing. */
@@ -140,7 +178,8 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
                 start(waiting.remove());
                 sendReplies();
             }
-            channel.config().setAutoRead(backlogBytes < BACKLOG_BYTES);
+            channel.config()
+                    .setAutoRead(backlogBytes == 0 || (backlogBytes < BACKLOG_BYTES && !broker.unanswered.isCrowded()));
         } catch (RuntimeException malformed) {
             waiting.clear();
             drop(malformed.toString());
@@ -156,7 +195,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     private void start(ByteBuffer frame) {
-        Exchange exchange = new Exchange(broker.apis.readHead(frame), frame.capacity() + REQUEST_OVERHEAD_BYTES);
+        Exchange exchange = new Exchange(broker.apis.readHead(frame), frame.capacity());
         started.add(exchange);
         exclusive = exchange;
         CompletableFuture<? extends ApiMessage> answer = broker.apis.answer(broker, this, exchange.head, frame);
@@ -177,14 +216,27 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         boolean written = false;
         for (Exchange next = started.peek(); next != null && next.reply != null; next = started.peek()) {
             started.remove();
-            backlogBytes -= next.weight;
+            backlogBytes -= next.bytes + REQUEST_OVERHEAD_BYTES;
+            unanswered.add(-next.bytes);
             if (next.wantsReply && isOpen()) {
-                ReplyWriter.write(channel, next.head, next.reply);
+                write(ReplyWriter.encode(channel.alloc(), next.head, next.reply));
                 written = true;
             }
         }
         if (written) {
             channel.flush();
         }
+    }
+
+    private void write(ByteBuf reply) {
+        int bytes = reply.readableBytes();
+        unsent.add(bytes);
+        ChannelPromise taken = channel.newPromise().addListener(outcome -> {
+            unsent.add(-bytes);
+            if (!outcome.isSuccess() && isOpen()) {
+                channel.pipeline().fireExceptionCaught(outcome.cause());
+            }
+        });
+        var unused = channel.write(reply, taken);
     }
 }

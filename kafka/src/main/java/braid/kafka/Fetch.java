@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Fetch {
     private static final int MAX_REPLY_BYTES = 8 << 20;
+    private static final int CROWDED_REPLY_BYTES = 256 << 10;
     private static final int MAX_WAIT_MILLIS = 30_000;
 
     private static final int PATIENT_BYTES = 64 << 10;
@@ -162,7 +163,9 @@ final class Fetch {
 
     /** Fills in the reply, in the order of the request, and returns whether it should go now. */
     private boolean gather() {
-        int maxBytes = Math.min(call.request().maxBytes(), MAX_REPLY_BYTES);
+        Room unsent = call.broker().unsent;
+        boolean mayRead = !unsent.isFull();
+        int maxBytes = Math.min(call.request().maxBytes(), unsent.isCrowded() ? CROWDED_REPLY_BYTES : MAX_REPLY_BYTES);
         int bytes = 0;
         int leastRoom = maxBytes;
         boolean pressing = false;
@@ -173,7 +176,9 @@ final class Fetch {
             if (item.partition != null && item.refusal == null) {
                 end = item.partition.numbering.offsetAt(item.partition.end());
                 try {
-                    item.partition.read(item.position, item.chunks, room, bytes == 0);
+                    if (mayRead) {
+                        item.partition.read(item.position, item.chunks, room, bytes == 0);
+                    }
                 } catch (BraidException refusal) {
                     item.refusal = refusal;
                 }

@@ -1,8 +1,8 @@
 package braid.kafka;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.Channel;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,7 +24,7 @@ final class ReplyWriter extends ByteBufferAccessor {
         super(ByteBuffer.allocate(capacity));
     }
 
-    static void write(Channel channel, Head request, ApiMessage reply) {
+    static ByteBuf encode(ByteBufAllocator allocator, Head request, ApiMessage reply) {
         ResponseHeaderData header = new ResponseHeaderData().setCorrelationId(request.correlation());
         ObjectSerializationCache strings = new ObjectSerializationCache();
         MessageSizeAccumulator size = new MessageSizeAccumulator();
@@ -35,7 +35,7 @@ final class ReplyWriter extends ByteBufferAccessor {
         out.writeInt(size.totalSize());
         header.write(out, strings, request.replyHeaderVersion());
         reply.write(out, strings, request.version());
-        out.send(channel);
+        return out.join(allocator);
     }
 
     @Override
@@ -46,16 +46,15 @@ final class ReplyWriter extends ByteBufferAccessor {
     }
 
     /** One buffer of many parts, because each write is a task for the socket's thread. */
-    private void send(Channel channel) {
+    private ByteBuf join(ByteBufAllocator allocator) {
         int length = buffer().position();
-        ByteBuf rest = channel.alloc().ioBuffer(length).writeBytes(buffer().array(), 0, length);
+        ByteBuf rest = allocator.ioBuffer(length).writeBytes(buffer().array(), 0, length);
         List<ByteBuf> parts = new ArrayList<>();
         for (Insert insert : inserts) {
             parts.add(rest.readRetainedSlice(insert.at - rest.readerIndex()));
             insert.chunks.forEach(chunk -> parts.add(chunk.bytes().retain()));
         }
         parts.add(rest.slice());
-        var unused =
-                channel.write(Unpooled.wrappedUnmodifiableBuffer(parts.toArray(ByteBuf[]::new)), channel.voidPromise());
+        return Unpooled.wrappedUnmodifiableBuffer(parts.toArray(ByteBuf[]::new));
     }
 }

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import braid.client.BraidClient;
 import braid.local.ClusterPlan;
 import braid.local.LocalCluster;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -59,6 +62,14 @@ final class TestCluster implements AutoCloseable {
 
     String servers() {
         return IntStream.range(0, nodes.size()).mapToObj(nodes::kafkaAddress).collect(Collectors.joining(","));
+    }
+
+    boolean hasLogged(int node, String text) {
+        try {
+            return Files.readString(nodes.log(node)).contains(text);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     void createTable(String name, int streams) {

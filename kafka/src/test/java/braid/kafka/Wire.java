@@ -61,18 +61,21 @@ final class Wire implements AutoCloseable {
     }
 
     FetchResponseData.PartitionData fetch(String topic, long offset, int maxBytes) throws IOException {
-        var partition =
-                new FetchRequestData.FetchPartition().setFetchOffset(offset).setPartitionMaxBytes(maxBytes);
-        FetchRequestData request = new FetchRequestData()
-                .setMaxWaitMs(30_000)
-                .setMinBytes(1)
-                .setTopics(List.of(
-                        new FetchRequestData.FetchTopic().setTopic(topic).setPartitions(List.of(partition))));
-        return ((FetchResponseData) call(request, 12))
+        return ((FetchResponseData) call(fetchOf(topic, offset, maxBytes), 12))
                 .responses()
                 .get(0)
                 .partitions()
                 .get(0);
+    }
+
+    static FetchRequestData fetchOf(String topic, long offset, int maxBytes) {
+        var partition =
+                new FetchRequestData.FetchPartition().setFetchOffset(offset).setPartitionMaxBytes(maxBytes);
+        return new FetchRequestData()
+                .setMaxWaitMs(30_000)
+                .setMinBytes(1)
+                .setTopics(List.of(
+                        new FetchRequestData.FetchTopic().setTopic(topic).setPartitions(List.of(partition))));
     }
 
     Errors commit(ConsumerGroupMetadata member, String topic, long offset) throws IOException {
@@ -90,6 +93,13 @@ final class Wire implements AutoCloseable {
     }
 
     ApiMessage call(ApiMessage request, int version) throws IOException {
+        RequestHeader header = send(request, version);
+        DataInputStream in = new DataInputStream(socket.getInputStream());
+        return AbstractResponse.parseResponse(ByteBuffer.wrap(in.readNBytes(in.readInt())), header)
+                .data();
+    }
+
+    RequestHeader send(ApiMessage request, int version) throws IOException {
         RequestHeader header = new RequestHeader(ApiKeys.forId(request.apiKey()), (short) version, "test", 7);
         ByteBuffer body = RequestUtils.serialize(header.data(), header.headerVersion(), request, (short) version);
         socket.getOutputStream()
@@ -97,9 +107,7 @@ final class Wire implements AutoCloseable {
                         .putInt(body.remaining())
                         .put(body)
                         .array());
-        DataInputStream in = new DataInputStream(socket.getInputStream());
-        return AbstractResponse.parseResponse(ByteBuffer.wrap(in.readNBytes(in.readInt())), header)
-                .data();
+        return header;
     }
 
     @Override
