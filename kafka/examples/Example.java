@@ -11,7 +11,7 @@ public class Example {
             producer.send(new ProducerRecord<>("orders", "order-17", "paid")).get();
         }
 
-        settings.putAll(Map.of("group.id", "search", "auto.offset.reset", "earliest"));
+        settings.putAll(Map.of("group.id", "audit", "auto.offset.reset", "earliest"));
         try (var consumer = new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
             consumer.subscribe(List.of("orders"));
             var record = consumer.poll(Duration.ofSeconds(30)).iterator().next();
