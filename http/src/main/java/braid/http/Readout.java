@@ -9,6 +9,7 @@ import braid.model.BraidException;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
 import braid.model.HandOff;
+import braid.server.Room;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -29,6 +30,9 @@ final class Readout {
     /** A stream is sent in parts of this size, since the JSON of one batch can take many MiB. */
     private static final int PART_BYTES = 128 << 10;
 
+    /** A stream holds a batch, the next, and a buffer that keeps the size of the largest batch and half again. */
+    private static final long COPIES_OF_A_BATCH = 4;
+
     /** Says which givers of a hand-off a group has not committed up to it. */
     interface Gate {
         CompletableFuture<List<Integer>> waitingFor(HandOff handOff);
@@ -45,7 +49,8 @@ final class Readout {
     private final Query query;
     private final Answer answer;
     private final PageRoom.Share room;
-    private final StreamRoom.Share streamRoom;
+    private final Room streamRoom;
+    private final Room.Share held;
     private @Nullable Open open;
     private @Nullable Taking unfinished;
     private @Nullable Place place;
@@ -58,9 +63,10 @@ final class Readout {
         this.query = query;
         this.answer = Answer.in(query, exchange);
         this.room = site.pageRoom.newShare();
-        this.streamRoom = site.streamRoom.newShare(() -> exchange.attempt(this::makeRoom));
+        this.streamRoom = site.streamRoom;
+        this.held = streamRoom.newShare(() -> exchange.attempt(this::onEvicted));
         site.readers.take(1);
-        exchange.onEnd(streamRoom::giveBack);
+        exchange.onEnd(held::close);
         exchange.onGone(() -> site.readers.giveBack(1));
         exchange.onGone(room::giveBack);
     }
@@ -129,7 +135,8 @@ final class Readout {
         Batch batch = taking.batch;
         unfinished = null;
         if (query.format() != Query.Format.PAGE) {
-            streamRoom.onSending(batch.page().rawBytes());
+            held.set(Math.max(held.bytes(), COPIES_OF_A_BATCH * batch.page().rawBytes()));
+            streamRoom.makeWay();
         }
         for (Scan change = taking.change; change.next(); ) {
             if (isFull()) {
@@ -192,7 +199,7 @@ final class Readout {
         });
     }
 
-    private void makeRoom() throws IOException {
+    private void onEvicted() throws IOException {
         answer.fail(new BraidException(
                 ErrorCode.OVERLOADED,
                 "This node is short of memory for HTTP streams, and this one had waited longest. Resume from your last cursor.",

@@ -2,6 +2,7 @@ package braid.http;
 
 import braid.host.real.NettyLoop;
 import braid.server.Door;
+import braid.server.Room;
 import braid.server.Settings;
 import java.time.Duration;
 
@@ -23,7 +24,9 @@ final class Site {
     final Quota bodyBytes = new Quota(BODY_BYTES, "bytes of HTTP requests");
     final Quota readers = new Quota(READERS, "HTTP readers");
     final PageRoom pageRoom = new PageRoom();
-    final StreamRoom streamRoom = new StreamRoom(Runtime.getRuntime().maxMemory() / 4);
+
+    /** What open streams hold. When it is full, the one that has gone longest without sending is ended. */
+    final Room streamRoom = new Room(Runtime.getRuntime().maxMemory() / 4);
 
     Site(Door.Context context, NettyLoop loop) {
         this.context = context;

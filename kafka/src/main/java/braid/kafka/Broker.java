@@ -7,6 +7,7 @@ import braid.link.Futures;
 import braid.model.BraidException;
 import braid.server.Callers;
 import braid.server.Door;
+import braid.server.Room;
 import braid.server.Settings;
 import io.netty.channel.socket.SocketChannel;
 import java.time.Duration;

@@ -1,6 +1,7 @@
 package braid.kafka;
 
 import braid.link.Futures;
+import braid.server.Room;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandlerContext;

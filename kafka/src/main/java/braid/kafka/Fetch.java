@@ -4,6 +4,7 @@ import braid.host.Loop;
 import braid.kafka.Claims.Claim;
 import braid.link.Futures;
 import braid.model.BraidException;
+import braid.server.Room;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -1,4 +1,4 @@
-package braid.kafka;
+package braid.server;
 
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -9,7 +9,7 @@ import java.util.Set;
  * Memory that all of a door's connections draw on. It is <em>crowded</em> once half is taken. It knows whose share has
  * gone unchanged the longest, which is where a stalled client is found. Any thread may call.
  */
-final class Room {
+public final class Room {
     private final long limit;
 
     /** The shares that hold something, in the order of their last changes. */
@@ -19,7 +19,7 @@ final class Room {
     private long sweeps;
 
     /** What one connection holds. */
-    final class Share {
+    public final class Share {
         private final Runnable onEvicted;
         private volatile long bytes;
         private long changedAtSweep;
@@ -29,18 +29,18 @@ final class Room {
             this.onEvicted = onEvicted;
         }
 
-        long bytes() {
+        public long bytes() {
             return bytes;
         }
 
         /** Takes more, even of a full room, or gives some back if the amount is negative. */
-        void add(long more) {
+        public void add(long more) {
             synchronized (Room.this) {
                 set(bytes + more);
             }
         }
 
-        void set(long held) {
+        public void set(long held) {
             synchronized (Room.this) {
                 if (!closed) {
                     used += held - bytes;
@@ -55,7 +55,7 @@ final class Room {
         }
 
         /** Gives everything back, and ignores later changes. */
-        void close() {
+        public void close() {
             synchronized (Room.this) {
                 set(0);
                 closed = true;
@@ -63,33 +63,33 @@ final class Room {
         }
     }
 
-    Room(long limit) {
+    public Room(long limit) {
         this.limit = limit;
     }
 
-    Share newShare(Runnable onEvicted) {
+    public Share newShare(Runnable onEvicted) {
         return new Share(onEvicted);
     }
 
-    boolean isCrowded() {
+    public boolean isCrowded() {
         return used >= limit / 2;
     }
 
-    boolean isFull() {
+    public boolean isFull() {
         return used >= limit;
     }
 
-    synchronized void onSweep() {
+    public synchronized void onSweep() {
         sweeps++;
     }
 
     /** Closes the shares that have not changed for so many sweeps, the stalest first, until the room is not crowded. */
-    void evict(int idleSweeps) {
+    public void evict(int idleSweeps) {
         evictDownTo(limit / 2, idleSweeps);
     }
 
     /** Closes the stalest shares until the room is not full. */
-    void makeWay() {
+    public void makeWay() {
         if (isFull()) {
             evictDownTo(limit, 0);
         }
