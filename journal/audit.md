@@ -36,7 +36,7 @@ that fails without its fix.
 
 ## On separate machines
 
-On 48 servers of one core, these runs broke the 1-second promise and led to fixes. Its limit was never changed.
+On 48 servers of one core, the runs in bold broke the 1-second promise, and the first three led to fixes. Its limit was never changed.
 
 | Seed, shards | Code | Longest wait when healthy | Cause |
 | --- | --- | --- | --- |
@@ -47,10 +47,27 @@ On 48 servers of one core, these runs broke the 1-second promise and led to fixe
 | 303, 576 | `4794dec`, in a diagnostic run | **1,277 ms**, once | Not known. |
 | 301, 96 | `4c79be8` | 214 ms | |
 | 303, 576 | `4c79be8` | 493 ms | |
+| 301, 96 | `1cc6396` | 553 ms | |
+| 303, 576 | `1cc6396` | **1,241 ms**, for HTTP pages, and over 1 s on every door | Probably a saturated node: see below. Not fixed. |
 
-The last two were on other machines, and their schedules of faults were written anew, with the same kinds. So they do not show
+The two of `4c79be8` were on other machines, and their schedules of faults were written anew, with the same kinds. So they do not show
 how much the fixes gained, nor that the wait of 1,277 ms is gone. In a healthy half minute of each, the median server was
 12 to 13% busy and the busiest 71 to 78%.
+
+The two of `1cc6396` had the same seeds, loads and schedules, on yet other machines. Seed 303 had one late delivery of a write from
+second 194, and 428 from second 245. Node 0 led the catalog and 36 shards, and was the first address that the audit was given. At both moments it
+lost touch with node 1. Twice, near seconds 183 and 200, it also lost its leads with no fault, and took them back.
+
+| Seed 303, seconds 226 to 252 | `4c79be8` | `1cc6396` |
+| --- | --- | --- |
+| Node 0's CPU busy, with stolen time | 83% | 100% |
+| Stolen time alone | 9% | 20% |
+| The median server's CPU busy | 13% | 24% |
+| The audit's own machine's | 10% | 34% |
+
+The audit's machine was busier too, and the changes between the two commits touch neither replication nor merging. That points to slower
+machines rather than slower code, but the two were never run on the same machines. After the run, one fixed loop took from 0.39 to 1.01 s of CPU
+on the servers. Node 0 was the busiest in both runs, and it was not profiled.
 
 ## What it cannot find
 
@@ -61,6 +78,9 @@ one moment, and in both the catalog's voters did not know each other's addresses
 | --- | --- |
 | A new cluster took 10 to 20 s to form. | Two founders restarted before they were recorded. Each greeted one founder at most, and then waited for an admission that needed both. |
 | The catalog stayed without a leader. | A new node became a voter, and then all lost power. The others did not believe its greeting, since only their logs named it. |
+
+It also passed `4c79be8`, in which a few hundred stalled HTTP or Kafka clients exhausted a node's memory. A read of the code then found
+that. The audit has few clients, and they take what they ask for.
 
 ## What was wrong with the audit
 
