@@ -42,3 +42,21 @@ Why it lasted is known. Only the side that dialled gives up quickly, and it kept
 | **The other side says that it misses the dialler, who answers, and gives up if that does not help** | Up to three more messages a second on a link that is busy in one direction |
 
 Such a link now closes within 2 s. That bounds the stall, and does not bring it under 1 s. A merger of every shard waits for the worst of all its links.
+
+## The full node
+
+The audit then passed once with 576 shards, and failed on the next machines with a wait of 1,241 ms. This time it had sampled every machine: node 0 was at
+100% for half a minute while the median was at 24%, and it lost touch with its peers at the late moments. It led the catalog and 36 shards, was the clients' first address, and
+merged every whole feed, because a whole feed's home was its first shard. Other leaders were at up to 92%.
+
+The same audit without faults, on 48 processes of one faster machine, 15 s each:
+
+| Build | Node 0, % of a core | The other leaders |
+| --- | --- | --- |
+| As it was | 67 | 30 to 48 |
+| Whole feeds merged by followers, spread by the feed's identity (two runs) | 53, 55 | 32 to 61 |
+| **And a tick of 40 ms** | 46 | 23 to 38 |
+
+Moving the merger was not enough, since a leader pays for each of its shards in every tick: an entry, and news for each merger. So a large cluster with over four times the usual
+shards for each node now ticks half as often. That is a trade, which adds about 25 ms to its p99. A small cluster keeps its whole feeds on
+the leader: their mergers are narrow, and the extra hop would be all that changed.

@@ -38,7 +38,7 @@ public final class Subscriptions {
                 (feed, topic, after, sink) -> topic.relayed()
                         ? new Upstream(
                                 inlets,
-                                topic.view().homeIn(feed),
+                                context.mergerShard(topic.view(), feed),
                                 topic.view(),
                                 after,
                                 context.catalog().recoveries().size(),

@@ -7,8 +7,10 @@ import braid.model.Position;
 import braid.model.View;
 import braid.peer.Inlet;
 import braid.peer.Inlets;
+import braid.peer.NodeContext;
 import braid.protocol.ReadProtocol.Subscribe;
 import braid.wire.Message;
+import java.util.List;
 
 /** The pages of a view, relayed from a replica of its home shard, which may be this very node. */
 final class Upstream extends Inlet implements PageSource {
@@ -38,8 +40,8 @@ final class Upstream extends Inlet implements PageSource {
     }
 
     @Override
-    protected boolean prefersLocal() {
-        return false; // All relays choose alike, so that a stream has one merger.
+    protected int firstChoice(NodeContext context, List<Integer> replicas) {
+        return context.mergerPlace(view.stream()); // All relays choose alike, so that a stream has one merger.
     }
 
     @Override

@@ -94,12 +94,14 @@ public final class Usher {
     private Set<Integer> mergersOf(Feed feed, List<Integer> streams) {
         Catalog catalog = context.catalog();
         Set<Integer> mergers = new LinkedHashSet<>();
-        streams.forEach(stream ->
-                catalog.replicasOf(homeOf(feed, stream)).stream().findFirst().ifPresent(mergers::add));
+        streams.forEach(stream -> catalog.replicasOf(homeOf(feed, stream)).stream()
+                .skip(context.mergerPlace(stream))
+                .findFirst()
+                .ifPresent(mergers::add));
         return mergers;
     }
 
-    private static Collection<List<Integer>> byDistrict(Feed feed, List<Integer> streams) {
+    private Collection<List<Integer>> byDistrict(Feed feed, List<Integer> streams) {
         Map<Integer, List<Integer>> byDistrict = new TreeMap<>();
         for (int stream : streams) {
             byDistrict
@@ -109,12 +111,14 @@ public final class Usher {
         return byDistrict.values();
     }
 
-    private static int districtOf(Feed feed, int stream) {
+    private int districtOf(Feed feed, int stream) {
         return Districts.of(homeOf(feed, stream));
     }
 
-    private static int homeOf(Feed feed, int stream) {
+    private int homeOf(Feed feed, int stream) {
         View view = View.of(feed, stream);
-        return view.existsIn(feed) ? view.homeIn(feed) : 0; // Subscribing says whether it is new or wrong.
+        return view.existsIn(feed)
+                ? context.mergerShard(view, feed)
+                : 0; // Subscribing says whether it is new or wrong.
     }
 }

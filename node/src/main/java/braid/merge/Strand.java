@@ -6,6 +6,7 @@ import braid.model.Run;
 import braid.model.Stamps;
 import braid.peer.Inlet;
 import braid.peer.Inlets;
+import braid.peer.NodeContext;
 import braid.shard.ShardProtocol.News;
 import braid.shard.ShardProtocol.OpenWatch;
 import braid.shard.ShardProtocol.Raise;
@@ -86,8 +87,8 @@ final class Strand extends Inlet {
     }
 
     @Override
-    protected boolean prefersLocal() {
-        return true;
+    protected int firstChoice(NodeContext context, List<Integer> replicas) {
+        return Math.max(0, replicas.indexOf(context.self()));
     }
 
     @Override

@@ -46,8 +46,8 @@ public abstract class Inlet {
     /** Returns the message that subscribes to all that has not arrived yet. */
     protected abstract Message subscription(int newId, int credit);
 
-    /** Returns whether this node's own replica is better than the shard's preferred one. */
-    protected abstract boolean prefersLocal();
+    /** Returns the place of the replica to try first, in the shard's list that starts with its preferred leader. */
+    protected abstract int firstChoice(NodeContext context, List<Integer> replicas);
 
     /** The inlet has closed itself, for a final refusal or for want of a replica. */
     protected abstract void onFailed(BraidException reason);
@@ -160,9 +160,7 @@ public abstract class Inlet {
     private @Nullable Link nextReplica() {
         NodeContext context = inlets.context;
         List<Integer> replicas = context.catalog().replicasOf(shard);
-        int first = node == Leaders.UNKNOWN && prefersLocal()
-                ? Math.max(0, replicas.indexOf(context.self()))
-                : replicas.indexOf(node) + 1;
+        int first = node == Leaders.UNKNOWN ? firstChoice(context, replicas) : replicas.indexOf(node) + 1;
         for (int i = 0; i < replicas.size(); i++) {
             int candidate = replicas.get((first + i) % replicas.size());
             if (context.peers().isReachable(candidate)) {

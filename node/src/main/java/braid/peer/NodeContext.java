@@ -6,6 +6,9 @@ import braid.host.Host;
 import braid.host.Loop;
 import braid.link.Beat;
 import braid.link.Dispatcher;
+import braid.model.Feed;
+import braid.model.View;
+import java.util.List;
 
 /** What every part of a node is handed. */
 public record NodeContext(
@@ -18,7 +21,7 @@ public record NodeContext(
         Beat beat,
         Counters counters) {
     /** Up to this many shards, a writer's message to each district costs less than more stops for every batch. */
-    private static final int MOST_SHARDS_IF_SMALL = 192;
+    static final int MOST_SHARDS_IF_SMALL = 192;
 
     public Loop loop() {
         return host.loop();
@@ -33,8 +36,28 @@ public record NodeContext(
         return catalog.shards() > MOST_SHARDS_IF_SMALL;
     }
 
+    /** Returns the shard on whose replicas a view is merged. Wide mergers are spread, or one cell would have them all. */
+    public int mergerShard(View view, Feed feed) {
+        if (!isWide(view.stream())) {
+            return view.homeIn(feed);
+        }
+        List<Integer> shards =
+                List.copyOf(feed.partitionsOf(view.stream(), feed.layout()).keySet());
+        return shards.get(Math.floorMod(feed.identity(), shards.size()));
+    }
+
+    /** Returns which of those replicas merges, with 0 for the leader. A wide merger is too much for a node that leads. */
+    public int mergerPlace(int stream) {
+        return isWide(stream) ? 1 : 0;
+    }
+
     /** Returns how long busy senders batch. */
     public long tickMicros() {
-        return Tempo.tickMicros(config.tuning(), catalog.shards(), beat.tickMicros());
+        return Tempo.tickMicros(config.tuning(), catalog.shards(), catalog.nodes(), beat.tickMicros());
+    }
+
+    /** Returns whether a stream's merger may hear from hundreds of shards. */
+    private boolean isWide(int stream) {
+        return stream == View.WHOLE_FEED && isLarge();
     }
 }

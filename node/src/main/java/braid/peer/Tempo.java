@@ -15,12 +15,18 @@ public final class Tempo {
     /** Below the longest tick, clients get about this many turns a second from one node. */
     private static final long TURNS_PER_SECOND = 4_000;
 
+    /** A leader pays for each of its shards in every tick. With four times the usual number, that is most of a core. */
+    private static final int MOST_SHARDS_A_NODE = 8;
+
     private long askedMicros = SHORTEST_MICROS;
 
     /** Returns a node's tick: the one it is set to, or else the longer of what the shards and the beat ask for. */
-    static long tickMicros(Tuning tuning, int shards, long askedByBeat) {
+    static long tickMicros(Tuning tuning, int shards, int nodes, long askedByBeat) {
         if (tuning.tickMicros() > 0) {
             return tuning.tickMicros();
+        }
+        if (shards > NodeContext.MOST_SHARDS_IF_SMALL && shards > MOST_SHARDS_A_NODE * nodes) {
+            return 2 * LONGEST_MICROS;
         }
         long forShards = shards <= 12 ? SHORTEST_MICROS : shards <= 48 ? 2 * SHORTEST_MICROS : LONGEST_MICROS;
         return Math.max(forShards, askedByBeat);

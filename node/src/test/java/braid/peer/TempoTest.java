@@ -17,9 +17,16 @@ class TempoTest {
 
     @Test
     void manyShardsLengthenTheTickThatTheBeatAsksFor() {
-        assertThat(IntStream.of(12, 13, 48, 49).mapToLong(shards -> Tempo.tickMicros(Tuning.DEFAULT, shards, 0)))
+        assertThat(IntStream.of(12, 13, 48, 49).mapToLong(shards -> Tempo.tickMicros(Tuning.DEFAULT, shards, 3, 0)))
                 .containsExactly(5_000L, 10_000L, 10_000L, 20_000L);
-        assertThat(Tempo.tickMicros(Tuning.DEFAULT, 12, 20_000)).isEqualTo(20_000);
+        assertThat(Tempo.tickMicros(Tuning.DEFAULT, 12, 3, 20_000)).isEqualTo(20_000);
+    }
+
+    @Test
+    void aLargeClusterWithManyShardsForEachNodeTicksHalfAsOften() {
+        assertThat(Tempo.tickMicros(Tuning.DEFAULT, 576, 48, 20_000)).isEqualTo(40_000);
+        assertThat(Tempo.tickMicros(Tuning.DEFAULT, 576, 72, 20_000)).isEqualTo(20_000);
+        assertThat(Tempo.tickMicros(Tuning.DEFAULT, 192, 6, 20_000)).isEqualTo(20_000);
     }
 
     @Test

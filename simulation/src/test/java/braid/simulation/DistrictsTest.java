@@ -118,6 +118,24 @@ class DistrictsTest extends Story {
     }
 
     @Test
+    void wholeFeedsAreMergedOnSeveralNodesThatLeadNothing() {
+        start(36, SHARDS, 5_000, 12);
+        Map<String, Set<String>> raises = watch(Raise.class);
+        for (int i = 0; i < 6; i++) {
+            changes = cluster.createFeed("feed" + i, List.of("orders"), List.of(), 1);
+            reader().open();
+        }
+        save(200, i -> "key" + i);
+        pass(2);
+
+        assertThat(raises.keySet())
+                .hasSizeGreaterThan(2)
+                .doesNotContainAnyElementsOf(IntStream.range(0, SHARDS)
+                        .mapToObj(shard -> leaderOf(shard).name())
+                        .toList());
+    }
+
+    @Test
     void aMergerOfEveryShardKeepsUpOnASlowNetwork() {
         start(36, SHARDS, 5_000, 12);
         SimReader whole = reader().open();
