@@ -36,7 +36,7 @@ that fails without its fix.
 
 ## On separate machines
 
-On 48 servers of one core, the runs in bold broke the 1-second promise, and the first three led to fixes. Its limit was never changed.
+On 48 servers of one core, the runs in bold broke the 1-second promise, and all but the diagnostic one led to fixes. Its limit was never changed.
 
 | Seed, shards | Code | Longest wait when healthy | Cause |
 | --- | --- | --- | --- |
@@ -48,7 +48,9 @@ On 48 servers of one core, the runs in bold broke the 1-second promise, and the 
 | 301, 96 | `4c79be8` | 214 ms | |
 | 303, 576 | `4c79be8` | 493 ms | |
 | 301, 96 | `1cc6396` | 553 ms | |
-| 303, 576 | `1cc6396` | **1,241 ms**, for HTTP pages, and over 1 s on every door | Probably a saturated node: see below. Not fixed. |
+| 303, 576 | `1cc6396` | **1,241 ms**, for HTTP pages, and over 1 s on every door | Probably a saturated node: see below, and [the fix](wide-mergers.md#the-full-node). |
+| 303, 576 | `eb0b32b` | 931 ms | |
+| 301, 96 | `eb0b32b` | 617 ms | |
 
 The two of `4c79be8` were on other machines, and their schedules of faults were written anew, with the same kinds. So they do not show
 how much the fixes gained, nor that the wait of 1,277 ms is gone. In a healthy half minute of each, the median server was
@@ -58,16 +60,30 @@ The two of `1cc6396` had the same seeds, loads and schedules, on yet other machi
 second 194, and 428 from second 245. Node 0 led the catalog and 36 shards, and was the first address that the audit was given. At both moments it
 lost touch with node 1. Twice, near seconds 183 and 200, it also lost its leads with no fault, and took them back.
 
-| Seed 303, seconds 226 to 252 | `4c79be8` | `1cc6396` |
-| --- | --- | --- |
-| Node 0's CPU busy, with stolen time | 83% | 100% |
-| Stolen time alone | 9% | 20% |
-| The median server's CPU busy | 13% | 24% |
-| The audit's own machine's | 10% | 34% |
+| Seed 303, seconds 226 to 252 | `4c79be8` | `1cc6396` | `eb0b32b` |
+| --- | --- | --- | --- |
+| Node 0's CPU busy, with stolen time | 83% | 100% | 43% |
+| Stolen time alone | 9% | 20% | 0% |
+| The busiest server's CPU busy | 83% | 100% | 61% |
+| The median server's | 13% | 24% | 25% |
+| The audit's own machine's | 10% | 34% | 29% |
 
-The audit's machine was busier too, and the changes between the two commits touch neither replication nor merging. That points to slower
+At `1cc6396` the audit's machine was busier too, and the changes since `4c79be8` touch neither replication nor merging. That points to slower
 machines rather than slower code, but the two were never run on the same machines. After the run, one fixed loop took from 0.39 to 1.01 s of CPU
 on the servers. Node 0 was the busiest in both runs, and it was not profiled.
+
+The two of `eb0b32b` repeated the seeds, loads and schedules on new machines again, with 303 first. The median server and the audit's machine were about as busy
+as in the failed run. Node 0 again led the catalog and 36 shards, but lost no time to its host, so not all of its gain is the fix's. The samples
+of node 40, a leader, were destroyed with it.
+
+| Second of seed 303 | Healthy waits over 500 ms | Who waited | At that time |
+| --- | --- | --- | --- |
+| 7 | 931 ms | The library's reader of all streams | A resize to 8 streams, before any fault. The busiest server was at 69%. |
+| 177 | 801 ms | The whole feed, by library and HTTP | Nodes 15 and 16 lost touch with each other, with no fault. The busiest was at 77%. |
+| 210 | 543 ms | The same | The busiest was at 67%. |
+| 322 | 520 ms | The same | Node 40 had been lost half a minute before. The busiest was at 92%, with 18% stolen. |
+
+The causes of these were not established. Seed 301's longest wait also came before any fault, in second 11, and to the same reader.
 
 ## What it cannot find
 
