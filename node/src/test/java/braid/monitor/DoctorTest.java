@@ -127,12 +127,7 @@ final class DoctorTest {
 
     @Test
     void aGroupThatHasStoppedIsBehindThenNearExpiryThenExpired() {
-        Ward ward = new Ward(3);
-        GroupWorker worker = ward.work(ward.hire("search", "indexer", 0, 1, 2, 3));
-        ward.world.await(worker.leave());
-        ward.write(300);
-
-        ward.runFor(60);
+        Ward ward = aMinuteAfterAGroupStopped("search", 300);
         assertThat(ward.only(Ailment.GROUP_BEHIND).cause()).contains("300 changes and 60 s behind", "no worker");
 
         ward.runFor(100);
@@ -147,11 +142,7 @@ final class DoctorTest {
 
     @Test
     void aGroupsNameStaysOneWordInTheCommandsOfARemedy() {
-        Ward ward = new Ward(3);
-        GroupWorker worker = ward.work(ward.hire("Bob's $(x) é", "indexer", 0, 1, 2, 3));
-        ward.world.await(worker.leave());
-        ward.write(1);
-        ward.runFor(60);
+        Ward ward = aMinuteAfterAGroupStopped("Bob's $(x) é", 1);
         assertThat(ward.only(Ailment.GROUP_BEHIND).remedy()).contains("braid group drop Bob\\'s\\ \\$\\(x\\)\\ é'");
     }
 
@@ -219,5 +210,14 @@ final class DoctorTest {
         Finding finding = ward.only(Ailment.CLOCK_SKEW);
         assertThat(finding.subject()).isEqualTo("node 2");
         assertThat(finding.cause()).contains("behind");
+    }
+
+    private static Ward aMinuteAfterAGroupStopped(String group, int changesMissed) {
+        Ward ward = new Ward(3);
+        GroupWorker worker = ward.work(ward.hire(group, "indexer", 0, 1, 2, 3));
+        ward.world.await(worker.leave());
+        ward.write(changesMissed);
+        ward.runFor(60);
+        return ward;
     }
 }
