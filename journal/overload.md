@@ -69,3 +69,14 @@ That cured neither figure. Most of both was the benchmark's own JVM, which holds
 | 24 nodes: live p99 in the second in which a late team joins | 165 ms | 70 ms | Compiled code is kept when the late team takes a new path |
 
 The nodes' heaps were also changed between the two runs of the first row; see [jvm](jvm.md).
+
+## Kafka clients that stall
+
+The Kafka door bounded each connection, and not their sum, like [the HTTP door](http.md#readers-that-stop-reading). Single runs with a heap of 1 GB:
+
+| Clients | 8 MiB for each connection | **Bounds for the node, which drop the client that has stalled longest** |
+| --- | --- | --- |
+| Consumers that fetch history and stall | The node stopped at about 270. | 600 took 1,105 MB resident, and a healthy fetch 3 ms. |
+| Producers that stop 7 MiB into a request | 200 took 1,618 MB resident. | 600 took 611 MB. |
+
+The price is that healthy consumers get about 140 KB a fetch while stalled ones crowd the node, for up to 30 s. No other design was built.

@@ -186,7 +186,7 @@ With one core the optimising compiler gave 25 s of waits in the seconds, and the
 
 ### The same runs on another day
 
-With the final code, on machines of the same description, 48 servers took 16 µs a write instead of 34, and Tidewell on one core had a p99 of
+With commit `4c79be8`, on machines of the same description, 48 servers took 16 µs a write instead of 34, and Tidewell on one core had a p99 of
 32 ms instead of 62. On one machine, the code between the two days saves far less than that, so most of it is the machines. I had taken the one-core miss for a
 property of Braid, and it is one of slow cores under a costly network. It also means that 912 servers can only be compared with the 48 of their own day.
 

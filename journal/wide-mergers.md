@@ -58,5 +58,5 @@ The same audit without faults, on 48 processes of one faster machine, 15 s each:
 | **And a tick of 40 ms** | 46 | 23 to 38 |
 
 Moving the merger was not enough, since a leader pays for each of its shards in every tick: an entry, and news for each merger. So a large cluster with over four times the usual
-shards for each node now ticks half as often. That is a trade, which adds about 25 ms to its p99. A small cluster keeps its whole feeds on
+shards for each node now ticks half as often. That is a trade: the same tick adds about 25 ms to Tidewell's p99, and the wait of such a cluster was not measured. A small cluster keeps its whole feeds on
 the leader: their mergers are narrow, and the extra hop would be all that changed.
