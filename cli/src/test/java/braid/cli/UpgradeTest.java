@@ -1,14 +1,12 @@
 package braid.cli;
 
+import static braid.cli.Releases.contents;
 import static braid.model.ErrorCode.FORBIDDEN;
 import static braid.model.ErrorCode.UNAUTHENTICATED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.authority.Authority;
-import braid.local.ClusterPlan;
 import braid.local.LocalCluster;
-import braid.model.BraidException;
-import braid.model.ErrorCode;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -33,7 +31,7 @@ final class UpgradeTest {
     private Shell shell = new Shell("");
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.1.0", "0.2.0"})
+    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0"})
     void whatAReleaseStoredOpensWhole(String release) throws IOException, InterruptedException {
         try (LocalCluster cluster = start(release)) {
             shell = new Shell(cluster.servers());
@@ -53,20 +51,23 @@ final class UpgradeTest {
     private void assertChangesAndCursorsAreTheSame() throws IOException {
         List<JsonNode> all = recorded("changes.jsonl");
         assertThat(all).hasSize(262);
-        assertThat(tail("changes", "earliest")).isEqualTo(all);
-        assertThat(tail("wh1", "earliest")).isEqualTo(recorded("wh1.jsonl"));
-        for (List<JsonNode> changes : List.of(all, recorded("stream-1.jsonl"))) {
+        List<JsonNode> today = tail("changes", "earliest");
+        assertThat(contents(today)).isEqualTo(contents(all));
+        assertThat(contents(tail("wh1", "earliest"))).isEqualTo(contents(recorded("wh1.jsonl")));
+        for (List<JsonNode> changes : List.of(all, recorded("stream-1.jsonl"), today)) {
             for (int at = 0; at < changes.size(); at += 37) {
-                assertThat(tail("changes", changes.get(at).get("cursor").asText()))
-                        .isEqualTo(changes.subList(at + 1, changes.size()));
+                assertThat(contents(
+                                tail("changes", changes.get(at).get("cursor").asText())))
+                        .isEqualTo(contents(changes.subList(at + 1, changes.size())));
             }
         }
     }
 
     private void assertGroupsAreWhereTheyWere() throws IOException {
-        assertThat(as("search.token", "tail", "changes", "--group", "search", "--join", "--until-now", "--json")
-                        .jsonLines())
-                .containsExactlyInAnyOrderElementsOf(recorded("search.jsonl"));
+        assertThat(contents(
+                        as("search.token", "tail", "changes", "--group", "search", "--join", "--until-now", "--json")
+                                .jsonLines()))
+                .containsExactlyInAnyOrderElementsOf(contents(recorded("search.jsonl")));
         JsonNode billing =
                 admin("group", "show", "billing", "--json").jsonLines().get(0);
         for (String field : List.of("offset", "lag_changes")) {
@@ -81,22 +82,9 @@ final class UpgradeTest {
     }
 
     private LocalCluster start(String release) throws IOException, InterruptedException {
-        Process tar = new ProcessBuilder("tar", "-xzf", "src/test/releases/" + release + ".tar.gz", "-C", "" + folder)
-                .inheritIO()
-                .start();
-        assertThat(tar.waitFor()).isZero();
+        Releases.unpack(release, folder);
         authority().provide(List.of("127.0.0.1"), List.of());
-        while (true) {
-            try {
-                return LocalCluster.up(folder.resolve("cluster"), ClusterPlan.of(3));
-            } catch (BraidException refusal) {
-                // The nodes' ports are in their catalog, so another run of this test may hold them for a moment.
-                if (refusal.code() != ErrorCode.PORT_IN_USE) {
-                    throw refusal;
-                }
-                Thread.sleep(1000);
-            }
-        }
+        return Releases.start(folder);
     }
 
     private Authority authority() {

@@ -1,0 +1,47 @@
+package braid.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.local.ClusterPlan;
+import braid.local.LocalCluster;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+
+/** The clusters that earlier releases left in {@code src/test/releases}. */
+final class Releases {
+    private Releases() {}
+
+    static void unpack(String name, Path folder) throws IOException, InterruptedException {
+        Process tar = new ProcessBuilder("tar", "-xzf", "src/test/releases/" + name + ".tar.gz", "-C", "" + folder)
+                .inheritIO()
+                .start();
+        assertThat(tar.waitFor()).isZero();
+    }
+
+    static LocalCluster start(Path folder) throws InterruptedException {
+        while (true) {
+            try {
+                return LocalCluster.up(folder.resolve("cluster"), ClusterPlan.of(3));
+            } catch (BraidException refusal) {
+                // The nodes' ports are in their catalog, so another run of the test may hold them for a moment.
+                if (refusal.code() != ErrorCode.PORT_IN_USE) {
+                    throw refusal;
+                }
+                Thread.sleep(1000);
+            }
+        }
+    }
+
+    /** Returns what every release must print alike. A cursor's text may change, so cursors are tested by resuming. */
+    static List<JsonNode> contents(List<JsonNode> changes) {
+        return changes.stream()
+                .<JsonNode>map(change -> change.<ObjectNode>deepCopy()
+                        .retain("table", "partition", "sequence", "stream", "op", "key", "value", "headers", "time"))
+                .toList();
+    }
+}
