@@ -18,19 +18,36 @@ public record Layout(long version, long since, int streams, long[] starts, int[]
     /** Returns a feed's first layout: whole shards for each stream, or with more streams than shards, part of one. */
     public static Layout first(int streams, int shards) {
         long[] starts = new long[streams];
-        if (streams <= shards) {
-            Arrays.setAll(starts, stream -> (long) stream * shards / streams * Table.SLOTS_PER_SHARD);
-        } else {
-            for (int shard = 0; shard < shards; shard++) {
-                int first = shard * streams / shards;
-                int count = (shard + 1) * streams / shards - first;
-                for (int i = 0; i < count; i++) {
-                    starts[first + i] = shard * Table.SLOTS_PER_SHARD + i * Table.SLOTS_PER_SHARD / count;
-                }
-            }
-        }
+        Arrays.setAll(starts, stream -> firstStartOf(stream, streams, shards));
         return new Layout(
                 0, Stamps.NONE, streams, starts, IntStream.range(0, streams).toArray());
+    }
+
+    /** Returns the slot at which a stream of a {@link #first} layout starts, or for {@code streams} the end of all. */
+    static long firstStartOf(long stream, long streams, long shards) {
+        if (streams <= shards) {
+            return stream * shards / streams * Table.SLOTS_PER_SHARD;
+        }
+        long shard = shareOf(stream, shards, streams);
+        long first = shard * streams / shards;
+        long count = (shard + 1) * streams / shards - first;
+        return shard * Table.SLOTS_PER_SHARD + (stream - first) * Table.SLOTS_PER_SHARD / count;
+    }
+
+    /** Returns a slot's stream in a {@link #first} layout, without making the layout. */
+    static long firstStreamOf(long slot, long streams, long shards) {
+        long shard = slot / Table.SLOTS_PER_SHARD;
+        if (streams <= shards) {
+            return shareOf(shard, streams, shards);
+        }
+        long first = shard * streams / shards;
+        long count = (shard + 1) * streams / shards - first;
+        return first + shareOf(slot % Table.SLOTS_PER_SHARD, count, Table.SLOTS_PER_SHARD);
+    }
+
+    /** Returns the share that holds an item, if share {@code n} starts at item {@code n * items / shares}. */
+    static long shareOf(long item, long shares, long items) {
+        return ((item + 1) * shares - 1) / items;
     }
 
     public int streamOf(long slot) {

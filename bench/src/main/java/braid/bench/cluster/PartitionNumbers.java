@@ -5,6 +5,7 @@ import braid.model.Feed;
 import braid.model.PartitionIds;
 import braid.model.Table;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntPredicate;
 
 /** Numbers the partitions of the workload's tables, one table after another. */
@@ -37,6 +38,11 @@ final class PartitionNumbers implements Logs {
     public String name(int log) {
         int table = tableOf(log);
         return tables.get(table).name() + "/" + (log - firstByIndex[table]);
+    }
+
+    @Override
+    public Optional<Table> table(int table) {
+        return Optional.of(tables.get(table));
     }
 
     String tableName(int table) {

@@ -17,8 +17,8 @@ public final class Keys {
 
     private final int[] prefixes;
 
-    Keys(int partitions) {
-        Table table = new Table(0, "", partitions, DELIMITER, 1);
+    Keys(Table table) {
+        int partitions = table.partitions();
         prefixes = new int[partitions];
         byte[] candidate = new byte[PREFIX_DIGITS + 1];
         for (int prefix = 1, missing = partitions; missing > 0; prefix++) {

@@ -3,9 +3,13 @@ package braid.bench.load;
 import braid.bench.system.Write;
 import braid.bench.workload.Workload;
 import braid.bench.workload.Workload.Load;
+import braid.model.Table;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /**
  * Every write of a workload, writer by writer. A Poisson load whose writes go to uniformly random writers is the same
@@ -21,9 +25,16 @@ public final class Schedule {
     private final List<Source> sources = new ArrayList<>();
 
     public Schedule(Workload workload) {
+        this(workload, table -> Optional.empty());
+    }
+
+    /** Makes keys that fall into the scheduled partitions of the system's own tables, where it has them. */
+    public Schedule(Workload workload, IntFunction<Optional<Table>> tables) {
         this.workload = workload;
-        List<Keys> keys = workload.tables().parallelStream()
-                .map(table -> new Keys(table.partitions()))
+        List<Keys> keys = IntStream.range(0, workload.tables().size())
+                .parallel()
+                .mapToObj(i -> new Keys(tables.apply(i)
+                        .orElse(new Table(0, "", workload.tables().get(i).partitions(), Keys.DELIMITER, 1))))
                 .toList();
         for (Load load : workload.loads()) {
             long seed = Mix.of(workload.seed(), sources.size());

@@ -83,7 +83,7 @@ public final class Run {
     /** Runs the workload and returns the report. */
     public static Report conduct(Workload workload, Target target, Crew crew, Observer observer)
             throws InterruptedException {
-        Schedule schedule = new Schedule(workload);
+        Schedule schedule = new Schedule(workload, target.logs()::table);
         List<Writers.Writer> clients = IntStream.range(0, workload.writers())
                 .filter(crew.share()::hasWriter)
                 .mapToObj(writer -> new Writers.Writer(target.sender(writer), schedule.of(writer)))

@@ -1,5 +1,8 @@
 package braid.bench.system;
 
+import braid.model.Table;
+import java.util.Optional;
+
 /**
  * The ordered logs in which the system keeps changes, numbered from 0: Braid's partitions, or a topic's. Each log gives
  * its changes dense sequence numbers from 1.
@@ -11,4 +14,9 @@ public interface Logs {
     int of(int table, int partition);
 
     String name(int log);
+
+    /** Returns one of the workload's tables as the system has it, if its keys pick its partitions. */
+    default Optional<Table> table(int table) {
+        return Optional.empty();
+    }
 }

@@ -1,0 +1,110 @@
+package braid.model;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.wire.Bytes;
+import braid.wire.Records;
+import java.util.Arrays;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class TableTest {
+    private final Random random = new Random(1);
+
+    @Test
+    void keyHasTheSameStreamInAllTablesWithAsManyStreams() {
+        for (int round = 0; round < 500; round++) {
+            int shards = random.nextInt(1, 100);
+            int streams = random.nextInt(1, random.nextBoolean() ? 20 : Limits.STREAMS + 1);
+            Table one = tableOf(shards, streams + random.nextInt(3), streams);
+            Table other = tableOf(shards, streams + random.nextInt(1 << random.nextInt(19)), streams);
+            assertSameStreams(one, other, streams);
+        }
+    }
+
+    @Test
+    void keyHasTheSameStreamInFeedsOfWholeShardsWhateverStreamsTheirTablesHave() {
+        for (int round = 0; round < 500; round++) {
+            int shards = random.nextInt(1, 100);
+            Table one = tableOf(shards, random.nextInt(300, 400), random.nextInt(1, 300));
+            Table other = tableOf(shards, random.nextInt(shards, 30_000), 1);
+            assertSameStreams(one, other, random.nextInt(1, shards + 1));
+        }
+    }
+
+    @Test
+    void partitionsInSomeSlotsAreThoseWhoseSlotIsThere() {
+        for (int round = 0; round < 500; round++) {
+            int shards = random.nextInt(1, 30);
+            Table table = tableOf(shards, random.nextInt(1, random.nextBoolean() ? 12 : 900), random.nextInt(1, 70));
+            Feed feed = Feed.create(table.id(), 1, "t", List.of(table), List.of(), random.nextInt(1, 70));
+            for (int stream = 0; stream < feed.streams(); stream++) {
+                var byShard = feed.partitionsOf(stream, feed.layout());
+                for (int partition = 0; partition < table.partitions(); partition++) {
+                    long id = PartitionIds.of(table.id(), partition);
+                    boolean belongs = feed.streamOf(id, 1) == stream;
+                    List<Integer> found = byShard.keySet().stream()
+                            .filter(shard -> byShard.get(shard).contains(id))
+                            .toList();
+                    if (belongs || !found.isEmpty()) {
+                        assertThat(found).isEqualTo(belongs ? List.of(table.shardOf(partition)) : List.of());
+                    }
+                }
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 1", "2, 1", "2, 2", "3, 3", "4, 4", "6, 4"})
+    void smallTablesSpreadOverAllShards(int partitions, int streams) {
+        int[] byShard = new int[12];
+        for (int id = 1; id <= 120; id++) {
+            Table table = Table.create(id, "t", partitions, "", 12, streams);
+            IntStream.range(0, partitions).forEach(partition -> byShard[table.shardOf(partition)]++);
+        }
+        IntSummaryStatistics spread = Arrays.stream(byShard).summaryStatistics();
+        assertThat(spread.getMin()).isPositive();
+        assertThat(spread.getMax()).isLessThanOrEqualTo(2 * spread.getMin());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1024, 4", "1000, 7", "1000, 13", "1024, 50"})
+    void keysAndPartitionsOfALargeTableLieEvenly(int partitions, int streams) {
+        Table table = Table.create(5, "t", partitions, "", 12, streams);
+        int[] keys = new int[partitions];
+        IntStream.range(0, 1000 * partitions).forEach(i -> keys[table.partitionOf(Bytes.utf8("key" + i))]++);
+        assertThat(Arrays.stream(keys)).allMatch(count -> count > 700 && count < 1400);
+        int[] byShard = new int[12];
+        IntStream.range(0, partitions).forEach(partition -> byShard[table.shardOf(partition)]++);
+        assertThat(Arrays.stream(byShard)).allMatch(count -> Math.abs(count - partitions / 12) <= 1);
+    }
+
+    /** The expected places are those that release 0.3.0 computes. */
+    @Test
+    void storedTableWithoutRangesKeepsItsPlaces() {
+        record Stored(int id, String name, int partitions, String delimiter, int shards) {}
+        Table table = Records.decode(Table.class, Records.encode(Stored.class, new Stored(5, "t", 1000, "", 12)));
+        int partition = table.partitionOf(Bytes.utf8("order-17"));
+        assertThat(List.of((long) partition, table.slotOf(partition))).containsExactly(255L, 8451522L);
+        assertThat(table.fits(4)).isFalse();
+    }
+
+    private Table tableOf(int shards, int partitions, int streams) {
+        return Table.create(random.nextInt(1, 1000), "t", partitions, "", shards, streams);
+    }
+
+    private void assertSameStreams(Table one, Table other, int streams) {
+        assertThat(List.of(one, other)).allMatch(table -> table.fits(streams));
+        Layout layout = Layout.first(streams, one.shards());
+        List<Bytes> keys = random.longs(500).mapToObj(n -> Bytes.utf8("k" + n)).toList();
+        assertThat(keys)
+                .as("%s and %s in %d streams", one, other, streams)
+                .allMatch(key -> layout.streamOf(one.slotOf(one.partitionOf(key)))
+                        == layout.streamOf(other.slotOf(other.partitionOf(key))));
+    }
+}
