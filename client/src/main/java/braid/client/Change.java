@@ -11,8 +11,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * A put or a delete, which may be kept.
  *
+ * @param key empty only for a Kafka record whose key was empty or null
  * @param value null for a delete
  * @param cursor resumes right after this change
+ * @param hasKey false for a Kafka record whose key was null
+ * @param timestamp the time that a Kafka producer gave the record, or null
  */
 public record Change(
         String table,
@@ -22,7 +25,9 @@ public record Change(
         Bytes key,
         @Nullable Bytes value,
         List<Header> headers,
-        Cursor cursor) {
+        Cursor cursor,
+        boolean hasKey,
+        @Nullable Instant timestamp) {
 
     public boolean isDelete() {
         return value == null;

@@ -31,17 +31,26 @@ final class PendingWrite {
 
     /** Copies the change, or throws if it breaks a limit. */
     PendingWrite(String table, Bytes key, @Nullable Bytes value, List<Header> headers) {
+        this(table, encode(key, value, headers));
+    }
+
+    /** Keeps a change that is in {@link ChangeFormat}. */
+    PendingWrite(String table, Bytes change) {
+        this.table = table;
+        this.change = change;
+        this.weight = change.array().length + OBJECT_BYTES;
+    }
+
+    private static Bytes encode(Bytes key, @Nullable Bytes value, List<Header> headers) {
         ByteWriter out = new ByteWriter(key.length() + (value == null ? 0 : value.length()) + FRAMING_BYTES);
         ChangeFormat.write(out, key, value, headers);
-        this.table = table;
-        this.change = out.view();
-        this.weight = change.array().length + OBJECT_BYTES;
+        return out.view();
     }
 
     void placeIn(Table found) {
         ChangeFormat format = new ChangeFormat();
         format.read(change.reader());
-        int partition = found.partitionOf(format.key());
+        int partition = found.partitionOf(format);
         partitionId = PartitionIds.of(found.id(), partition);
         shard = found.shardOf(partition);
     }

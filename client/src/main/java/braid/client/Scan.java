@@ -8,6 +8,7 @@ import braid.model.PageReader;
 import braid.model.PartitionIds;
 import braid.model.Position;
 import braid.model.Table;
+import java.time.Instant;
 
 /** Steps through a batch with no allocation for each change. Its bytes last until the reader's next scan begins. */
 public final class Scan {
@@ -79,7 +80,9 @@ public final class Scan {
                 bytes.key(),
                 bytes.value(),
                 bytes.headers(),
-                cursor());
+                cursor(),
+                bytes.hasKey(),
+                bytes.hasTimestamp() ? Instant.ofEpochMilli(bytes.timestamp()) : null);
     }
 
     Feed feed() {

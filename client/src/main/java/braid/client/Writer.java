@@ -5,6 +5,7 @@ import braid.link.Futures;
 import braid.link.LinkProtocol.ReadBeat;
 import braid.link.Pacer;
 import braid.model.BraidException;
+import braid.model.ChangeFormat;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Header;
@@ -80,8 +81,17 @@ public final class Writer {
 
     /** Saves a put, or with a null value a delete. */
     public CompletableFuture<Saved> write(String table, Bytes key, @Nullable Bytes value, List<Header> headers) {
-        PendingWrite write = new PendingWrite(table, key, value, headers);
-        Table known = tables.get(table);
+        return add(new PendingWrite(table, key, value, headers));
+    }
+
+    /** Saves a change exactly as it was read, with all that a Kafka producer gave it. See {@link Scan#bytes()}. */
+    public CompletableFuture<Saved> write(String table, ChangeFormat change) {
+        change.validate();
+        return add(new PendingWrite(table, Bytes.of(change.encoded().copy())));
+    }
+
+    private CompletableFuture<Saved> add(PendingWrite write) {
+        Table known = tables.get(write.table);
         if (known != null) {
             write.placeIn(known);
         }

@@ -3,71 +3,173 @@ package braid.model;
 import braid.wire.ByteReader;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
+import braid.wire.MalformedException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The bytes of one change, which stay the same from the writer to the consumer: a byte of flags, the sized key, and a
- * sized section for each flag that is set. Flag 1 is the value, which a delete lacks; flag 2 the headers. Readers skip
- * the sections of other flags, so a change can gain fields.
+ * sized section for each flag that is set. Readers skip the sections of flags that they do not know, so a change can
+ * gain fields.
  *
- * <p>An instance is a reusable window onto one change, so that reading allocates nothing.
+ * <ul>
+ *   <li>1: the value, which a delete lacks.
+ *   <li>2: the headers.
+ *   <li>4: there is no key, and the change belongs to this partition. Its sized key is empty.
+ *   <li>8: which headers have a null value, as their rising indexes. Their sized values are empty.
+ *   <li>16: the producer's timestamp.
+ * </ul>
+ *
+ * <p>Only Kafka's records have the last three. An instance is a reusable window onto one change, so that reading
+ * allocates nothing.
  */
 public final class ChangeFormat {
     private static final int VALUE = 1;
     private static final int HEADERS = 2;
+    private static final int NO_KEY = 4;
+    private static final int NULL_HEADERS = 8;
+    private static final int TIMESTAMP = 16;
 
     private byte[] array = Bytes.EMPTY.array();
+    private int start;
+    private int end;
+    private int flags;
     private int keyOffset;
     private int keyLength;
     private int valueOffset;
     private int valueLength;
     private int headersOffset;
     private int headersLength;
+    private Bytes nullHeaders = Bytes.EMPTY;
+    private int chosenPartition;
+    private int timestampStart;
+    private long timestamp;
 
     /** Writes a put, or with a null value a delete. Writes nothing if the change breaks a limit. */
     public static void write(ByteWriter out, Bytes key, @Nullable Bytes value, List<Header> headers) {
+        if (key.length() == 0) {
+            throw new BraidException(ErrorCode.INVALID_ARGUMENT, "The key is empty. Every change needs a key.");
+        }
         Bytes encodedHeaders = encode(headers);
-        checkLimits(key.length(), value == null ? 0 : value.length(), encodedHeaders.length());
-        out.writeByte((value == null ? 0 : VALUE) | (headers.isEmpty() ? 0 : HEADERS));
-        out.writeSized(key);
-        if (value != null) {
-            out.writeSized(value);
+        checkLimit("key", key.length(), Limits.KEY_BYTES);
+        checkLimit("value", value == null ? 0 : value.length(), Limits.VALUE_BYTES);
+        checkLimit("list of headers", encodedHeaders.length(), Limits.HEADER_BYTES);
+        write(out, 0, key, value, encodedHeaders);
+    }
+
+    /**
+     * Writes a Kafka record, which the caller must still {@link #validate}.
+     *
+     * @param partition where the record belongs if its key is null
+     * @param headers as at {@link #headersOffset}
+     * @param nullHeaders as in {@link #nullHeaders}
+     */
+    public static void writeRecord(
+            ByteWriter out,
+            @Nullable Bytes key,
+            int partition,
+            @Nullable Bytes value,
+            Bytes headers,
+            Bytes nullHeaders,
+            long timestamp) {
+        int flags = (key == null ? NO_KEY : 0) | (nullHeaders.length() == 0 ? 0 : NULL_HEADERS) | TIMESTAMP;
+        write(out, flags, key == null ? Bytes.EMPTY : key, value, headers);
+        if (key == null) {
+            writeNumber(out, partition);
         }
-        if (!headers.isEmpty()) {
-            out.writeSized(encodedHeaders);
+        if (nullHeaders.length() > 0) {
+            out.writeSized(nullHeaders);
         }
+        writeNumber(out, timestamp);
+    }
+
+    /** Returns a checksum of some changes without their timestamps, which kafkajs takes anew when it retries. */
+    public static int checksumWithoutTimestamps(Bytes changes) {
+        CRC32C checksum = new CRC32C();
+        ChangeFormat change = new ChangeFormat();
+        for (ByteReader in = changes.reader(); in.hasRemaining(); ) {
+            change.read(in);
+            int end = change.hasTimestamp() ? change.timestampStart : change.end;
+            checksum.update(change.flags & ~TIMESTAMP);
+            checksum.update(change.array, change.start + 1, end - change.start - 1);
+        }
+        return (int) checksum.getValue();
     }
 
     /** Moves the window onto the reader's next change, and the reader past it. */
     public void read(ByteReader in) {
         array = in.array();
-        int flags = in.readByte();
+        start = in.position();
+        flags = in.readByte();
         keyLength = in.readLength();
         keyOffset = in.position();
         in.skip(keyLength);
         valueLength = -1;
         headersLength = 0;
-        for (int flag = 1; flag <= flags; flag <<= 1) {
-            if ((flags & flag) != 0) {
-                int length = in.readLength();
-                if (flag == VALUE) {
-                    valueOffset = in.position();
-                    valueLength = length;
-                } else if (flag == HEADERS) {
-                    headersOffset = in.position();
-                    headersLength = length;
-                }
-                in.skip(length);
-            }
+        for (int rest = flags; rest != 0; rest &= rest - 1) {
+            readSection(Integer.lowestOneBit(rest), in);
+        }
+        end = in.position();
+    }
+
+    /**
+     * Throws unless every reader will be able to take this change. Kafka limits only a record's whole size, so the key
+     * and the headers may have the room that the value leaves.
+     */
+    public void validate() {
+        checkLimit("value", valueLength, Limits.VALUE_BYTES);
+        checkLimit("change", end - start, Limits.CHANGE_BYTES);
+        if (!hasKey() && keyLength > 0) {
+            throw new MalformedException("A change has a key, and says that it has none");
+        }
+        int headers = 0;
+        for (ByteReader in = new ByteReader(array, headersOffset, headersLength); in.hasRemaining(); headers++) {
+            in.skip(in.readLength());
+            in.skip(in.readLength());
+        }
+        checkHeaderCount(headers);
+        for (ByteReader in = nullHeaders().reader(); in.hasRemaining(); ) {
+            long unused = in.readVarint();
         }
     }
 
-    /** Throws unless every reader will be able to take this change. */
-    public void validate() {
-        checkLimits(keyLength, valueLength, headersLength);
-        List<Header> unused = headers();
+    /** Throws if a change may not have so many headers. */
+    public static void checkHeaderCount(int headers) {
+        if (headers > Limits.HEADERS) {
+            throw new BraidException(
+                    ErrorCode.TOO_LARGE, "A change has " + headers + " headers; the limit is " + Limits.HEADERS + ".");
+        }
+    }
+
+    /** Returns the whole change. */
+    public Bytes encoded() {
+        return new Bytes(array, start, end - start);
+    }
+
+    /** Returns false for a Kafka record with a null key, whose {@link #key} is empty. */
+    public boolean hasKey() {
+        return (flags & NO_KEY) == 0;
+    }
+
+    /** Returns the partition that a change without a key names. */
+    int chosenPartition() {
+        return chosenPartition;
+    }
+
+    public boolean hasTimestamp() {
+        return (flags & TIMESTAMP) != 0;
+    }
+
+    /** Returns the milliseconds that a Kafka producer gave, if it {@link #hasTimestamp}. */
+    public long timestamp() {
+        return timestamp;
+    }
+
+    /** Returns a varint for each header whose value is null and not just empty: its index, rising. */
+    public Bytes nullHeaders() {
+        return (flags & NULL_HEADERS) == 0 ? Bytes.EMPTY : nullHeaders;
     }
 
     public byte[] array() {
@@ -132,13 +234,54 @@ public final class ChangeFormat {
         return out.view();
     }
 
-    private static void checkLimits(int key, int value, int headers) {
-        if (key == 0) {
-            throw new BraidException(ErrorCode.INVALID_ARGUMENT, "The key is empty. Every change needs a key.");
+    private void readSection(int flag, ByteReader in) {
+        int sectionStart = in.position();
+        int length = in.readLength();
+        int offset = in.position();
+        in.skip(length);
+        switch (flag) {
+            case VALUE -> {
+                valueOffset = offset;
+                valueLength = length;
+            }
+            case HEADERS -> {
+                headersOffset = offset;
+                headersLength = length;
+            }
+            case NO_KEY -> chosenPartition = (int) numberAt(offset, length);
+            case NULL_HEADERS -> nullHeaders = new Bytes(array, offset, length);
+            case TIMESTAMP -> {
+                timestampStart = sectionStart;
+                timestamp = numberAt(offset, length);
+            }
+            default -> {}
         }
-        checkLimit("key", key, Limits.KEY_BYTES);
-        checkLimit("value", value, Limits.VALUE_BYTES);
-        checkLimit("list of headers", headers, Limits.HEADER_BYTES);
+    }
+
+    /** A number's section has its bytes, highest first, without leading zeros. */
+    private long numberAt(int offset, int length) {
+        long number = 0;
+        for (int i = 0; i < length; i++) {
+            number = (number << Byte.SIZE) | (array[offset + i] & 0xFF);
+        }
+        return number;
+    }
+
+    private static void writeNumber(ByteWriter out, long number) {
+        int length = Long.BYTES - Long.numberOfLeadingZeros(number) / Byte.SIZE;
+        out.writeByte(length);
+        out.writeFixed(number, length);
+    }
+
+    private static void write(ByteWriter out, int laterFlags, Bytes key, @Nullable Bytes value, Bytes headers) {
+        out.writeByte((value == null ? 0 : VALUE) | (headers.length() == 0 ? 0 : HEADERS) | laterFlags);
+        out.writeSized(key);
+        if (value != null) {
+            out.writeSized(value);
+        }
+        if (headers.length() > 0) {
+            out.writeSized(headers);
+        }
     }
 
     private static void checkLimit(String what, int bytes, int limit) {

@@ -8,6 +8,7 @@ import braid.model.Feed;
 import braid.protocol.KafkaProtocol.FindOffset;
 import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.KafkaProtocol.Offset;
+import braid.protocol.ReadProtocol.Describe;
 import braid.server.Callers;
 import java.util.HashMap;
 import java.util.Map;
@@ -26,6 +27,9 @@ final class Caller implements Callers.Caller {
 
     private final Loop loop;
     private final Map<String, Known> topics = new HashMap<>();
+
+    /** A token's rights never change, so a right that was granted is kept. */
+    private final Map<String, CompletableFuture<?>> rightsToWrite = new HashMap<>();
 
     Caller(Loop loop, BraidClient client, String owner) {
         this.owner = owner;
@@ -64,6 +68,21 @@ final class Caller implements Callers.Caller {
             }
             return feed;
         });
+    }
+
+    /** Finds the feed behind a topic that has this partition, or refuses a caller that may not write it. */
+    CompletableFuture<Feed> topicToWrite(String name, int partition) {
+        CompletableFuture<?> right = rightsToWrite.get(name);
+        if (right == null) {
+            CompletableFuture<?> asked = client.call(new Describe(name, true, 0));
+            rightsToWrite.put(name, asked);
+            var unused = asked.exceptionally(refused -> {
+                rightsToWrite.remove(name, asked);
+                return null;
+            });
+            right = asked;
+        }
+        return right.thenCompose(granted -> topic(name, partition));
     }
 
     CompletableFuture<Offset> offset(Feed feed, int partition, Goal goal, long given) {

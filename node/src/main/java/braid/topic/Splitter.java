@@ -43,12 +43,8 @@ final class Splitter {
         int count = 0;
         try {
             for (ByteReader in = batch.changes().reader(); in.hasRemaining(); count++) {
-                int start = in.position();
                 change.read(in);
                 change.validate();
-                if (in.position() - start + PARTITION_ID_BYTES > Limits.BATCH_BYTES) {
-                    throw new BraidException(ErrorCode.TOO_LARGE, "A change is too large for any shard.");
-                }
             }
         } catch (MalformedException e) {
             throw new BraidException(ErrorCode.INVALID_ARGUMENT, "A batch is malformed: " + e.getMessage() + ".");
@@ -66,7 +62,7 @@ final class Splitter {
             int start = in.position();
             change.read(in);
             int length = in.position() - start;
-            int partition = table.partitionOf(change.key());
+            int partition = table.partitionOf(change);
             int shard = table.shardOf(partition);
             ByteWriter out = open.computeIfAbsent(shard, unused -> new ByteWriter(4096));
             if (out.size() + PARTITION_ID_BYTES + length > Limits.BATCH_BYTES) {
