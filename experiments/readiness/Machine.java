@@ -37,7 +37,7 @@ final class Machine implements AutoCloseable {
         return await(() -> {
             window.forEach(run -> logs.append(run.stamp(), run.partition(), run.count(), run.changes()));
             return logs.seal(logs.lastStamp(), false);
-        });
+        }).encode();
     }
 
     /** Reads to the end, and returns the number of changes. */

@@ -2,6 +2,7 @@ package braid.shard;
 
 import static braid.model.Invariants.check;
 
+import braid.history.Manifest;
 import braid.link.Futures;
 import braid.link.Link;
 import braid.model.BraidException;
@@ -24,6 +25,8 @@ import braid.wire.Bytes;
 import braid.wire.Records;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +51,9 @@ public final class Shard implements StateMachine {
     private Registers registers = new Registers(List.of());
     private long closedStamp = Stamps.NONE;
     private long windowBytes;
+    private long checkpointBytes;
+    private long bytesSinceCheckpoint;
+    private boolean writtenSinceSeal;
     private long stampToClose = Stamps.NONE;
     private long ledTerm;
     /** Counts the times that the state was replaced, which outdates the seals under way. */
@@ -82,6 +88,11 @@ public final class Shard implements StateMachine {
     /** Returns the stamp of the last applied entry: nothing more can appear at or below it. */
     public long closedStamp() {
         return closedStamp;
+    }
+
+    /** Returns whether writes or updates have come since the last {@link Seal} or {@link Trim}, which checkpoint. */
+    public boolean isWrittenSinceSeal() {
+        return writtenSinceSeal;
     }
 
     /** Commits a command, and returns its stamp. After {@code NOT_LEADER} it may or may not have been committed. */
@@ -158,10 +169,12 @@ public final class Shard implements StateMachine {
         } else if (command instanceof Trim trim) {
             logs.trim(trim.throughStamp());
         }
-        if (command instanceof Seal
-                || command instanceof Trim
-                || windowBytes >= context.config().tuning().windowBytes()) {
-            seal(entry, command instanceof Seal seal && seal.endFile());
+        boolean sealAsked = command instanceof Seal || command instanceof Trim;
+        if (command != null) {
+            writtenSinceSeal = !sealAsked;
+        }
+        if (sealAsked || windowBytes >= context.config().tuning().windowBytes()) {
+            seal(entry, command instanceof Seal seal && seal.endFile(), sealAsked);
         }
         proposer.onApplied(entry, acks, refusal);
     }
@@ -225,31 +238,44 @@ public final class Shard implements StateMachine {
         return null;
     }
 
-    /** Seals the open window. Once it is durable, a checkpoint takes the place of the log up to here. */
-    private void seal(Entry last, boolean endFile) {
+    /**
+     * Seals the open window. Once it is durable, a checkpoint takes the place of the log up to here, if one was asked
+     * for or the log has grown enough to pay for it.
+     */
+    private void seal(Entry last, boolean endFile, boolean checkpointAsked) {
+        bytesSinceCheckpoint += windowBytes;
         windowBytes = 0;
-        int sealedIn = generation;
         KnownLanes.Saved savedLanes = lanes.toCheckpoint();
+        CompletableFuture<Manifest> sealed = logs.seal(last.stamp(), endFile);
+        if (!checkpointAsked && bytesSinceCheckpoint < Replica.LOG_BYTES_PER_CHECKPOINT_BYTE * checkpointBytes) {
+            return;
+        }
+        bytesSinceCheckpoint = 0;
         List<Registers.Register> savedRegisters = registers.under("");
-        Futures.whenDone(
-                context.loop(),
-                logs.seal(last.stamp(), endFile),
-                state -> {
-                    if (sealedIn == generation) {
-                        checkpoint(last.index(), new Saved(state, savedLanes, savedRegisters));
-                    }
-                },
-                outdated -> {});
+        Function<Manifest, Saved> toSave = manifest -> new Saved(manifest.encode(), savedLanes, savedRegisters);
+        unlessReplaced(
+                sealed,
+                manifest -> unlessReplaced(
+                        context.host()
+                                .worker("checkpoint")
+                                .submit(() -> Records.encode(Saved.class, toSave.apply(manifest))),
+                        state -> checkpoint(last.index(), manifest, state)));
     }
 
-    private void checkpoint(long index, Saved saved) {
-        int sealedIn = generation;
+    private void checkpoint(long index, Manifest manifest, Bytes state) {
+        checkpointBytes = state.length();
+        unlessReplaced(replica.checkpoint(index, state), durable -> logs.onCheckpointed(manifest));
+    }
+
+    /** Goes on once a step is done, unless the shard's state has been replaced or removed meanwhile. */
+    private <T> void unlessReplaced(CompletableFuture<T> step, Consumer<T> next) {
+        int begunIn = generation;
         Futures.whenDone(
                 context.loop(),
-                replica.checkpoint(index, Records.encode(Saved.class, saved)),
-                durable -> {
-                    if (sealedIn == generation) {
-                        logs.onCheckpointed(saved.logs);
+                step,
+                result -> {
+                    if (begunIn == generation) {
+                        next.accept(result);
                     }
                 },
                 outdated -> {});
@@ -262,6 +288,9 @@ public final class Shard implements StateMachine {
         registers = new Registers(saved.registers);
         closedStamp = checkpoint.stamp();
         windowBytes = 0;
+        checkpointBytes = checkpoint.state().length();
+        bytesSinceCheckpoint = 0;
+        writtenSinceSeal = true; // The other replicas may not have checkpointed here.
         return saved.logs;
     }
 }

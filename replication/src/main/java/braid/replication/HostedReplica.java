@@ -86,6 +86,14 @@ final class HostedReplica implements Replica {
         return raft;
     }
 
+    /** Returns about how much log lies between two of its checkpoints. */
+    long bytesBetweenCheckpoints() {
+        Checkpoint last = raft.log().checkpoint();
+        return last == null
+                ? 0
+                : (long) LOG_BYTES_PER_CHECKPOINT_BYTE * last.state().length();
+    }
+
     boolean isInstalling() {
         return installing || fetchDue != null;
     }

@@ -13,6 +13,12 @@ public interface Replica {
     /** The most that an entry's payload or a checkpoint's state may hold. */
     int MAX_BYTES = Limits.FRAME_BYTES - (64 << 10);
 
+    /**
+     * A state machine lets the log grow to this many times the size of its last checkpoint before it saves another. A
+     * checkpoint holds idle state too, and this keeps its share of the work small however much of that there is.
+     */
+    int LOG_BYTES_PER_CHECKPOINT_BYTE = 8;
+
     int shard();
 
     long term();

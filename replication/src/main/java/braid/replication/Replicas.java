@@ -215,15 +215,25 @@ public final class Replicas {
     private void start(int shard, HardState state, Replay stored) {
         byShard.put(shard, new HostedReplica(shard, surroundings, state, stored, factory));
         all = List.copyOf(byShard.values());
-        // Busy shards take turns in the journal, so each reaches its next checkpoint after about one of every other's.
-        long round = (long) Math.min(all.size(), MOST_BUSY_SHARDS)
-                * surroundings.budgets().appendBytes();
-        commits.expectObsoleteWithin(round * 3 / 2);
+        sizeJournal();
         watchContacts();
         wake();
     }
 
+    /**
+     * Busy shards take turns in the journal, so each reaches its next checkpoint after about one of every other's. Idle
+     * shards count too, since each release copies their checkpoints.
+     */
+    private void sizeJournal() {
+        long windows = (long) Math.min(all.size(), MOST_BUSY_SHARDS)
+                * surroundings.budgets().appendBytes();
+        long checkpoints =
+                all.stream().mapToLong(HostedReplica::bytesBetweenCheckpoints).sum();
+        commits.expectObsoleteWithin(Math.max(windows, checkpoints) * 3 / 2);
+    }
+
     private void tick() {
+        sizeJournal();
         contacts.tick();
         commits.tick();
         all.forEach(replica -> replica.touch().tick());

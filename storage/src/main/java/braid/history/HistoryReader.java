@@ -141,7 +141,7 @@ final class HistoryReader {
             return List.of();
         }
         Bytes tips = shelf.openWindows(start) == 0
-                ? shelf.manifest().encodedTips()
+                ? shelf.manifest().tips().encode()
                 : use(shelf, start, file -> file.header().tips());
         return Tips.decode(tips, partitions);
     }

@@ -21,7 +21,7 @@ import java.util.List;
  * @param openWindows the number of windows in the open file; while there are none, it need not exist
  * @param openFirstStamp the stamp of the first change in the open file, or 0
  * @param trimmedThrough ended files that lie wholly at or below this stamp are gone
- * @param encodedTips where each partition's log ends. With these here, no damaged file can keep a shard from starting
+ * @param tips where each partition's log ends. With these here, no damaged file can keep a shard from starting
  */
 public record Manifest(
         int version,
@@ -30,42 +30,61 @@ public record Manifest(
         int openWindows,
         long openFirstStamp,
         long trimmedThrough,
-        Bytes encodedTips) {
-    public static final Manifest EMPTY = new Manifest(HistoryFile.VERSION, 0, 0, 0, 0, 0, Bytes.EMPTY);
+        Tips tips) {
+    /** The same fields, as a checkpoint has them. */
+    private record Stored(
+            int version,
+            long through,
+            long openStart,
+            int openWindows,
+            long openFirstStamp,
+            long trimmedThrough,
+            Bytes tips) {}
+
+    public static final Manifest EMPTY = new Manifest(HistoryFile.VERSION, 0, 0, 0, 0, 0, new Tips(Bytes.EMPTY));
 
     public static Manifest decode(Bytes state) {
-        Manifest manifest = Records.decode(Manifest.class, Bytes.of(state.copy())); // Let go of the enclosing buffer.
-        if (manifest.version != HistoryFile.VERSION) {
+        Stored stored = Records.decode(Stored.class, Bytes.of(state.copy())); // Let go of the enclosing buffer.
+        if (stored.version != HistoryFile.VERSION) {
             throw new BraidException(
                     ErrorCode.UNSUPPORTED_VERSION,
                     "This history has format %d, but this release of Braid reads format %d. Run the release that wrote it."
-                            .formatted(manifest.version, HistoryFile.VERSION));
+                            .formatted(stored.version, HistoryFile.VERSION));
         }
-        return manifest;
+        return new Manifest(
+                stored.version,
+                stored.through,
+                stored.openStart,
+                stored.openWindows,
+                stored.openFirstStamp,
+                stored.trimmedThrough,
+                new Tips(stored.tips));
     }
 
+    /** Takes time for every partition that was ever written, so it belongs on a worker. */
     public Bytes encode() {
-        return Records.encode(Manifest.class, this);
+        return Records.encode(
+                Stored.class,
+                new Stored(version, through, openStart, openWindows, openFirstStamp, trimmedThrough, tips.encode()));
     }
 
-    public List<Position> tips() {
-        return Tips.decode(encodedTips, PartitionSet.ALL);
+    public List<Position> lastPositions() {
+        return Tips.decode(tips.encode(), PartitionSet.ALL);
     }
 
     Manifest withWindow(List<Run> runs) {
         long last = runs.get(runs.size() - 1).stamp();
         long first = openWindows == 0 ? runs.get(0).stamp() : openFirstStamp;
-        return new Manifest(
-                version, last, openStart, openWindows + 1, first, trimmedThrough, Tips.advance(encodedTips, runs));
+        return new Manifest(version, last, openStart, openWindows + 1, first, trimmedThrough, tips.with(runs));
     }
 
     Manifest withFileEnded() {
-        return new Manifest(version, through, through, 0, 0, trimmedThrough, encodedTips);
+        return new Manifest(version, through, through, 0, 0, trimmedThrough, tips);
     }
 
     /** Never reaches into the open file, or that file would vanish on ending, with no log entry to say so. */
     Manifest withTrim(long stamp) {
         long trimmed = Math.max(trimmedThrough, Math.min(stamp, openStart));
-        return new Manifest(version, through, openStart, openWindows, openFirstStamp, trimmed, encodedTips);
+        return new Manifest(version, through, openStart, openWindows, openFirstStamp, trimmed, tips);
     }
 }

@@ -26,7 +26,10 @@ record Seal(Manifest before, List<Run> runs, Manifest after, long nowMillis, Com
         if (!runs.isEmpty()) {
             if (windows == 0) {
                 writer.write(
-                        start, 0, HistoryFile.encodeHeader(new HistoryFile.Header(shard, start, before.encodedTips())));
+                        start,
+                        0,
+                        HistoryFile.encodeHeader(new HistoryFile.Header(
+                                shard, start, before.tips().encode())));
             }
             writer.write(start, ++windows, WindowEncoder.encode(shard, before.through(), runs));
             StoredFile file = writer.sync(start, windows == 1);

@@ -1,37 +1,75 @@
 package braid.history;
 
-import static java.util.Objects.requireNonNull;
-
 import braid.model.PartitionSet;
 import braid.model.Position;
 import braid.model.Run;
 import braid.wire.ByteReader;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.collections.Long2LongHashMap;
+import org.jspecify.annotations.Nullable;
 
-/** The stored form of where each partition's log ends: the positions of their last changes, in stream order. */
-final class Tips {
-    private Tips() {}
+/**
+ * Where each partition's log ends: the positions of their last changes, in stream order. Safe on any thread.
+ *
+ * <p>A window adds a layer with the tips of its own partitions, so it costs nothing for the idle ones. The layers are
+ * merged only when a checkpoint or a file's header needs them all.
+ */
+public final class Tips {
+    /** Some tips in their stored form, which override those of the same partitions below. */
+    private record Layer(Bytes encoded, @Nullable Tips below) {}
 
-    /** Returns the tips after a window. It passes once over the old ones, which in a wide table are far more. */
-    static Bytes advance(Bytes before, List<Run> window) {
-        Long2ObjectHashMap<Run> lastRuns = new Long2ObjectHashMap<>();
-        window.forEach(run -> lastRuns.put(run.partition(), run));
-        Writer after = new Writer(before.length() + 12 * lastRuns.size());
-        forEach(before, (stamp, partition, sequence) -> {
-            if (!lastRuns.containsKey(partition)) {
-                after.accept(stamp, partition, sequence);
-            }
-        });
+    /** A merge replaces it by one with the same meaning and nothing below, which also frees the older layers. */
+    private volatile Layer top;
+
+    public Tips(Bytes encoded) {
+        this(new Layer(encoded, null));
+    }
+
+    private Tips(Layer top) {
+        this.top = top;
+    }
+
+    /** Returns the tips after a window. */
+    Tips with(List<Run> window) {
+        Long2LongHashMap lastSequences = new Long2LongHashMap(0);
+        window.forEach(run -> lastSequences.put(run.partition(), run.lastSequence()));
+        Writer layer = new Writer(12 * lastSequences.size());
         for (Run run : window) {
-            if (requireNonNull(lastRuns.get(run.partition())).firstSequence() == run.firstSequence()) {
-                after.accept(run.stamp(), run.partition(), run.lastSequence());
+            if (lastSequences.get(run.partition()) == run.lastSequence()) {
+                layer.accept(run.stamp(), run.partition(), run.lastSequence());
             }
         }
-        return Bytes.of(after.out.toArray());
+        return new Tips(new Layer(layer.out.view(), this));
+    }
+
+    /** Returns the stored form. The first call passes over every partition, so it belongs on a worker. */
+    Bytes encode() {
+        ArrayDeque<Bytes> layers = new ArrayDeque<>();
+        Layer bottom = top;
+        for (; bottom.below != null; bottom = bottom.below.top) {
+            layers.addFirst(bottom.encoded);
+        }
+        if (layers.isEmpty()) {
+            return bottom.encoded;
+        }
+        Long2LongHashMap lastSequences = new Long2LongHashMap(0);
+        layers.forEach(layer -> forEach(layer, (stamp, partition, sequence) -> lastSequences.put(partition, sequence)));
+        layers.addFirst(bottom.encoded);
+        Writer merged = new Writer(bottom.encoded.length() + 12 * lastSequences.size());
+        for (Bytes layer : layers) {
+            forEach(layer, (stamp, partition, sequence) -> {
+                if (sequence >= lastSequences.get(partition)) {
+                    merged.accept(stamp, partition, sequence);
+                }
+            });
+        }
+        Bytes encoded = Bytes.of(merged.out.toArray());
+        top = new Layer(encoded, null);
+        return encoded;
     }
 
     static List<Position> decode(Bytes bytes, PartitionSet wanted) {

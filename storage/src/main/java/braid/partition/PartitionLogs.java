@@ -31,7 +31,7 @@ public final class PartitionLogs {
     PartitionLogs(History history, Visits visits) {
         this.history = history;
         this.visits = visits;
-        this.live = new LiveLogs(history.latest().tips(), visits);
+        this.live = new LiveLogs(history.latest().lastPositions(), visits);
         this.sealedAt = live.lastStamp();
     }
 
@@ -94,16 +94,16 @@ public final class PartitionLogs {
 
     /**
      * Ends the open window after the entry with this stamp, and perhaps its file. Every replica must do so at the same
-     * entries. Completes in order, once durable, with the state to {@link Storage#open} from; or is refused, if a
+     * entries. Completes in order, once durable, with the manifest whose encoding is the state to {@link Storage#open} from; or is refused, if a
      * {@link #restore} or {@link #delete} comes first.
      */
-    public CompletableFuture<Bytes> seal(long stamp, boolean endFile) {
+    public CompletableFuture<Manifest> seal(long stamp, boolean endFile) {
         check(stamp >= live.lastStamp(), "a seal is behind the log", stamp, live.lastStamp());
         sealedAt = stamp;
         long windowAfter = history.latest().through();
         return history.seal(live.runsAfter(windowAfter), endFile).thenApply(manifest -> {
             live.forgetThrough(Math.max(windowAfter, history.trimmedThrough()));
-            return manifest.encode();
+            return manifest;
         });
     }
 
@@ -113,9 +113,9 @@ public final class PartitionLogs {
         live.forgetThrough(history.trimmedThrough());
     }
 
-    /** Says that a state is durable in the journal, so that the files trimmed before it may be deleted. */
-    public void onCheckpointed(Bytes state) {
-        history.onCheckpointed(Manifest.decode(state));
+    /** Says that a manifest is durable in the journal, so that the files trimmed before it may be deleted. */
+    public void onCheckpointed(Manifest manifest) {
+        history.onCheckpointed(manifest);
     }
 
     /** Returns whether seals are stuck behind a slow or full disk, so that writes should be refused. */
@@ -141,7 +141,7 @@ public final class PartitionLogs {
     /** Replaces everything by another replica's state, whose files have been copied here. */
     public void restore(Bytes state) {
         Manifest manifest = Manifest.decode(state);
-        live = new LiveLogs(manifest.tips(), visits);
+        live = new LiveLogs(manifest.lastPositions(), visits);
         sealedAt = live.lastStamp();
         history.restore(manifest);
         watchers.wakeAll();

@@ -76,7 +76,7 @@ class PlainTwinTest {
         shard.twin
                 .read(PartitionSet.ALL, Position.START, lastSealed)
                 .forEach(run -> tips.put(run.partition(), run.end()));
-        assertThat(shard.logs.history().durable().tips())
+        assertThat(shard.logs.history().durable().lastPositions())
                 .isEqualTo(tips.values().stream().sorted().toList());
     }
 

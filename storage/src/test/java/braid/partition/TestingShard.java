@@ -80,11 +80,11 @@ final class TestingShard {
         apply(logs -> Futures.whenDone(
                 host.loop(),
                 logs.seal(at, endFile),
-                state -> {
+                manifest -> {
                     assertThat(index).as("seals complete in order").isGreaterThan(checkpointed);
-                    checkpoint = state;
+                    checkpoint = manifest.encode();
                     checkpointed = index;
-                    logs.onCheckpointed(state);
+                    logs.onCheckpointed(manifest);
                 },
                 abandoned -> {}));
     }
