@@ -1,0 +1,80 @@
+package braid.kafka;
+
+import braid.model.BraidException;
+import braid.model.ChangeFormat;
+import braid.model.ErrorCode;
+import braid.wire.ByteReader;
+import braid.wire.Bytes;
+import java.util.concurrent.CompletableFuture;
+import net.jpountz.xxhash.XXHash64;
+import net.jpountz.xxhash.XXHashFactory;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a key in order when its producer sends it to several partitions, as a round-robin partitioner does.
+ *
+ * <p>A client batches each partition by itself, so only the timestamps say which of two such records it took first. A
+ * key may therefore change partition only with a later timestamp, and once its last record is saved. Otherwise the batch
+ * is refused. A producer that sends each key to one partition, by whatever rule, never waits and is never refused.
+ *
+ * <p>The door's recent keys are kept in a table of fixed size, where a new one displaces whichever had its slot.
+ */
+final class KeyOrder {
+    private static final int SLOTS = 1 << 17;
+    private static final XXHash64 HASH = XXHashFactory.safeInstance().hash64();
+
+    /**
+     * A batch, without its records.
+     *
+     * @param source stands for the producer and the table
+     * @param saved completes with whether the batch was saved
+     */
+    record Sent(long source, int partition, CompletableFuture<Boolean> saved) {}
+
+    private final ChangeFormat change = new ChangeFormat();
+    private final long[] hashes = new long[SLOTS];
+    private final long[] timestamps = new long[SLOTS];
+    private final @Nullable Sent[] batches = new Sent[SLOTS];
+
+    /**
+     * Records a batch's keys and returns null, if it may be saved now. Otherwise returns what it must wait for before it
+     * asks again, or throws if it can never be saved in order.
+     */
+    @Nullable
+    CompletableFuture<?> admit(Sent batch, Bytes changes) {
+        for (ByteReader in = changes.reader(); in.hasRemaining(); ) {
+            long hash = readKey(in, batch);
+            int slot = slotOf(hash);
+            Sent earlier = hashes[slot] == hash && change.hasKey() ? batches[slot] : null;
+            if (earlier != null && earlier.partition != batch.partition) {
+                if (change.timestamp() <= timestamps[slot] || !earlier.saved.getNow(true)) {
+                    throw new BraidException(
+                            ErrorCode.INVALID_ARGUMENT,
+                            ("The producer sent one key to partitions %d and %d at once, so the order of its records"
+                                            + " is lost. Use a partitioner that sends each key to one partition.")
+                                    .formatted(earlier.partition, batch.partition));
+                }
+                if (!earlier.saved.isDone()) {
+                    return earlier.saved;
+                }
+            }
+        }
+        for (ByteReader in = changes.reader(); in.hasRemaining(); ) {
+            long hash = readKey(in, batch);
+            int slot = slotOf(hash);
+            hashes[slot] = hash;
+            timestamps[slot] = change.timestamp();
+            batches[slot] = batch;
+        }
+        return null;
+    }
+
+    private long readKey(ByteReader in, Sent batch) {
+        change.read(in);
+        return HASH.hash(change.array(), change.keyOffset(), change.keyLength(), batch.source);
+    }
+
+    private static int slotOf(long hash) {
+        return (int) hash & (SLOTS - 1);
+    }
+}
