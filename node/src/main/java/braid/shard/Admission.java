@@ -37,7 +37,7 @@ final class Admission {
                 }
                 change.read(in);
                 change.validate();
-                int partition = table.partitionOf(change.key());
+                int partition = table.partitionOf(change);
                 if (id != PartitionIds.of(table.id(), partition) || table.shardOf(partition) != batch.shard()) {
                     throw invalid("A key of table " + table.name() + " was sent to the wrong partition or shard.");
                 }
