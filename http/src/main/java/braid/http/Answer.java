@@ -12,6 +12,9 @@ import java.io.IOException;
 
 /** The three forms in which changes are sent. Each wraps the same JSON of a change. */
 abstract sealed class Answer {
+    /** Tells an EventSource to come back a second after its answer ends. */
+    static final String RETRY = "retry: 1000\n\n";
+
     final Exchange exchange;
     final Buffer buffer = new Buffer();
     final ChangeWriter writer = new ChangeWriter(buffer);
@@ -22,6 +25,9 @@ abstract sealed class Answer {
     }
 
     static Answer in(Query query, Exchange exchange) throws IOException {
+        if (exchange.isHead()) {
+            return new HeadersOnly(exchange, query.format());
+        }
         return switch (query.format()) {
             case PAGE -> new Page(exchange);
             case LINES -> new Lines(exchange, query.progress());
@@ -44,7 +50,7 @@ abstract sealed class Answer {
 
     final void send(Query.Format format) throws IOException {
         json.flush();
-        exchange.send(format.type, buffer.view());
+        exchange.send(format.contentType(), buffer.view());
         buffer.clear();
     }
 
@@ -134,7 +140,7 @@ abstract sealed class Answer {
     private static final class Events extends Answer {
         Events(Exchange exchange) throws IOException {
             super(exchange);
-            json.writeRaw("retry: 1000\n\n");
+            json.writeRaw(RETRY);
         }
 
         @Override
@@ -145,33 +151,63 @@ abstract sealed class Answer {
             json.writeRaw("\n\n");
         }
 
-        /** An id with no data raises no event, but moves the place at which the browser would resume. */
+        /** A bare id would do for a browser, but npm's eventsource forgets an id that has no data. */
         @Override
         void progress(Cursor cursor) throws IOException {
-            json.writeRaw("id: " + cursor + "\n\n");
-            send(Query.Format.EVENTS);
+            sendPlace("progress", Place.at(cursor));
         }
 
         @Override
         void end(Place place) throws IOException {
-            json.writeRaw("id: " + place.cursor() + "\nevent: " + (place.handOff() == null ? "end" : "hand_off")
-                    + "\ndata: ");
-            writePlaceObject(place);
-            json.writeRaw("\n\n");
-            send(Query.Format.EVENTS);
+            sendPlace(place.handOff() == null ? "end" : "hand_off", place);
             exchange.finish();
         }
 
-        /** A browser gives up for good on any status but 200, so that is what passing trouble gets. */
         @Override
         void fail(BraidException refusal) throws IOException {
-            if (exchange.isStreaming() || refusal.isRetryable()) {
-                json.writeRaw("event: failure\ndata: " + Refusals.json(refusal) + "\n\n");
+            if (exchange.isStreaming()) {
+                json.writeRaw(Refusals.event(refusal));
                 send(Query.Format.EVENTS);
                 exchange.finish();
             } else {
                 exchange.fail(refusal);
             }
+        }
+
+        private void sendPlace(String event, Place place) throws IOException {
+            json.writeRaw("id: " + place.cursor() + "\nevent: " + event + "\ndata: ");
+            writePlaceObject(place);
+            json.writeRaw("\n\n");
+            send(Query.Format.EVENTS);
+        }
+    }
+
+    /** The answer to HEAD, which ends as soon as the status of the read is known. */
+    private static final class HeadersOnly extends Answer {
+        private final Query.Format format;
+
+        HeadersOnly(Exchange exchange, Query.Format format) throws IOException {
+            super(exchange);
+            this.format = format;
+        }
+
+        @Override
+        void change(Scan change, int stream, Cursor cursor) {}
+
+        @Override
+        void progress(Cursor cursor) throws IOException {
+            send(format);
+            exchange.finish();
+        }
+
+        @Override
+        void end(Place place) throws IOException {
+            progress(place.cursor());
+        }
+
+        @Override
+        void fail(BraidException refusal) {
+            exchange.fail(refusal);
         }
     }
 

@@ -24,11 +24,9 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
-import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -61,8 +59,7 @@ final class Exchange {
     private final HttpHeaders headers = new DefaultHttpHeaders();
     private final List<Runnable> endListeners = new ArrayList<>();
     private final List<Runnable> goneListeners = new ArrayList<>();
-    private Map<String, List<String>> query = Map.of();
-    private String path = "";
+    private Target target = Target.NONE;
     private String name = "";
     private Bearers.@Nullable Bearer bearer;
     private Step onWritable = () -> {};
@@ -111,9 +108,12 @@ final class Exchange {
         return request.method();
     }
 
-    /** Returns the path with its escapes, since a group's name may have a slash. */
+    boolean isHead() {
+        return method().equals(HttpMethod.HEAD);
+    }
+
     String path() {
-        return path;
+        return target.path();
     }
 
     /** Returns the part of the path that names a table, a feed or a group. */
@@ -131,7 +131,9 @@ final class Exchange {
 
     <T> Optional<T> parameter(String parameter, Function<String, T> parser) {
         try {
-            return query.getOrDefault(parameter, List.of()).stream().findAny().map(parser);
+            return target.query().getOrDefault(parameter, List.of()).stream()
+                    .findAny()
+                    .map(parser);
         } catch (BraidException bad) {
             throw new BraidException(bad.code(), "Parameter " + parameter + ": " + bad.getMessage());
         }
@@ -182,7 +184,8 @@ final class Exchange {
             breakOff();
         } else {
             Refusals.addHints(headers, refusal);
-            reply(status, JSON, (Refusals.json(refusal) + "\n").getBytes(UTF_8));
+            Refusals.Reply reply = Refusals.replyTo(request, status, refusal);
+            reply(reply.status(), reply.type(), reply.content());
         }
     }
 
@@ -190,7 +193,7 @@ final class Exchange {
         if (Futures.cause(failure) instanceof BraidException refusal) {
             refuse(Refusals.statusOf(refusal.code()), refusal);
         } else {
-            LOG.error("Cannot answer {} {}", request.method(), path, failure);
+            LOG.error("Cannot answer {} {}", request.method(), path(), failure);
             fail(new BraidException(ErrorCode.INTERNAL, "This is a bug in Braid. The node's log has more."));
         }
     }
@@ -203,8 +206,9 @@ final class Exchange {
         if (!streaming) {
             streaming = true;
             HttpResponse response = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
-            HttpUtil.setTransferEncodingChunked(
-                    response, request.protocolVersion().equals(HttpVersion.HTTP_1_1));
+            Framing.begin(channel, request, response);
+            // A proxy that gathers or compresses a stream holds its changes back.
+            headers.set("X-Accel-Buffering", "no").set(HttpHeaderNames.CACHE_CONTROL, "no-store, no-transform");
             channel.write(withHeaders(response, type));
         }
         ByteBuf copy =
@@ -254,15 +258,7 @@ final class Exchange {
     }
 
     void parseAddress() {
-        try {
-            // A + is a time's zone far more often than a space.
-            QueryStringDecoder uri = new QueryStringDecoder(request.uri().replace("+", "%2B"));
-            String unused = uri.path(); // Checks the escapes.
-            path = uri.rawPath();
-            query = uri.parameters();
-        } catch (IllegalArgumentException e) {
-            throw invalid("The address has a % that two hexadecimal digits do not follow.");
-        }
+        target = Target.parse(request.uri());
     }
 
     void actAs(Bearers.Bearer accepted) {
@@ -270,8 +266,8 @@ final class Exchange {
     }
 
     void bind(String named, List<String> allowed) {
-        name = QueryStringDecoder.decodeComponent(named);
-        query.forEach((parameter, values) -> {
+        name = Target.decode(named);
+        target.query().forEach((parameter, values) -> {
             if (!allowed.contains(parameter)) {
                 throw invalid("There is no parameter '" + parameter + "'. This path takes "
                         + (allowed.isEmpty() ? "none" : String.join(", ", allowed)) + ".");
@@ -305,7 +301,7 @@ final class Exchange {
         }
     }
 
-    /** Closes without the last chunk, so that the reader's HTTP library does not take the answer for complete. */
+    /** Closes without the last chunk, or with a reset, so that the reader's HTTP library does not take the answer for complete. */
     private void breakOff() {
         if (!ended) {
             keepAlive = false;
@@ -326,6 +322,9 @@ final class Exchange {
             if (keepAlive && written.isSuccess()) {
                 site.loop.execute(onAnswered);
             } else {
+                if (last instanceof LastHttpContent && written.isSuccess()) {
+                    Framing.complete(channel);
+                }
                 channel.close();
             }
         });

@@ -11,11 +11,11 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
@@ -33,12 +33,15 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private static final long IDLE_MICROS = 120_000_000;
     /** How long a refused upload may go on, so that its sender comes to read the refusal rather than a reset. */
     private static final long LINGER_MICROS = 5_000_000;
+    /** How long a connection beyond the limit may take to ask, so that it is refused in the form that it asks for. */
+    private static final long UNWELCOME_MICROS = 1_000_000;
 
     private final SocketChannel channel;
     private final Site site;
     private final Queue<Exchange> exchanges = new ArrayDeque<>();
     private @Nullable HttpRequest head;
     private ByteWriter body = new ByteWriter();
+    private @Nullable BraidException unwelcome;
     private boolean counted;
     private boolean refused;
     private Loop.Timer deadline = () -> {};
@@ -49,7 +52,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     static void serve(SocketChannel channel, Site site) {
-        channel.pipeline().addLast(new HttpServerCodec(), new HttpConnection(channel, site));
+        channel.pipeline().addLast(RequestHead.newCodec(), new HttpConnection(channel, site));
     }
 
     @Override
@@ -59,7 +62,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             site.connections.take(1);
             counted = true;
         } catch (BraidException full) {
-            refuseAndClose(full);
+            unwelcome = full;
+            deadline.cancel();
+            deadline = site.loop.schedule(UNWELCOME_MICROS, () -> refuseAndClose(full));
         }
     }
 
@@ -68,10 +73,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         if (refused) {
             return;
         }
+        if (part.decoderResult().isFailure()) {
+            closeWith(RequestHead.refusalOf(part.decoderResult().cause()));
+            return;
+        }
         try {
-            if (part.decoderResult().isFailure()) {
-                throw Exchange.invalid("Not a valid HTTP request. This is Braid's HTTP port.");
-            }
             if (part instanceof HttpRequest request) {
                 onHead(request);
             }
@@ -111,6 +117,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     private void onHead(HttpRequest request) {
         head = request;
+        if (unwelcome != null) {
+            throw unwelcome;
+        }
+        RequestHead.checkEncoding(request);
         checkSize(HttpUtil.getContentLength(request, 0L));
         if (exchanges.size() >= PIPELINED) {
             throw new BraidException(ErrorCode.OVERLOADED, "A connection may have " + PIPELINED + " requests waiting.");
@@ -169,12 +179,22 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         }
     }
 
-    /** Refuses before a request is whole. If earlier ones are waiting, their answers are the last instead. */
     private void refuseAndClose(BraidException refusal) {
+        if (head == null) {
+            closeWith(Refusals.closing(refusal));
+        } else {
+            FullHttpResponse response = Refusals.closing(head, refusal);
+            site.origins.share(head, response);
+            closeWith(response);
+        }
+    }
+
+    /** Refuses before a request is whole. If earlier ones are waiting, their answers are the last instead. */
+    private void closeWith(FullHttpResponse refusal) {
         refused = true;
         dropBody();
         if (exchanges.isEmpty()) {
-            channel.writeAndFlush(Refusals.closing(refusal)).addListener(written -> channel.shutdownOutput());
+            channel.writeAndFlush(refusal).addListener(written -> channel.shutdownOutput());
             closeAfter(LINGER_MICROS);
         }
     }

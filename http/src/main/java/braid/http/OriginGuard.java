@@ -1,5 +1,6 @@
 package braid.http;
 
+import static io.netty.handler.codec.http.HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN;
 import static io.netty.handler.codec.http.HttpHeaderNames.HOST;
 import static io.netty.handler.codec.http.HttpHeaderNames.ORIGIN;
 
@@ -8,6 +9,7 @@ import braid.model.ErrorCode;
 import braid.server.Door;
 import braid.server.Settings;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
 import io.netty.util.NetUtil;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,7 +43,7 @@ final class OriginGuard {
                     + Settings.HTTP_HOSTS.name() + ".");
         }
         String origin = request.headers().get(ORIGIN);
-        if (origin != null && origins.contains(origin)) {
+        if (isListed(origin)) {
             return origin;
         }
         boolean own = origin != null
@@ -52,6 +54,18 @@ final class OriginGuard {
                     + Settings.HTTP_ORIGINS.name() + ".");
         }
         return null;
+    }
+
+    /** Lets a page of a listed origin see a refusal that comes before {@link #admit}. */
+    void share(HttpRequest request, HttpResponse refusal) {
+        String origin = request.headers().get(ORIGIN);
+        if (isListed(origin)) {
+            refusal.headers().set(ACCESS_CONTROL_ALLOW_ORIGIN, origin);
+        }
+    }
+
+    private boolean isListed(@Nullable String origin) {
+        return origin != null && origins.contains(origin);
     }
 
     private static boolean isLinkToPage(HttpRequest request) {

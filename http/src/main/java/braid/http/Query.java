@@ -2,10 +2,14 @@ package braid.http;
 
 import braid.client.ReadOptions;
 import braid.client.Start;
+import braid.model.BraidException;
 import braid.model.Limits;
 import braid.server.Values;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 
 /** What a request to read asks for. */
@@ -40,6 +44,11 @@ record Query(
             this.type = type;
         }
 
+        /** Some libraries take any {@code text/} type for Latin-1, unless they are told. */
+        String contentType() {
+            return this == EVENTS ? type + "; charset=utf-8" : type;
+        }
+
         static Format named(String name) {
             return switch (name) {
                 case "page" -> PAGE;
@@ -59,6 +68,22 @@ record Query(
         };
     }
 
+    /** Says whether a request reads events. It may be asked before the request has been checked. */
+    static boolean isForEvents(HttpRequest request) {
+        try {
+            Target target = Target.parse(request.uri());
+            List<String> named = target.query().get("format");
+            Format format = named != null
+                    ? Format.named(named.get(0))
+                    : Format.accepted(request.headers().get(HttpHeaderNames.ACCEPT, ""));
+            return format == Format.EVENTS
+                    && request.method().equals(HttpMethod.GET)
+                    && target.path().endsWith("/changes");
+        } catch (BraidException malformed) {
+            return false;
+        }
+    }
+
     static Query of(Exchange exchange) {
         Format format = exchange.parameter("format", Format::named)
                 .or(() -> exchange.header(HttpHeaderNames.ACCEPT).map(Format::accepted))
@@ -70,7 +95,7 @@ record Query(
         Query query = new Query(
                 exchange.name(),
                 exchange.header("Last-Event-ID")
-                        .or(() -> exchange.parameter("from", text -> text))
+                        .or(() -> exchange.parameter("from", Query::withZoneSign))
                         .orElse("earliest"),
                 exchange.parameter("group", text -> text),
                 exchange.parameter("stream", Values.between(0, Limits.STREAMS - 1)),
@@ -86,6 +111,11 @@ record Query(
             throw Exchange.invalid("Give stream or partition, not both.");
         }
         return query;
+    }
+
+    /** People type a time's zone without escaping its plus sign, which then arrives as a space. */
+    private static String withZoneSign(String from) {
+        return from.replaceFirst("(:[\\d.]+) (\\d\\d(:\\d\\d)?)$", "$1+$2");
     }
 
     ReadOptions readOptions(Start start) {

@@ -8,14 +8,17 @@ import braid.client.Groups;
 import braid.client.ReadOptions;
 import braid.client.Reader;
 import braid.client.Start;
+import braid.host.Loop;
 import braid.json.GroupView;
 import braid.json.Starts;
+import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
 import braid.model.HandOff;
 import braid.model.Position;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -44,8 +47,30 @@ final class ReadRoutes {
             return;
         }
         Start start = Starts.parse(query.from());
-        Readout readout = new Readout(site, exchange, query);
+        Readout readout;
+        try {
+            readout = new Readout(site, exchange, query);
+        } catch (BraidException full) {
+            if (query.format() != Query.Format.EVENTS || !query.from().equals("latest")) {
+                throw full;
+            }
+            refuseWithStart(exchange, query, full);
+            return;
+        }
         readout.when(exchange.client().openReader(options(query, start)), reader -> readout.start(reader, null));
+    }
+
+    /** An EventSource comes back with the same address. Without an id, it would skip what is written meanwhile. */
+    private void refuseWithStart(Exchange exchange, Query query, BraidException refusal) {
+        exchange.when(
+                exchange.client().openReader(options(query, Start.latest())),
+                reader -> {
+                    reader.close();
+                    Answer answer = Answer.in(query, exchange);
+                    answer.progress(reader.start().get(0));
+                    answer.fail(refusal);
+                },
+                exchange::fail);
     }
 
     /** Never starts before the checkpoint: a stream that took partitions from this one may have gone on from there. */
@@ -58,7 +83,10 @@ final class ReadRoutes {
         }
         Groups groups = exchange.client().groups();
         Readout readout = new Readout(site, exchange, query);
-        CompletableFuture<Reader> opened = groups.checkpoints(group, query.feed(), ifNew.orElse(null))
+        CompletableFuture<Reader> opened = groups.checkpoints(group, query.feed(), null)
+                .exceptionallyCompose(failure -> ifNew.isPresent() && Futures.isRefusal(failure, ErrorCode.NOT_FOUND)
+                        ? createGroup(exchange, query, group, ifNew.get())
+                        : CompletableFuture.failedFuture(failure))
                 .thenCompose(checkpoints -> {
                     if (stream >= checkpoints.size()) {
                         throw new BraidException(
@@ -72,6 +100,41 @@ final class ReadRoutes {
         Readout.Gate gate = handOff ->
                 groups.checkpoints(group, query.feed(), null).thenApply(checkpoints -> late(handOff, checkpoints));
         readout.when(opened, reader -> readout.start(reader, gate));
+    }
+
+    /**
+     * Tries the read before it makes the group. A group that a refused read left behind would keep that read's start,
+     * and the corrected request would silently begin there. HEAD makes nothing, and gets the start of its one stream.
+     */
+    private CompletableFuture<List<Cursor>> createGroup(Exchange exchange, Query query, String group, Start start) {
+        return exchange.client()
+                .openReader(options(query, start).untilNow())
+                .thenCompose(this::tryAndClose)
+                .thenCompose(tried -> exchange.isHead()
+                        ? CompletableFuture.completedFuture(Collections.nCopies(tried.stream() + 1, tried))
+                        : exchange.client().groups().checkpoints(group, query.feed(), start));
+    }
+
+    /** Gives a reader's start once it has been served from there, or fails as the reader does. */
+    private CompletableFuture<Cursor> tryAndClose(Reader reader) {
+        CompletableFuture<Cursor> served = new CompletableFuture<>();
+        Loop.Timer timeout = site.loop.schedule(
+                Site.PATIENCE.toMillis() * 1000,
+                () -> served.completeExceptionally(new BraidException(
+                        ErrorCode.UNAVAILABLE, "The stream cannot be read now, so the group was not made.")));
+        reader.onReady(() -> {
+            try {
+                if (!served.isDone() && (reader.poll() != null || reader.isFinished())) {
+                    served.complete(reader.start().get(0));
+                }
+            } catch (BraidException refusal) {
+                served.completeExceptionally(refusal);
+            }
+        });
+        return served.whenComplete((start, failure) -> {
+            timeout.cancel();
+            reader.close();
+        });
     }
 
     /** A page is too short to be worth finding a relay and dialling it, so it is read through this node. */

@@ -87,7 +87,7 @@ final class Readout {
         place = Place.at(from);
         exchange.headers().set("Braid-Cursor", from.toString());
         after(query.patience().toMillis() * 1000, this::onPatienceSpent);
-        if (query.format() != Query.Format.PAGE) {
+        if (query.format() != Query.Format.PAGE || exchange.isHead()) {
             after(FIRST_WORD_MICROS, this::beat);
             exchange.onEnd(loop.every(HEARTBEAT_MICROS, () -> exchange.attempt(this::beat))::cancel);
         } else if (!query.untilNow()) {

@@ -10,13 +10,33 @@ import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 
 /** Errors as HTTP shows them. */
 final class Refusals {
+    record Reply(HttpResponseStatus status, String type, byte[] content) {
+        static Reply of(HttpResponseStatus status, BraidException refusal) {
+            return new Reply(status, Exchange.JSON, (json(refusal) + "\n").getBytes(UTF_8));
+        }
+    }
+
     private Refusals() {}
+
+    /** An EventSource gives up for good on any status but 200, so that is what it gets for passing trouble. */
+    static Reply replyTo(HttpRequest request, HttpResponseStatus status, BraidException refusal) {
+        if (refusal.isRetryable() && Query.isForEvents(request)) {
+            byte[] event = (Answer.RETRY + event(refusal)).getBytes(UTF_8);
+            return new Reply(HttpResponseStatus.OK, Query.Format.EVENTS.contentType(), event);
+        }
+        return Reply.of(status, refusal);
+    }
+
+    static String event(BraidException refusal) {
+        return "event: failure\ndata: " + json(refusal) + "\n\n";
+    }
 
     static HttpResponseStatus statusOf(ErrorCode code) {
         return switch (code) {
@@ -49,9 +69,18 @@ final class Refusals {
 
     /** Returns the last answer of a connection. */
     static FullHttpResponse closing(BraidException refusal) {
-        FullHttpResponse response = new DefaultFullHttpResponse(
-                HttpVersion.HTTP_1_1, statusOf(refusal.code()), Unpooled.copiedBuffer(json(refusal) + "\n", UTF_8));
-        response.headers().set(HttpHeaderNames.CONTENT_TYPE, Exchange.JSON);
+        return closing(Reply.of(statusOf(refusal.code()), refusal), refusal);
+    }
+
+    /** Returns the last answer of a connection, to a request whose head is known. */
+    static FullHttpResponse closing(HttpRequest request, BraidException refusal) {
+        return closing(replyTo(request, statusOf(refusal.code()), refusal), refusal);
+    }
+
+    private static FullHttpResponse closing(Reply reply, BraidException refusal) {
+        FullHttpResponse response =
+                new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, reply.status, Unpooled.wrappedBuffer(reply.content));
+        response.headers().set(HttpHeaderNames.CONTENT_TYPE, reply.type);
         addHints(response.headers(), refusal);
         HttpUtil.setContentLength(response, response.content().readableBytes());
         HttpUtil.setKeepAlive(response, false);

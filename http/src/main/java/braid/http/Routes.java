@@ -35,6 +35,9 @@ final class Routes {
     void add(HttpMethod method, String path, Handler handler, String... parameters) {
         Pattern pattern = Pattern.compile(path.replace(".", "\\.").replaceAll("\\{\\w+}", "([^/]+)"));
         routes.add(new Route(method, path, pattern, List.of(parameters), handler));
+        if (method.equals(HttpMethod.GET)) {
+            add(HttpMethod.HEAD, path, handler, parameters); // The codec leaves the body out.
+        }
     }
 
     /** Serves a file of this package. */
@@ -67,7 +70,10 @@ final class Routes {
         if (exchange.method().equals(HttpMethod.OPTIONS)) {
             exchange.headers()
                     .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_METHODS, methods)
-                    .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS, "Authorization, Content-Type, Last-Event-ID");
+                    .set(
+                            HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS,
+                            exchange.header(HttpHeaderNames.ACCESS_CONTROL_REQUEST_HEADERS)
+                                    .orElse("Authorization, Content-Type, Last-Event-ID"));
             exchange.reply(HttpResponseStatus.OK, Exchange.JSON, new byte[0]);
         } else {
             exchange.refuse(

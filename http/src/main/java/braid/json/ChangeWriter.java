@@ -31,6 +31,10 @@ public final class ChangeWriter {
     private static final DateTimeFormatter RFC_3339 =
             DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss.SSSX").withZone(ZoneOffset.UTC);
 
+    private static final int NOT_TEXT = -1;
+    private static final int ONLY_ASCII = 127;
+    private static final int ANY_CHARACTER = 0;
+
     private final JsonGenerator json;
     private final CharsetDecoder decoder = UTF_8.newDecoder();
     private final CharBuffer decoded = CharBuffer.allocate(1024);
@@ -55,7 +59,11 @@ public final class ChangeWriter {
         json.writeNumberField("sequence", change.sequence());
         json.writeNumberField("stream", stream);
         json.writeStringField("op", value == null ? "delete" : "put");
-        writeBytes("key", "key_base64", bytes.key());
+        if (bytes.hasKey()) {
+            writeBytes("key", "key_base64", bytes.key());
+        } else {
+            json.writeNullField("key");
+        }
         if (value == null) {
             json.writeNullField("value");
         } else {
@@ -64,6 +72,9 @@ public final class ChangeWriter {
         writeHeaders(bytes.headers());
         json.writeFieldName("time");
         json.writeString(timeOf(change.stamp()));
+        if (bytes.hasTimestamp()) {
+            json.writeNumberField("timestamp", bytes.timestamp());
+        }
         json.writeStringField("cursor", cursor);
         json.writeEndObject();
     }
@@ -75,23 +86,57 @@ public final class ChangeWriter {
 
     /** Returns whether bytes are well-formed UTF-8. */
     public boolean isText(Bytes bytes) {
+        return charsIn(bytes) != NOT_TEXT;
+    }
+
+    private int charsIn(Bytes bytes) {
         ByteBuffer in = ByteBuffer.wrap(bytes.array(), bytes.offset(), bytes.length());
         decoder.reset();
         CoderResult result;
+        int chars = 0;
         do {
             result = decoder.decode(in, decoded.clear(), true);
+            chars += decoded.position();
         } while (result.isOverflow());
-        return !result.isError();
+        return result.isError() ? NOT_TEXT : chars;
     }
 
     private void writeBytes(String textName, String binaryName, Bytes bytes) throws IOException {
-        if (isText(bytes)) {
+        int chars = charsIn(bytes);
+        if (chars != NOT_TEXT) {
             json.writeFieldName(textName);
-            json.writeUTF8String(bytes.array(), bytes.offset(), bytes.length());
+            writeText(bytes, chars);
         } else {
             json.writeFieldName(binaryName);
             json.writeBinary(bytes.array(), bytes.offset(), bytes.length());
         }
+    }
+
+    private void writeText(Bytes text, int chars) throws IOException {
+        boolean ascii = chars == text.length();
+        if (!ascii && hasUnicodeLineEnd(text)) {
+            json.setHighestNonEscapedChar(ONLY_ASCII).writeString(text.text());
+            json.setHighestNonEscapedChar(ANY_CHARACTER);
+        } else {
+            json.writeUTF8String(text.array(), text.offset(), text.length());
+        }
+    }
+
+    /** Finds U+0085, U+2028 and U+2029. JSON allows them bare, but Python's {@code splitlines} ends a line there. */
+    private static boolean hasUnicodeLineEnd(Bytes text) {
+        byte[] array = text.array();
+        for (int i = text.offset() + 1; i < text.offset() + text.length(); i++) {
+            if (array[i] < 0 && endsLineEnd(array, i)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** In well-formed UTF-8, the bytes that are looked at belong to the same character. */
+    private static boolean endsLineEnd(byte[] utf8, int at) {
+        return (utf8[at] == (byte) 0x85 && utf8[at - 1] == (byte) 0xC2)
+                || ((utf8[at] & 0xFE) == 0xA8 && utf8[at - 1] == (byte) 0x80 && utf8[at - 2] == (byte) 0xE2);
     }
 
     /** Writes an object in which a name that repeats has a list of its values. */
@@ -102,7 +147,10 @@ public final class ChangeWriter {
             headers.forEach(header -> byName.computeIfAbsent(header.name(), name -> new ArrayList<>())
                     .add(header.value()));
             for (Map.Entry<String, List<Bytes>> named : byName.entrySet()) {
+                json.setHighestNonEscapedChar(
+                        hasUnicodeLineEnd(Bytes.utf8(named.getKey())) ? ONLY_ASCII : ANY_CHARACTER);
                 json.writeFieldName(named.getKey());
+                json.setHighestNonEscapedChar(ANY_CHARACTER);
                 writeHeaderValues(named.getValue());
             }
         }
@@ -114,8 +162,9 @@ public final class ChangeWriter {
             json.writeStartArray();
         }
         for (Bytes value : values) {
-            if (isText(value)) {
-                json.writeUTF8String(value.array(), value.offset(), value.length());
+            int chars = charsIn(value);
+            if (chars != NOT_TEXT) {
+                writeText(value, chars);
             } else {
                 json.writeStartObject();
                 json.writeBinaryField("base64", value.copy());

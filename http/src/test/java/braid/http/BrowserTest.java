@@ -26,6 +26,13 @@ final class BrowserTest extends DoorFixture {
               let reports = Promise.resolve();
               const report = (text) => reports = reports.then(() => fetch("/report", {method: "POST", body: text}));
               const show = (change) => report(change.value);
+              onunhandledrejection = (event) => report(event.reason.message);
+              EventSource = class extends EventSource {
+                constructor(url) {
+                  super(url);
+                  for (const type of ["open", "error"]) this.addEventListener(type, () => report(type));
+                }
+              };
             </script>
             """;
 
@@ -50,17 +57,41 @@ final class BrowserTest extends DoorFixture {
 
     @Test
     void theManualsPageResumesByItselfAfterItsNodeWasKilled() throws Exception {
-        String example = ManualTest.examples("html", curl.address(), table).get(0);
-        try (Browser browser = open("127.0.0.1", example + "<script>orders.onopen = () => report('open')</script>")) {
+        followAcrossAKill(curl.address());
+    }
+
+    /** While the node is down nginx answers 502, after which the browser would not try again. */
+    @Test
+    void theManualsPageAlsoResumesBehindNginx() throws Exception {
+        try (Nginx nginx = Nginx.before("http://" + curl.address(), folder)) {
+            followAcrossAKill(nginx.address());
+        }
+    }
+
+    @Test
+    void theManualsPageStopsAtARefusalThatIsFinal() throws Exception {
+        String example = ManualTest.examples("html", curl.address(), "missing").get(0);
+        try (Browser browser = open("127.0.0.1", example)) {
+            assertThat(browser.next(2).get(1)).contains("'missing'");
+        }
+    }
+
+    private void followAcrossAKill(String address) throws Exception {
+        try (Browser browser =
+                open("127.0.0.1", ManualTest.examples("html", address, table).get(0))) {
             assertThat(browser.next(1)).containsExactly("open");
             curl.post(changes, lines(0, 20)).ok();
             List<String> shown = browser.next(20);
             cluster.kill(0);
-            node(1).post(changes, lines(20, 40)).ok();
-            cluster.start(0);
+            try {
+                node(1).post(changes, lines(20, 40)).ok();
+                assertThat(browser.next(2)).as("the cut, and a failed attempt").containsExactly("error", "error");
+            } finally {
+                cluster.start(0);
+            }
             while (shown.size() < 40) {
                 browser.next(1).stream()
-                        .filter(report -> !report.equals("open"))
+                        .filter(report -> !report.equals("open") && !report.equals("error"))
                         .forEach(shown::add);
             }
             assertThat(shown).isEqualTo(saved());

@@ -1,12 +1,15 @@
 package braid.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.host.real.Address;
 import braid.json.Json;
 import braid.model.ErrorCode;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpHeaders;
@@ -56,6 +59,21 @@ record Curl(String address) {
                 .join();
         assertThat(response.statusCode()).isEqualTo(200);
         return response.body();
+    }
+
+    /** Connects and sends these bytes, whatever they are. */
+    Socket connect(String request) throws IOException {
+        Socket socket = new Socket();
+        socket.connect(Address.parse(address).resolve());
+        socket.getOutputStream().write(request.getBytes(UTF_8));
+        return socket;
+    }
+
+    /** Returns all that the node sends until it closes the connection. */
+    String raw(String request) throws IOException {
+        try (Socket socket = connect(request)) {
+            return new String(socket.getInputStream().readAllBytes(), UTF_8);
+        }
     }
 
     static JsonNode json(String text) {

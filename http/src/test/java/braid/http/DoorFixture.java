@@ -12,12 +12,11 @@ import java.util.stream.StreamSupport;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Three real nodes for a class of tests, and a table with four streams for each test. */
+/** Real nodes for a class of tests, and a table with four streams for each test. */
 @Timeout(120)
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 abstract class DoorFixture {
@@ -30,15 +29,26 @@ abstract class DoorFixture {
     /** The path to which the table's changes are written, and from which they are read. */
     String changes;
 
+    private int tables;
+
     Map<String, String> settings() {
         return Map.of("http.origins", FRIEND);
     }
 
+    ClusterPlan plan() {
+        return ClusterPlan.of(3).withSettings(settings());
+    }
+
+    /** Returns where the tests send their requests. */
+    Curl entrance() throws Exception {
+        return node(0);
+    }
+
     @BeforeAll
-    void up(@TempDir Path temporary) {
+    void up(@TempDir Path temporary) throws Exception {
         folder = temporary;
-        cluster = LocalCluster.up(folder.resolve("cluster"), ClusterPlan.of(3).withSettings(settings()));
-        curl = node(0);
+        cluster = LocalCluster.up(folder.resolve("cluster"), plan());
+        curl = entrance();
     }
 
     @AfterAll
@@ -47,8 +57,8 @@ abstract class DoorFixture {
     }
 
     @BeforeEach
-    void createTable(TestInfo test) {
-        table = "t" + Integer.toHexString(test.getDisplayName().hashCode());
+    void createTable() {
+        table = "t" + tables++;
         changes = "/v1/tables/" + table + "/changes";
         curl.post("/v1/tables", "{\"name\": \"" + table + "\", \"partitions\": 100, \"streams\": 4}")
                 .ok();

@@ -65,7 +65,7 @@ final class ReadingTest extends DoorFixture {
         }
         curl.post(changes, lines(0, 20)).ok();
         try (Stream<String> stream = node(2).stream(events, "Last-Event-ID", id)) {
-            assertThat(stream.filter(line -> line.startsWith("data: "))
+            assertThat(stream.filter(line -> line.startsWith("data: {\"table\""))
                             .limit(20)
                             .map(line ->
                                     Curl.json(line.substring(6)).get("value").asText())
@@ -139,8 +139,9 @@ final class ReadingTest extends DoorFixture {
     @Test
     void aGroupsNameMayHaveCharactersThatAPathMustEscape() {
         String escaped = "team%2Fsearch%20100%25+";
+        String inQuery = "team%2Fsearch+100%25%2B";
         JsonNode page =
-                curl.get(changes + "?stream=0&until_now=true&group=" + escaped).ok();
+                curl.get(changes + "?stream=0&until_now=true&group=" + inQuery).ok();
         String body = "{\"feed\": \"" + table + "\", \"cursor\": " + page.get("cursor") + "}";
         curl.post("/v1/groups/" + escaped + "/checkpoints", body).ok();
         assertThat(curl.get("/v1/groups/" + escaped).ok().get("name").asText()).isEqualTo("team/search 100%+");

@@ -8,7 +8,6 @@ import static braid.model.ErrorCode.OVERLOADED;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import braid.host.real.Address;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.net.Socket;
@@ -62,7 +61,9 @@ final class SiteTest extends DoorFixture {
                     .toIterable()
                     .as(path)
                     .filteredOn(name -> !name.equals("parameters"))
-                    .containsExactlyInAnyOrder(allowed.toLowerCase(Locale.ROOT).split(", "));
+                    .containsExactlyInAnyOrder(allowed.replace("GET, HEAD", "GET")
+                            .toLowerCase(Locale.ROOT)
+                            .split(", "));
         }
         api.findValuesAsText("$ref")
                 .forEach(ref -> assertThat(api.at(ref.substring(1))).as(ref).isNotEmpty());
@@ -75,7 +76,7 @@ final class SiteTest extends DoorFixture {
         curl.post(changes, lines(0, 1), "Origin", "null").isRefusal(403, FORBIDDEN, "origin");
         curl.post(changes, lines(0, 1), "Origin", "http://127.0.0.1:1").isRefusal(403, FORBIDDEN, "origin");
         curl.get(changes, "Sec-Fetch-Site", "cross-site").isRefusal(403, FORBIDDEN, "origin");
-        assertThat(raw("GET /v1/tables HTTP/1.0\r\nHost: rebound.test:7401\r\n\r\n"))
+        assertThat(curl.raw("GET /v1/tables HTTP/1.0\r\nHost: rebound.test:7401\r\n\r\n"))
                 .contains(" 403 ", "http.hosts");
         assertThat(saved()).isEmpty();
 
@@ -92,7 +93,7 @@ final class SiteTest extends DoorFixture {
     void pipelinedRequestsAreAnsweredInOrder() throws IOException {
         String slow = "GET " + changes + "?wait=100ms HTTP/1.1\r\nHost: [::1]:1\r\n\r\n";
         String quick = "GET /%zz HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n";
-        assertThat(raw(slow + quick)).containsSubsequence(" 200 ", "\"changes\":[]", " 400 ", "hexadecimal");
+        assertThat(curl.raw(slow + quick)).containsSubsequence(" 200 ", "\"changes\":[]", " 400 ", "hexadecimal");
     }
 
     @Test
@@ -100,7 +101,7 @@ final class SiteTest extends DoorFixture {
         List<Socket> readers = new ArrayList<>();
         try {
             while (readers.size() < Site.READERS) {
-                readers.add(send("GET " + changes + "?format=lines HTTP/1.0\r\n\r\n"));
+                readers.add(curl.connect("GET " + changes + "?format=lines HTTP/1.0\r\n\r\n"));
             }
             for (Socket reader : readers) {
                 assertThat(new String(reader.getInputStream().readNBytes(12), UTF_8))
@@ -117,18 +118,5 @@ final class SiteTest extends DoorFixture {
             Thread.onSpinWait();
         }
         assertThat(saved()).hasSize(1);
-    }
-
-    private Socket send(String request) throws IOException {
-        Socket socket = new Socket();
-        socket.connect(Address.parse(curl.address()).resolve());
-        socket.getOutputStream().write(request.getBytes(UTF_8));
-        return socket;
-    }
-
-    private String raw(String request) throws IOException {
-        try (Socket socket = send(request)) {
-            return new String(socket.getInputStream().readAllBytes(), UTF_8);
-        }
     }
 }
