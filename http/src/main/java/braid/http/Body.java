@@ -7,8 +7,6 @@ import braid.wire.Bytes;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
-import java.io.CharConversionException;
-import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -20,7 +18,7 @@ final class Body {
     private final JsonNode object;
 
     /** Reads the body of a request, which may have only these fields. */
-    Body(Exchange exchange, String... fields) throws IOException {
+    Body(Exchange exchange, String... fields) {
         object = parse(exchange.body());
         String shape = "Send a JSON object with the fields " + String.join(", ", fields) + ".";
         if (!object.isObject()) {
@@ -72,7 +70,7 @@ final class Body {
         return value;
     }
 
-    private static JsonNode parse(Bytes body) throws IOException {
+    private static JsonNode parse(Bytes body) {
         if (body.length() > BYTES) {
             throw new BraidException(ErrorCode.TOO_LARGE, "This request's body may have " + BYTES + " bytes.");
         }
@@ -80,11 +78,9 @@ final class Body {
             return Json.mapper()
                     .reader()
                     .with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-                    .readTree(body.array(), body.offset(), body.length());
+                    .readTree(Json.text(body));
         } catch (JsonProcessingException e) {
-            throw Exchange.invalid("Not valid JSON (" + Json.explain(e) + ").");
-        } catch (CharConversionException e) {
-            throw Exchange.invalid("Not text. Send JSON in UTF-8.");
+            throw Json.refusalOf(e, "Send one JSON object.");
         }
     }
 

@@ -3,7 +3,6 @@ package braid.http;
 import braid.client.Saved;
 import braid.json.ChangeInput;
 import braid.link.Futures;
-import braid.model.ChangeFormat;
 import braid.model.Limits;
 import braid.model.PartitionIds;
 import braid.model.Table;
@@ -48,7 +47,7 @@ final class NumberedWrite {
             partitions[line] = table.partitionOf(change.key());
             encoded.clear();
             encoded.writeVarint(PartitionIds.of(table.id(), partitions[line]));
-            ChangeFormat.write(encoded, change.key(), change.value(), change.headers());
+            encoded.writeRaw(change.encoded());
             Part part = partWithRoom(table.shardOf(partitions[line]), encoded.size());
             part.changes.writeRaw(encoded.view());
             part.lines.add(line);

@@ -7,19 +7,42 @@ import braid.wire.Bytes;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A change that is to be written, and is within the limits. A delete has no value. */
-public record ChangeInput(Bytes key, @Nullable Bytes value, List<Header> headers) {
-    public ChangeInput {
-        ChangeFormat.write(
-                new ByteWriter(key.length() + (value == null ? 0 : value.length()) + 32), key, value, headers);
+/**
+ * A change that is to be written, and is within the limits. It is held in {@link ChangeFormat}, since as objects its
+ * headers could take fifty times the memory.
+ */
+public record ChangeInput(Bytes encoded) {
+    /** A delete has no value. */
+    public ChangeInput(Bytes key, @Nullable Bytes value, List<Header> headers) {
+        this(encode(key, value, headers));
+    }
+
+    public Bytes key() {
+        return decode().key();
+    }
+
+    public @Nullable Bytes value() {
+        return decode().value();
+    }
+
+    public List<Header> headers() {
+        return decode().headers();
     }
 
     /** Returns roughly the memory that the change takes. */
     public int bytes() {
-        int bytes = key.length() + (value == null ? 0 : value.length());
-        for (Header header : headers) {
-            bytes += header.name().length() + header.value().length();
-        }
-        return bytes;
+        return encoded.length();
+    }
+
+    private ChangeFormat decode() {
+        ChangeFormat change = new ChangeFormat();
+        change.read(encoded.reader());
+        return change;
+    }
+
+    private static Bytes encode(Bytes key, @Nullable Bytes value, List<Header> headers) {
+        ByteWriter out = new ByteWriter(key.length() + (value == null ? 0 : value.length()) + 32);
+        ChangeFormat.write(out, key, value, headers);
+        return Bytes.of(out.toArray());
     }
 }

@@ -1,7 +1,5 @@
 package braid.json;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Limits;
@@ -11,8 +9,6 @@ import com.fasterxml.jackson.core.JsonParser;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +18,8 @@ public final class ChangeLines {
     /** Room for the largest change with every byte escaped. */
     static final int LINE_BYTES = 8 * Limits.VALUE_BYTES;
 
-    private static final String BYTE_ORDER_MARK = "\uFEFF";
+    /** What the changes of one text may take once they are encoded, where a header's name is repeated with each value. */
+    private static final int ENCODED_BYTES = 16 << 20;
 
     private final InputStream in;
     private final byte[] buffer = new byte[16 << 10];
@@ -38,13 +35,18 @@ public final class ChangeLines {
     /** Reads a text that is in memory. It may also be one change that is spread over several lines. */
     public static List<ChangeInput> readAll(Bytes text, int most) throws IOException {
         if (isOneDocument(text)) {
-            return List.of(ChangeParser.parse(decode(text)));
+            return List.of(ChangeParser.parse(Json.text(text)));
         }
         ChangeLines lines = new ChangeLines(new ByteArrayInputStream(text.array(), text.offset(), text.length()));
         List<ChangeInput> changes = new ArrayList<>();
+        int bytes = 0;
         for (ChangeInput change = lines.next(); change != null; change = lines.next()) {
-            if (changes.size() == most) {
-                throw new BraidException(ErrorCode.TOO_LARGE, "Send at most " + most + " changes at once.");
+            bytes += change.bytes();
+            if (changes.size() == most || bytes > ENCODED_BYTES) {
+                throw new BraidException(
+                        ErrorCode.TOO_LARGE,
+                        "Send at most " + most + " changes at once, with " + ENCODED_BYTES
+                                + " bytes of keys, values and headers.");
             }
             changes.add(change);
         }
@@ -55,7 +57,7 @@ public final class ChangeLines {
     public @Nullable ChangeInput next() throws IOException {
         try {
             while (readLine()) {
-                String text = decode(line.view());
+                String text = Json.text(line.view());
                 if (!text.isBlank()) {
                     return ChangeParser.parse(text);
                 }
@@ -96,22 +98,15 @@ public final class ChangeLines {
     }
 
     private static boolean isOneDocument(Bytes text) {
-        try (JsonParser parser = Json.FACTORY.createParser(text.array(), text.offset(), text.length())) {
+        if (text.length() > LINE_BYTES) {
+            return false;
+        }
+        InputStream in = new ByteArrayInputStream(text.array(), text.offset(), text.length());
+        try (JsonParser parser = Json.FACTORY.createParser(in)) {
+            parser.disable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION); // It would remember every name.
             return parser.nextToken() != null && parser.skipChildren().nextToken() == null;
         } catch (IOException notEvenThat) {
             return false;
-        }
-    }
-
-    private static String decode(Bytes bytes) {
-        try {
-            String text = UTF_8.newDecoder()
-                    .decode(ByteBuffer.wrap(bytes.array(), bytes.offset(), bytes.length()))
-                    .toString();
-            return text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text;
-        } catch (CharacterCodingException e) {
-            throw new BraidException(
-                    ErrorCode.INVALID_ARGUMENT, "Not UTF-8 text. Save it as UTF-8, or put bytes in \"value_base64\".");
         }
     }
 }

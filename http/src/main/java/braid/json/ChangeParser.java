@@ -1,8 +1,10 @@
 package braid.json;
 
 import braid.model.BraidException;
+import braid.model.ChangeFormat;
 import braid.model.ErrorCode;
 import braid.model.Header;
+import braid.model.Limits;
 import braid.wire.Bytes;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -21,12 +23,20 @@ import org.jspecify.annotations.Nullable;
 public final class ChangeParser {
     private static final String EXAMPLE = "{\"key\": \"order-17\", \"value\": \"placed\"}";
 
+    private static final List<String> FIELDS = List.of("key", "value", "op", "headers", "key_base64", "value_base64");
+
+    /** What a reader is told besides, and a write ignores. */
+    private static final List<String> PRINTED_FIELDS =
+            List.of("table", "partition", "sequence", "stream", "time", "timestamp", "cursor");
+
     private final String text;
     private final JsonParser parser;
     private final List<Header> headers = new ArrayList<>();
     private @Nullable Bytes key;
     private @Nullable Bytes value;
     private boolean delete;
+    private int headerCount;
+    private int headerBytes;
 
     private ChangeParser(String text, JsonParser parser) {
         this.text = text;
@@ -38,7 +48,7 @@ public final class ChangeParser {
         try (JsonParser parser = Json.FACTORY.createParser(text)) {
             return new ChangeParser(text, parser).read();
         } catch (JsonProcessingException e) {
-            throw invalid("Not valid JSON (" + Json.explain(e) + "). Write one object a line, like " + EXAMPLE + ".");
+            throw Json.refusalOf(e, "Write one object a line, like " + EXAMPLE + ".");
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -49,6 +59,9 @@ public final class ChangeParser {
             throw invalid("Expected one object a line, like " + EXAMPLE + ".");
         }
         for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+            if (!FIELDS.contains(name) && !PRINTED_FIELDS.contains(name)) {
+                throw invalid("There is no field \"" + name + "\". The fields are " + String.join(", ", FIELDS) + ".");
+            }
             if (parser.nextToken() != JsonToken.VALUE_NULL) {
                 readField(name);
             }
@@ -57,7 +70,7 @@ public final class ChangeParser {
             throw invalid("More follows the object. Put each change on a line of its own.");
         }
         if (key == null) {
-            throw invalid("There is no \"key\". Every change needs one.");
+            throw invalid("There is no \"key\", or it is null. Only Kafka producers can write without one.");
         }
         if (delete && value != null) {
             throw invalid("A delete has no \"value\". Remove it, or the \"op\".");
@@ -76,10 +89,7 @@ public final class ChangeParser {
             case "value_base64" -> value = once("value", value, base64(name));
             case "op" -> delete = isDelete(parser.getText());
             case "headers" -> readHeaders();
-            case "table", "partition", "sequence", "stream", "time", "cursor" -> parser.skipChildren();
-            default ->
-                throw invalid("There is no field \"" + name
-                        + "\". The fields are key, value, op, headers, key_base64 and value_base64.");
+            default -> skipChildren();
         }
     }
 
@@ -89,7 +99,10 @@ public final class ChangeParser {
         }
         for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
             if (parser.nextToken() == JsonToken.START_ARRAY) {
-                while (parser.nextToken() != JsonToken.END_ARRAY) {
+                if (parser.nextToken() == JsonToken.END_ARRAY) {
+                    countHeader(name, Bytes.EMPTY); // It has no values, but the parser remembers its name.
+                }
+                for (; parser.currentToken() != JsonToken.END_ARRAY; parser.nextToken()) {
                     readHeader(name);
                 }
             } else {
@@ -99,19 +112,46 @@ public final class ChangeParser {
     }
 
     private void readHeader(String name) throws IOException {
-        String checkedName = utf8(name).text();
         if (parser.currentToken().isScalarValue() && parser.currentToken() != JsonToken.VALUE_NULL) {
-            headers.add(new Header(checkedName, content()));
+            addHeader(name, content());
             return;
         }
         if (parser.isExpectedStartObjectToken() && "base64".equals(parser.nextFieldName())) {
             parser.nextToken();
-            headers.add(new Header(checkedName, base64(name)));
+            addHeader(name, base64(name));
             if (parser.nextToken() == JsonToken.END_OBJECT) {
                 return;
             }
         }
         throw invalid("The header \"" + name + "\" must be text, {\"base64\": \"...\"}, or a list of those.");
+    }
+
+    private void addHeader(String name, Bytes content) {
+        countHeader(name, content);
+        headers.add(new Header(name, content));
+    }
+
+    /** Stops as soon as {@link ChangeFormat} is sure to refuse, before millions of headers are made. */
+    private void countHeader(String name, Bytes content) {
+        ChangeFormat.checkHeaderCount(++headerCount);
+        headerBytes += utf8(name).length() + content.length();
+        if (headerBytes > Limits.CHANGE_BYTES) {
+            throw tooLarge("The change", Limits.CHANGE_BYTES);
+        }
+    }
+
+    /** Moves to the end of an object or a list. The parser remembers names on the way, so it stops at a value's limit. */
+    private void skipChildren() throws IOException {
+        long start = parser.currentTokenLocation().getCharOffset();
+        int depth = parser.currentToken().isStructStart() ? 1 : 0;
+        while (depth > 0) {
+            JsonToken token = parser.nextToken();
+            depth += token.isStructStart() ? 1 : token.isStructEnd() ? -1 : 0;
+            if (token == JsonToken.FIELD_NAME
+                    && parser.currentLocation().getCharOffset() - start > Limits.VALUE_BYTES) {
+                throw tooLarge("An object", Limits.VALUE_BYTES);
+            }
+        }
     }
 
     /** Returns a string's text, and any other JSON exactly as it was written, so that no number is rounded. */
@@ -120,7 +160,7 @@ public final class ChangeParser {
             return utf8(parser.getText());
         }
         int start = (int) parser.currentTokenLocation().getCharOffset();
-        parser.skipChildren();
+        skipChildren();
         return utf8(text.substring(start, (int) parser.currentTokenLocation().getCharOffset() + 1));
     }
 
@@ -155,6 +195,10 @@ public final class ChangeParser {
             throw invalid("\"op\" must be \"put\" or \"delete\", not \"" + op + "\".");
         }
         return op.equals("delete");
+    }
+
+    private static BraidException tooLarge(String what, int limit) {
+        return new BraidException(ErrorCode.TOO_LARGE, what + " is too long; the limit is " + limit + " bytes.");
     }
 
     private static BraidException invalid(String message) {
