@@ -18,11 +18,12 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "cluster",
-        description = "Start and stop a cluster on this machine, or show any cluster's state.",
+        description = "Start and stop a cluster on this machine, or show and change any cluster.",
         footer = {"  braid cluster up", "  braid cluster kill 1", "  braid cluster start 1", "  braid cluster down"},
         subcommands = {
             ClusterCommand.Up.class,
             StatusCommand.class,
+            SetCommand.class,
             ClusterCommand.Kill.class,
             ClusterCommand.Start.class,
             ClusterCommand.Add.class,
@@ -97,7 +98,8 @@ final class ClusterCommand {
             boolean again = LocalCluster.isIn(folder.path);
             if (again && !settings.isEmpty()) {
                 throw invalid(
-                        "--set is for a new cluster. Edit the files " + folder.path + "/node*/braid.conf instead.");
+                        "--set is for a new cluster. Change its retention with 'braid cluster set', and other settings in the files "
+                                + folder.path + "/node*/braid.conf.");
             }
             if (again && secure && !folder.cluster().authority().exists()) {
                 throw invalid("--secure is for a new cluster, and " + folder.path + " holds one without security.");

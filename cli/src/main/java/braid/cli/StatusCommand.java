@@ -55,7 +55,7 @@ final class StatusCommand extends ClientCommand {
     private static String text(ClusterStatus status) {
         String verdict =
                 status.healthy() ? "healthy" : status.available() ? "serving, but not healthy" : "NOT FULLY AVAILABLE";
-        StringBuilder text = new StringBuilder("Cluster %x is %s: %d of %s up, %s.\n\n"
+        StringBuilder text = new StringBuilder("Cluster %x is %s: %d of %s up, %s.\n"
                 .formatted(
                         status.cluster(),
                         verdict,
@@ -66,9 +66,15 @@ final class StatusCommand extends ClientCommand {
                                         .filter(shard -> shard.shard() >= 0)
                                         .count(),
                                 "shard")));
-        text.append(Output.table(
-                List.of("NODE", "ADDRESS", "ZONE", "STATE", "REPLICAS", "LEADS", "SAFE TO STOP"),
-                status.nodes().stream().map(StatusCommand::row).toList()));
+        if (status.settings() != null) {
+            text.append("Settings: ")
+                    .append(SetCommand.oneLine(status.settings()))
+                    .append('\n');
+        }
+        text.append('\n')
+                .append(Output.table(
+                        List.of("NODE", "ADDRESS", "ZONE", "STATE", "REPLICAS", "LEADS", "SAFE TO STOP"),
+                        status.nodes().stream().map(StatusCommand::row).toList()));
         text.append('\n');
         status.problems().forEach(problem -> text.append(problem).append('\n'));
         for (ShardStatus shard : status.shards()) {

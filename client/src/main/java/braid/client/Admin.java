@@ -2,6 +2,7 @@ package braid.client;
 
 import braid.link.Request;
 import braid.model.Feed;
+import braid.protocol.AdminProtocol.ChangeSettings;
 import braid.protocol.AdminProtocol.CheckReady;
 import braid.protocol.AdminProtocol.ClusterStatus;
 import braid.protocol.AdminProtocol.CreateFeed;
@@ -13,16 +14,21 @@ import braid.protocol.AdminProtocol.Feeds;
 import braid.protocol.AdminProtocol.GetStatus;
 import braid.protocol.AdminProtocol.GetTicket;
 import braid.protocol.AdminProtocol.ListFeeds;
+import braid.protocol.AdminProtocol.PreviewSettings;
 import braid.protocol.AdminProtocol.RecoverShard;
 import braid.protocol.AdminProtocol.Recovered;
 import braid.protocol.AdminProtocol.RemoveNode;
 import braid.protocol.AdminProtocol.Reshape;
 import braid.protocol.AdminProtocol.Reshaped;
+import braid.protocol.AdminProtocol.SettingsChange;
 import braid.protocol.AdminProtocol.Shape;
 import braid.wire.Message;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Manages tables, feeds and nodes. Each call is retried through passing failures until the client's timeout, and takes
@@ -99,6 +105,22 @@ public final class Admin {
         return client.call(new CheckReady());
     }
 
+    /**
+     * Says what other settings would remove. A null leaves a setting as it is.
+     *
+     * @param retentionBytes the most history that one node keeps; 0 for no limit
+     */
+    public CompletableFuture<SettingsChange> previewSettings(
+            @Nullable Duration retention, @Nullable Long retentionBytes, @Nullable Duration replaceAfter) {
+        return client.call(new PreviewSettings(millisOf(retention), retentionBytes, millisOf(replaceAfter)));
+    }
+
+    /** Makes a previewed change, also one that removes history. Fails with {@code CONFLICT} if another came between. */
+    public CompletableFuture<Void> changeSettings(SettingsChange previewed) {
+        return client.call(new ChangeSettings(previewed.before(), previewed.after()))
+                .thenAccept(done -> {});
+    }
+
     /** Starts to move every replica off a node, which may be dead. {@link #status()} shows the progress. */
     public CompletableFuture<Void> drain(int node) {
         return client.call(new DrainNode(node, true)).thenAccept(done -> {});
@@ -126,5 +148,9 @@ public final class Admin {
 
     private <R extends Message> CompletableFuture<R> once(LongFunction<Request<R>> request) {
         return client.call(new GetTicket()).thenCompose(ticket -> client.call(request.apply(ticket.number())));
+    }
+
+    private static @Nullable Long millisOf(@Nullable Duration duration) {
+        return duration == null ? null : TimeUnit.MILLISECONDS.convert(duration);
     }
 }

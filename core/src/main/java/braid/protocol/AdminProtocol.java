@@ -2,11 +2,13 @@ package braid.protocol;
 
 import braid.link.LinkProtocol.Done;
 import braid.link.Request;
+import braid.model.ClusterSettings;
 import braid.model.Feed;
 import braid.wire.Message;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Managing tables, feeds and nodes. Tags 120 to 159.
@@ -96,6 +98,7 @@ public final class AdminProtocol implements Vocabulary.Protocol {
      * @param healthy and every node is up, every replica trusted and in place, and every shard has its preferred leader
      * @param shards the catalog, as shard -1, and then the others
      * @param problems a sentence for each thing that is not healthy
+     * @param settings null until the cluster has adopted them
      */
     @Tag(131)
     public record ClusterStatus(
@@ -104,7 +107,8 @@ public final class AdminProtocol implements Vocabulary.Protocol {
             boolean healthy,
             List<NodeStatus> nodes,
             List<ShardStatus> shards,
-            List<String> problems)
+            List<String> problems,
+            @Nullable ClusterSettings settings)
             implements Message {}
 
     /**
@@ -112,6 +116,7 @@ public final class AdminProtocol implements Vocabulary.Protocol {
      *
      * @param lost it stayed dead for so long that its replicas are rebuilt elsewhere
      * @param neededBy the shards that would lose their majority if it stopped now
+     * @param ignoredSettings the lines of its file that ask for something else than the cluster's settings
      */
     public record NodeStatus(
             int id,
@@ -125,7 +130,8 @@ public final class AdminProtocol implements Vocabulary.Protocol {
             boolean diskFull,
             int replicas,
             int leads,
-            List<Integer> neededBy) {}
+            List<Integer> neededBy,
+            List<String> ignoredSettings) {}
 
     /**
      * One shard.
@@ -172,4 +178,37 @@ public final class AdminProtocol implements Vocabulary.Protocol {
     @Tag(136)
     public record Recovered(int shard, int survivor, long stamp, List<Integer> missing, List<Stalled> streams)
             implements Message {}
+
+    /** Asks what other settings would do. A null leaves a setting as it is. */
+    @Tag(137)
+    public record PreviewSettings(
+            @Nullable Long retentionMillis,
+            @Nullable Long retentionBytes,
+            @Nullable Long replaceAfterMillis) implements Request<SettingsChange> {}
+
+    /**
+     * What a change of the settings would do now.
+     *
+     * @param before null if the cluster has none yet, and so keeps everything
+     * @param changesTooOld how many retained changes are older than a shorter retention
+     * @param uncountedShards the shards that are left out of that number, because they did not answer
+     * @param bytesOverSize by how much the history of the fullest node is over the size limit
+     */
+    @Tag(138)
+    public record SettingsChange(
+            @Nullable ClusterSettings before,
+            ClusterSettings after,
+            long changesTooOld,
+            List<Integer> uncountedShards,
+            long bytesOverSize)
+            implements Message {
+        /** Returns whether the cluster would keep less, now or later. */
+        public boolean shortens() {
+            return before == null || after.keepLessThan(before);
+        }
+    }
+
+    /** Changes the settings, unless they are no longer those that were previewed. */
+    @Tag(139)
+    public record ChangeSettings(@Nullable ClusterSettings before, ClusterSettings after) implements Request<Done> {}
 }

@@ -110,7 +110,7 @@ public final class MonitorProtocol implements Vocabulary.Protocol {
         /** Writes or reads have stopped, or changes are about to be missed. */
         CRITICAL,
         WARNING,
-        /** It should pass by itself. */
+        /** It does no harm, or should pass by itself. */
         NOTE
     }
 
@@ -124,6 +124,8 @@ public final class MonitorProtocol implements Vocabulary.Protocol {
         HISTORY_DAMAGED,
         CLOCK_SKEW,
         SHORT_OF_A_COPY,
+        NO_RETENTION,
+        SETTING_IGNORED,
         GROUP_EXPIRED,
         GROUP_NEAR_EXPIRY,
         HAND_OFF_HELD,

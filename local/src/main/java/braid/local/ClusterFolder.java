@@ -67,7 +67,7 @@ final class ClusterFolder {
         return create(count, firstPort(), node(0).configuration().require(Settings.SIZE), settings);
     }
 
-    /** Returns node 0's settings but for its id and addresses. A node with another retention would trim too soon. */
+    /** Returns node 0's settings but for its id and addresses. */
     Map<String, String> sharedSettings() {
         Map<String, String> settings =
                 new LinkedHashMap<>(node(0).configuration().text());

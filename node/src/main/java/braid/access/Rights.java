@@ -74,6 +74,7 @@ final class Rights {
         forWatchers(MonitorProtocol.GetOverview.class, MonitorProtocol.Diagnose.class);
 
         forClusterAdmins(AdminProtocol.DrainNode.class, AdminProtocol.RemoveNode.class);
+        forClusterAdmins(AdminProtocol.PreviewSettings.class, AdminProtocol.ChangeSettings.class);
         forClusterAdmins(AdminProtocol.RecoverShard.class, SecurityProtocol.CreateToken.class);
         forClusterAdmins(SecurityProtocol.ListTokens.class, SecurityProtocol.RevokeToken.class);
     }

@@ -2,6 +2,7 @@ package braid.catalog;
 
 import braid.catalog.Schema.Member;
 import braid.model.BraidException;
+import braid.model.ClusterSettings;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Table;
@@ -57,9 +58,24 @@ public interface Catalog {
     /** Completes once this copy has all that was committed before the call, or soon fails with a retry hint. */
     CompletableFuture<Void> refresh();
 
+    /** Returns whether this copy has been the present one at some moment since the node started. */
+    boolean hasBeenCurrent();
+
     default @Nullable Table table(int id) {
         Feed feed = feed(id);
         return feed != null && feed.isTable() ? feed.tables().get(0) : null;
+    }
+
+    /** Returns what all nodes follow, or null until the cluster has adopted that. Nothing may be trimmed before. */
+    default @Nullable ClusterSettings settings() {
+        Schema.Adopted adopted = get(Schema.SETTINGS, "");
+        return adopted == null ? null : adopted.settings();
+    }
+
+    /** Returns the retention by time, which is endless while the cluster has no {@link #settings()}. */
+    default long retentionMillis() {
+        ClusterSettings settings = settings();
+        return settings == null ? Long.MAX_VALUE : settings.retentionMillis();
     }
 
     /** Finds a feed, and says {@code NOT_FOUND} only after making sure that this copy is not merely behind. */

@@ -10,6 +10,7 @@ import braid.catalog.Schema.Member;
 import braid.config.NodeConfig;
 import braid.host.Host;
 import braid.link.Futures;
+import braid.model.ClusterSettings;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Layout;
@@ -59,6 +60,7 @@ public final class CatalogCopy implements Catalog {
             () -> Futures.refused(ErrorCode.UNAVAILABLE, "The node is starting.");
     private long version = Stamps.NONE;
     private long bytes;
+    private boolean hasBeenCurrent;
 
     /** Reads the disk, and refuses one that belongs to another node. */
     public CatalogCopy(Host host, NodeConfig config) throws IOException {
@@ -141,6 +143,15 @@ public final class CatalogCopy implements Catalog {
         return refresher.get();
     }
 
+    @Override
+    public boolean hasBeenCurrent() {
+        return hasBeenCurrent;
+    }
+
+    public void markCurrent() {
+        hasBeenCurrent = true;
+    }
+
     public void refreshBy(Supplier<CompletableFuture<Void>> way) {
         refresher = way;
     }
@@ -165,6 +176,19 @@ public final class CatalogCopy implements Catalog {
     /** Returns every table and feed, by name. */
     public List<Feed> feeds() {
         return List.copyOf(feedsByName.values());
+    }
+
+    /** Returns the lines of a node's file that differ from the cluster's settings. A default may be a line left out. */
+    public List<String> ignoredIn(Schema.Card card) {
+        ClusterSettings file = card.configured();
+        ClusterSettings settings = settings();
+        if (settings == null || file == null) {
+            return List.of();
+        }
+        List<String> ignored = new ArrayList<>(file.lines());
+        ignored.removeAll(settings.lines());
+        ignored.removeAll(NodeConfig.Policy.DEFAULT.asSettings().lines());
+        return ignored;
     }
 
     public boolean hasDroppedLayouts() {

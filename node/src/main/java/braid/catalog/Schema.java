@@ -1,15 +1,20 @@
 package braid.catalog;
 
 import braid.config.NodeConfig;
+import braid.model.ClusterSettings;
 import braid.model.Feed;
 import braid.model.Layout;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The records that say what a cluster consists of. */
 public final class Schema {
     /** There is one, named by the empty string. */
     public static final Kind<Charter> CHARTER = new Kind<>("cluster/", Charter.class);
+
+    /** There is one, named by the empty string, from soon after the shards are placed. */
+    public static final Kind<Adopted> SETTINGS = new Kind<>("settings/", Adopted.class);
 
     /** By node. */
     public static final Kind<Member> MEMBER = new Kind<>("node/", Member.class);
@@ -39,10 +44,33 @@ public final class Schema {
         public static final Charter NONE = new Charter(0, 0, false, 0);
     }
 
-    /** How to reach a node, as the node itself says. */
-    public record Card(int node, String address, String zone, String http, String kafka) {
+    /** The cluster's settings; {@code commanded} once an operator has changed them, after which files have no say. */
+    public record Adopted(ClusterSettings settings, boolean commanded) {}
+
+    /**
+     * How to reach a node, as the node itself says.
+     *
+     * @param configured what its file asks for; null in a card that an earlier release stored
+     */
+    public record Card(
+            int node,
+            String address,
+            String zone,
+            String http,
+            String kafka,
+            @Nullable ClusterSettings configured) {
+        public Card(int node, String address, String zone, String http, String kafka) {
+            this(node, address, zone, http, kafka, null);
+        }
+
         public static Card of(NodeConfig config) {
-            return new Card(config.id(), config.advertise(), config.zone(), config.http(), config.kafka());
+            return new Card(
+                    config.id(),
+                    config.advertise(),
+                    config.zone(),
+                    config.http(),
+                    config.kafka(),
+                    config.policy().asSettings());
         }
     }
 

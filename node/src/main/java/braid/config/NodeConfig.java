@@ -1,5 +1,6 @@
 package braid.config;
 
+import braid.model.ClusterSettings;
 import java.time.Duration;
 import java.util.List;
 
@@ -27,13 +28,17 @@ public record NodeConfig(
         Tuning tuning) {
 
     /**
-     * How long things are kept.
+     * What this node's file asks for as the {@link ClusterSettings}. Every node follows those of the catalog instead.
      *
-     * @param retentionBytes the most history that this node keeps, over all its shards; 0 for no limit
+     * @param retentionBytes the most history that a node keeps, over all its shards; 0 for no limit
      * @param replaceAfter how long a node may be dead before its replicas are rebuilt elsewhere
      */
     public record Policy(Duration retention, long retentionBytes, Duration replaceAfter) {
         public static final Policy DEFAULT = new Policy(Duration.ofHours(24), 0, Duration.ofMinutes(5));
+
+        public ClusterSettings asSettings() {
+            return new ClusterSettings(retention.toMillis(), retentionBytes, replaceAfter.toMillis());
+        }
     }
 
     /**

@@ -1,7 +1,7 @@
 /**
  * What a node is told when it starts.
  *
- * <p>May use: nothing.
+ * <p>May use: core.
  */
 @NullMarked
 package braid.config;

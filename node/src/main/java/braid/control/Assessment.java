@@ -83,13 +83,17 @@ final class Assessment {
                     .formatted(catalog.nodes(), asked.clusterSize()));
         } else if (!catalog.charter().formed()) {
             problems.add("The cluster is electing its first leaders, which takes every node.");
+        } else if (catalog.settings() == null) {
+            problems.add("The cluster has no retention yet, and trims nothing. It takes one from its nodes' files once"
+                    + " they are up, or from 'braid cluster set'.");
         }
         List<ShardStatus> shards = catalog.holdings().stream().map(this::assess).toList();
         List<NodeStatus> nodes = catalog.members().stream().map(this::assess).toList();
         shardsByTrouble.forEach((trouble, which) -> problems.add(name(which) + ": " + trouble));
         boolean available = catalog.charter().formed()
                 && IntStream.range(0, catalog.shards()).allMatch(census::isLed);
-        return new ClusterStatus(catalog.cluster(), available, problems.isEmpty(), nodes, shards, problems);
+        return new ClusterStatus(
+                catalog.cluster(), available, problems.isEmpty(), nodes, shards, problems, catalog.settings());
     }
 
     private NodeStatus assess(Member member) {
@@ -116,7 +120,8 @@ final class Assessment {
                 census.isDiskFull(node),
                 held.getOrDefault(node, 0),
                 led.getOrDefault(node, 0),
-                neededBy.getOrDefault(node, List.of()));
+                neededBy.getOrDefault(node, List.of()),
+                catalog.ignoredIn(card));
     }
 
     private ShardStatus assess(Holding holding) {

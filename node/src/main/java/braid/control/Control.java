@@ -5,6 +5,7 @@ import braid.peer.NodeContext;
 import braid.protocol.AdminProtocol.ClusterStatus;
 import braid.shard.Shards;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 
 /** The catalog's services on one node. Every node runs all of them; some act only while it leads the catalog. */
 public final class Control {
@@ -12,9 +13,9 @@ public final class Control {
     private final Health health;
     private final Handover handover;
 
-    private Control(NodeContext context, Shards shards, CatalogCopy catalog) {
+    private Control(NodeContext context, Shards shards, CatalogCopy catalog, LongSupplier historyBytes) {
         editor = new Editor(context, shards, catalog);
-        Surveyor surveyor = new Surveyor(context, shards, catalog);
+        Surveyor surveyor = new Surveyor(context, shards, catalog, historyBytes);
         health = new Health(context, catalog, surveyor);
         handover = new Handover(context, shards.replicas(), catalog);
         Spreader spreader = new Spreader(context, catalog, editor);
@@ -30,6 +31,8 @@ public final class Control {
         new Lookout(context, shards.replicas(), catalog).start();
         new Rescuer(context, shards, catalog, editor, surveyor, spreader).start();
         new Registrar(context, shards, catalog, editor, surveyor).start(spreader);
+        new SettingsAdopter(context.config(), catalog, editor).start();
+        new SettingsEditor(context, catalog, editor, surveyor).start();
         new Definitions(context, catalog, editor).start();
         new Mover(context, catalog, editor).start();
         new Pruner(context, catalog, editor, surveyor).start();
@@ -39,8 +42,8 @@ public final class Control {
         context.counters().add("catalog_bytes", catalog::bytes);
     }
 
-    public static Control start(NodeContext context, Shards shards, CatalogCopy catalog) {
-        return new Control(context, shards, catalog);
+    public static Control start(NodeContext context, Shards shards, CatalogCopy catalog, LongSupplier historyBytes) {
+        return new Control(context, shards, catalog, historyBytes);
     }
 
     /** Returns the way to change the catalog, also for records of a new {@link braid.catalog.Kind}. */

@@ -59,9 +59,20 @@ public final class ControlProtocol implements Vocabulary.Protocol {
     @Tag(167)
     record Reports(List<Report> reports) implements Message {}
 
-    /** {@code protocol} is the node's protocol version, or 0 if that is below 3. */
+    /**
+     * How one node is.
+     *
+     * @param protocol its protocol version, or 0 if that is below 3
+     */
     record Report(
-            int node, String address, long version, boolean diskFull, List<ReplicaStatus> replicas, int protocol) {}
+            int node,
+            String address,
+            long version,
+            boolean diskFull,
+            List<ReplicaStatus> replicas,
+            int protocol,
+
+            long historyBytes) {}
 
     /** A shard's leader says that the shard's voters are now its target. */
     @Tag(168)

@@ -49,7 +49,6 @@ final class Joiner {
     private long pauseMicros = FIRST_PAUSE_MICROS;
     private int attempts;
     private boolean trying;
-    private boolean joined;
 
     Joiner(NodeContext context, Shards shards, CatalogCopy catalog, Spreader spreader, Greeter greeter) {
         this.context = context;
@@ -69,11 +68,6 @@ final class Joiner {
             }
         });
         begin();
-    }
-
-    /** Returns whether this copy has been the present one at some moment since the node started. */
-    boolean hasJoined() {
-        return joined;
     }
 
     /** Returns whether the catalog, as far as is known, means this process when it names this node. */
@@ -124,8 +118,11 @@ final class Joiner {
             return;
         }
         LOG.info("Node {} has joined cluster {}", card.node(), Long.toHexString(catalog.cluster()));
+        catalog.ignoredIn(card)
+                .forEach(line -> LOG.warn(
+                        "'{}' in this node's file is not what the cluster follows. See 'braid cluster set'.", line));
         trying = false;
-        joined = true;
+        catalog.markCurrent();
         attempts = 0;
         pauseMicros = FIRST_PAUSE_MICROS;
         onJoined.run();

@@ -64,7 +64,7 @@ final class Keeper {
             boolean neverLed =
                     holding.shard() != Catalog.SHARD && !catalog.charter().formed();
             // An old copy can say that a shard is new when it has a history, and must not start a second.
-            if (holding.nodes().contains(context.self()) && (!neverLed || joiner.hasJoined())) {
+            if (holding.nodes().contains(context.self()) && (!neverLed || catalog.hasBeenCurrent())) {
                 replicas.ensure(holding.shard(), new Members(holding.replicas(), List.of()), neverLed);
             }
         }

@@ -3,11 +3,11 @@ package braid.control;
 import braid.catalog.CatalogCopy;
 import braid.catalog.Schema.Member;
 import braid.control.ControlProtocol.Missing;
+import braid.model.ClusterSettings;
 import braid.peer.NodeContext;
 import braid.replication.Replicas;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 
 /** Watches the few nodes with which this one shares shards, and tells the catalog of any that stays dead. */
 final class Lookout {
@@ -44,7 +44,8 @@ final class Lookout {
             }
         }
         looksMissed = missed;
-        long patience = TimeUnit.MICROSECONDS.convert(context.config().policy().replaceAfter()) / LOOK_MICROS;
+        ClusterSettings settings = catalog.settings();
+        long patience = settings == null ? Long.MAX_VALUE : settings.replaceAfterMillis() * 1000 / LOOK_MICROS;
         missed.forEach((node, looks) -> {
             if (looks > patience) {
                 var unused = context.leaders().callOnce(new Missing(node)); // If it fails, the next look repeats it.

@@ -25,7 +25,6 @@ import braid.shard.ShardProtocol.Count;
 import braid.shard.ShardProtocol.Earliest;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,7 +35,8 @@ import org.slf4j.LoggerFactory;
 final class Pruner {
     private static final Logger LOG = LoggerFactory.getLogger(Pruner.class);
     private static final int ROUNDS_PER_RETENTION = 8;
-    private static final long LONGEST_PAUSE_MICROS = 600_000_000;
+    private static final long LONGEST_PAUSE_MILLIS = 600_000;
+    private static final long LOOK_MICROS = 250_000;
 
     /** A node of an older protocol version knows no horizons, and would read an old cursor under the wrong layout. */
     private static final int SINCE_PROTOCOL = 3;
@@ -53,6 +53,8 @@ final class Pruner {
     private final Editor editor;
     private final Surveyor surveyor;
 
+    private long lastRoundMicros = Long.MIN_VALUE / 2;
+
     Pruner(NodeContext context, CatalogCopy catalog, Editor editor, Surveyor surveyor) {
         this.context = context;
         this.leaders = context.leaders();
@@ -62,8 +64,7 @@ final class Pruner {
     }
 
     void start() {
-        long retention = TimeUnit.MICROSECONDS.convert(context.config().policy().retention());
-        editor.whileLeading(Math.min(retention / ROUNDS_PER_RETENTION, LONGEST_PAUSE_MICROS), this::round);
+        editor.whileLeading(LOOK_MICROS, this::roundIfDue);
         context.dispatcher().onGreeting(this::refuseIfTooOld);
     }
 
@@ -74,6 +75,16 @@ final class Pruner {
                     "This cluster has dropped old layouts, which takes release 0.3.0 or later. Upgrade node %d."
                             .formatted(other.node()));
         }
+    }
+
+    /** The pause is worked out anew each time, since the retention can change. */
+    private CompletableFuture<?> roundIfDue() {
+        long pauseMillis = Math.min(catalog.retentionMillis() / ROUNDS_PER_RETENTION, LONGEST_PAUSE_MILLIS);
+        if (context.loop().nowMicros() - lastRoundMicros < pauseMillis * 1000) {
+            return completedFuture(null);
+        }
+        lastRoundMicros = context.loop().nowMicros();
+        return round();
     }
 
     private CompletableFuture<?> round() {

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /** Asks many nodes how they are. Each asks its children in the {@link Tree} and hands them the rest, so none talks to all. */
@@ -21,8 +22,10 @@ final class Surveyor {
     private final NodeContext context;
     private final Shards shards;
     private final CatalogCopy catalog;
+    private final LongSupplier historyBytes;
 
-    Surveyor(NodeContext context, Shards shards, CatalogCopy catalog) {
+    Surveyor(NodeContext context, Shards shards, CatalogCopy catalog, LongSupplier historyBytes) {
+        this.historyBytes = historyBytes;
         this.context = context;
         this.shards = shards;
         this.catalog = catalog;
@@ -68,6 +71,7 @@ final class Surveyor {
                         .map(replicas::status)
                         .filter(Objects::nonNull)
                         .toList(),
-                LinkProtocol.VERSION);
+                LinkProtocol.VERSION,
+                historyBytes.getAsLong());
     }
 }

@@ -5,9 +5,11 @@ import static braid.protocol.MonitorProtocol.Severity.CRITICAL;
 import static braid.protocol.MonitorProtocol.Severity.NOTE;
 import static braid.protocol.MonitorProtocol.Severity.WARNING;
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
 
 import braid.catalog.Catalog;
+import braid.model.ClusterSettings;
 import braid.model.Words;
 import braid.monitor.ProbeProtocol.Seen;
 import braid.protocol.AdminProtocol.ClusterStatus;
@@ -16,7 +18,6 @@ import braid.protocol.AdminProtocol.ShardStatus;
 import braid.protocol.MonitorProtocol.Ailment;
 import braid.protocol.MonitorProtocol.Finding;
 import braid.protocol.MonitorProtocol.Severity;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -46,11 +47,11 @@ final class ClusterDoctor {
         status.nodes().stream().filter(NodeStatus::diskFull).forEach(node -> full.add(node.id()));
     }
 
-    static List<Finding> examine(ClusterStatus status, Sighting sighting, Duration replaceAfter) {
+    static List<Finding> examine(ClusterStatus status, Sighting sighting) {
         ClusterDoctor doctor = new ClusterDoctor(status);
         status.nodes().stream()
                 .collect(groupingBy(NodeStatus::zone, TreeMap::new, toList()))
-                .forEach((zone, nodes) -> doctor.examineZone(zone, nodes, replaceAfter));
+                .forEach(doctor::examineZone);
         doctor.full.forEach(doctor::examineFull);
         sighting.nodes.forEach(doctor::examine);
         doctor.examineClocks(sighting);
@@ -65,13 +66,17 @@ final class ClusterDoctor {
                     "Start all of its nodes, with the same founders.");
         } else {
             doctor.examineShards();
+            doctor.examineSettings();
         }
         return doctor.findings;
     }
 
-    private void examineZone(String zone, List<NodeStatus> nodes, Duration replaceAfter) {
-        String rebuilding = "After " + Phrases.time(replaceAfter.toMillis())
-                + " down, a node's replicas are rebuilt on others, if there are any to spare.";
+    private void examineZone(String zone, List<NodeStatus> nodes) {
+        ClusterSettings settings = status.settings();
+        String rebuilding = settings == null
+                ? ""
+                : " After " + Phrases.time(settings.replaceAfterMillis())
+                        + " down, a node's replicas are rebuilt on others, if there are any to spare.";
         List<NodeStatus> silent = nodes.stream().filter(node -> !node.up()).toList();
         if (silent.size() <= DOWN_ONE_BY_ONE) {
             silent.forEach(node -> examineDown(node, rebuilding));
@@ -83,7 +88,7 @@ final class ClusterDoctor {
                 named("node", silent.stream().map(NodeStatus::id).toList()),
                 "%d of the %d nodes%s do not answer."
                         .formatted(silent.size(), nodes.size(), zone.isEmpty() ? "" : " in zone " + zone),
-                "Check their network and power, and start each that has stopped; 'braid cluster status' lists them. "
+                "Check their network and power, and start each that has stopped; 'braid cluster status' lists them."
                         + rebuilding);
     }
 
@@ -98,7 +103,7 @@ final class ClusterDoctor {
                 "It does not answer at " + node.address() + ". " + effect,
                 node.lost()
                         ? "Start it, or retire it with 'braid node remove " + node.id() + "'."
-                        : "Start it; its log may say why it stopped. " + rebuilding);
+                        : "Start it; its log may say why it stopped." + rebuilding);
     }
 
     private void examineFull(int node) {
@@ -108,7 +113,7 @@ final class ClusterDoctor {
                 "node " + node,
                 "Its disk is full, so its replicas take no writes.",
                 "Free some space or enlarge the disk, and it goes on by itself. Or move its replicas with 'braid"
-                        + " node drain " + node + "'. The setting retention.size prevents this.");
+                        + " node drain " + node + "'. 'braid cluster set --retention-size' prevents this.");
     }
 
     private void examine(Seen seen) {
@@ -123,7 +128,7 @@ final class ClusterDoctor {
                     subject,
                     "Its disk has %d MiB free, and holds %d MiB of history."
                             .formatted(free >> 20, seen.storedBytes() >> 20),
-                    "Free some space, add nodes, or lower retention or retention.size.");
+                    "Free some space, add nodes, or keep less with 'braid cluster set'.");
         }
         if (!seen.damagedShards().isEmpty()) {
             add(
@@ -151,6 +156,29 @@ final class ClusterDoctor {
                         "Check the machine's time synchronization.");
             }
         }
+    }
+
+    private void examineSettings() {
+        ClusterSettings settings = status.settings();
+        if (settings == null) {
+            add(
+                    WARNING,
+                    Ailment.NO_RETENTION,
+                    "the cluster",
+                    "It has not adopted a retention from its nodes' files yet, so it trims nothing and replaces no node.",
+                    "Start the nodes that are down, or run 'braid cluster set --retention DURATION'.");
+            return;
+        }
+        status.nodes().stream()
+                .filter(node -> !node.ignoredSettings().isEmpty())
+                .collect(groupingBy(NodeStatus::ignoredSettings, LinkedHashMap::new, mapping(NodeStatus::id, toList())))
+                .forEach((lines, nodes) -> add(
+                        NOTE,
+                        Ailment.SETTING_IGNORED,
+                        named("node", nodes),
+                        "The configuration file asks for %s, but the cluster has %s."
+                                .formatted(String.join(", ", lines), String.join(", ", settings.lines())),
+                        "Change the cluster with 'braid cluster set', or correct the file before the next restart."));
     }
 
     private void examineShards() {

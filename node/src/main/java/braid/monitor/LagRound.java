@@ -95,7 +95,7 @@ final class LagRound {
 
     private long keptMillis(StreamOf which) {
         Feed feed = context.catalog().feed(which.feed);
-        long retention = context.config().policy().retention().toMillis();
+        long retention = context.catalog().retentionMillis();
         return feed == null
                 ? retention
                 : feed.partitionsOf(which.stream, feed.layout()).keySet().stream()

@@ -169,7 +169,7 @@ final class Probe {
     /** A size limit can trim sooner than the retention, which shows in how young the last trimmed change is. */
     private long keptMillis(Shard shard) {
         long sinceTrim = nowIn(shard) - Stamps.toMillis(shard.logs().history().trimmedThrough());
-        return Math.min(context.config().policy().retention().toMillis(), sinceTrim);
+        return Math.min(context.catalog().retentionMillis(), sinceTrim);
     }
 
     private long nowIn(Shard shard) {

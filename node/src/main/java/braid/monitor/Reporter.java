@@ -174,8 +174,7 @@ final class Reporter {
     }
 
     private List<Finding> examine(ClusterStatus cluster, Sighting seen, List<GroupProgress> measured) {
-        List<Finding> findings = new ArrayList<>(
-                ClusterDoctor.examine(cluster, seen, context.config().policy().replaceAfter()));
+        List<Finding> findings = new ArrayList<>(ClusterDoctor.examine(cluster, seen));
         long nowMillis = context.loop().wallMicros() / 1000;
         measured.forEach(group -> findings.addAll(GroupDoctor.examine(group, nowMillis)));
         findings.sort(Comparator.comparing(Finding::severity).thenComparing(Finding::ailment));

@@ -72,7 +72,7 @@ public final class Node {
         upkeep.start(shards);
         access = Access.start(context, security);
         Groups.start(context, shards, access::ownerFor);
-        control = Control.start(context, shards, catalog);
+        control = Control.start(context, shards, catalog, storage::bytesStored);
         access.manageWith(control.editor());
         monitor = Monitor.start(context, shards, catalog, control);
 

@@ -2,6 +2,7 @@ package braid.upkeep;
 
 import braid.history.Manifest;
 import braid.link.Futures;
+import braid.model.ClusterSettings;
 import braid.model.Stamps;
 import braid.peer.NodeContext;
 import braid.shard.Command;
@@ -10,6 +11,7 @@ import braid.upkeep.UpkeepProtocol.Wish;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** The leader's side of {@link Retention} for one shard: it hears the replicas' wishes, and proposes trims and seals. */
 final class Ledger {
@@ -22,6 +24,9 @@ final class Ledger {
     private long watchedStart = -1;
     private long watchedSinceMicros;
     private boolean proposing;
+
+    /** A change of the settings voids what was heard and decided, so that a longer retention saves what is left. */
+    private @Nullable ClusterSettings decidedUnder;
 
     /** The last trim that was decided on, which waits for the promises made before that. */
     private long doomedThrough;
@@ -59,6 +64,11 @@ final class Ledger {
     }
 
     void onWish(Shard shard, int node, Wish wish) {
+        if (!wish.settings().equals(decidedUnder)) {
+            decidedUnder = wish.settings();
+            follow();
+            heard.clear();
+        }
         long now = context.loop().nowMicros();
         heard.put(node, new Heard(wish, now));
         heard.values().removeIf(each -> now - each.atMicros > WISH_LIFE_MICROS);
@@ -89,7 +99,7 @@ final class Ledger {
 
     /** Ending a file early loses nothing, so either sign will do. Only the stamp outlasts a restart. */
     private boolean isOpenFileOld(Shard shard, Manifest manifest) {
-        long spanMillis = context.config().policy().retention().toMillis() / Retention.FILES_PER_RETENTION;
+        long spanMillis = context.catalog().retentionMillis() / Retention.FILES_PER_RETENTION;
         long stamp = manifest.openWindows() > 0
                 ? manifest.openFirstStamp()
                 : shard.logs().lastStamp();

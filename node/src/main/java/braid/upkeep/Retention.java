@@ -1,9 +1,9 @@
 package braid.upkeep;
 
-import braid.config.NodeConfig;
 import braid.history.History;
 import braid.history.StoredFile;
 import braid.link.Futures;
+import braid.model.ClusterSettings;
 import braid.model.ErrorCode;
 import braid.model.PartitionSet;
 import braid.partition.PartitionLogs;
@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Trims history by age and by size. Each replica tells its leader what it would drop, and the leader proposes it.
@@ -38,29 +39,31 @@ final class Retention {
 
     private final NodeContext context;
     private final Shards shards;
-    private final NodeConfig.Policy policy;
     private final Map<Integer, Ledger> ledgers = new TreeMap<>();
 
     Retention(NodeContext context, Shards shards) {
         this.context = context;
         this.shards = shards;
-        this.policy = context.config().policy();
     }
 
     void round() {
         ledgers.keySet().removeIf(id -> shards.get(id) == null);
+        ClusterSettings settings = settings();
+        if (settings == null) {
+            return;
+        }
         List<Shard> all = shards.all();
-        long[] excess = policy.retentionBytes() == 0
+        long[] excess = !settings.limitsSize()
                 ? new long[all.size()]
                 : SizeLimit.excessThrough(
                         all.stream()
                                 .map(shard -> SizeLimit.Retained.of(shard.logs().history()))
                                 .toList(),
-                        policy.retentionBytes());
+                        settings.retentionBytes());
         for (int i = 0; i < all.size(); i++) {
             Shard shard = all.get(i);
             ledgerOf(shard).watchOpenFile(shard);
-            Wish wish = wishFor(shard, excess[i], all.size());
+            Wish wish = wishFor(shard, settings, excess[i], all.size());
             if (shard.replica().isLeader()) {
                 onWish(context.self(), wish);
                 continue;
@@ -72,9 +75,10 @@ final class Retention {
         }
     }
 
+    /** A replica whose copy of the catalog is behind may go by a retention that has since been raised. */
     void onWish(int node, Wish wish) {
         Shard shard = shards.get(wish.shard());
-        if (shard != null && shard.replica().isLeader()) {
+        if (shard != null && shard.replica().isLeader() && wish.settings().equals(settings())) {
             ledgerOf(shard).onWish(shard, node, wish);
         }
     }
@@ -98,18 +102,19 @@ final class Retention {
                 .thenApply(Stamped::new);
     }
 
-    private Wish wishFor(Shard shard, long excessThrough, int shardCount) {
+    private Wish wishFor(Shard shard, ClusterSettings settings, long excessThrough, int shardCount) {
         History history = shard.logs().history();
-        boolean tooLarge = policy.retentionBytes() > 0
-                && history.openFileBytes() > policy.retentionBytes() / shardCount / FILES_PER_RETENTION;
-        long retention = policy.retention().toMillis();
+        boolean tooLarge = settings.limitsSize()
+                && history.openFileBytes() > settings.retentionBytes() / shardCount / FILES_PER_RETENTION;
+        long retention = settings.retentionMillis();
         return new Wish(
                 shard.id(),
                 olderThan(retention + retention / GRACES_PER_RETENTION, history),
                 excessThrough,
                 tooLarge,
                 history.latest().openStart(),
-                olderThan(retention, history));
+                olderThan(retention, history),
+                settings);
     }
 
     /** Returns the end of the last file that was ended so long ago, or 0. */
@@ -124,6 +129,11 @@ final class Retention {
             }
         }
         return through;
+    }
+
+    /** The copy of the catalog on a returning node's disk may have a shorter retention than the cluster has now. */
+    private @Nullable ClusterSettings settings() {
+        return context.catalog().hasBeenCurrent() ? context.catalog().settings() : null;
     }
 
     private long wallMillis() {

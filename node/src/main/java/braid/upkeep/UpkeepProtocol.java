@@ -2,6 +2,7 @@ package braid.upkeep;
 
 import braid.history.Outline;
 import braid.link.Request;
+import braid.model.ClusterSettings;
 import braid.wire.Bytes;
 import braid.wire.Message;
 import braid.wire.Tag;
@@ -31,10 +32,17 @@ public final class UpkeepProtocol implements Vocabulary.Protocol {
      * @param endFile whether the open file has grown too large a share of that size
      * @param openStart names the open file
      * @param lapsedThrough like {@code oldThrough}, but with the files that are in their grace
+     * @param settings those by which the replica worked this out
      */
     @Tag(104)
     public record Wish(
-            int shard, long oldThrough, long excessThrough, boolean endFile, long openStart, long lapsedThrough)
+            int shard,
+            long oldThrough,
+            long excessThrough,
+            boolean endFile,
+            long openStart,
+            long lapsedThrough,
+            ClusterSettings settings)
             implements Message {
         boolean isEmpty() {
             return lapsedThrough == 0 && excessThrough == 0 && !endFile;

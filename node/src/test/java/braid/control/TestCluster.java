@@ -95,7 +95,11 @@ final class TestCluster {
     }
 
     void start(int node) {
-        nodes.put(node, start(host(node), config(node, address(node), founders())));
+        start(config(node, address(node), founders()));
+    }
+
+    void start(NodeConfig config) {
+        nodes.put(config.id(), start(host(config.id()), config));
     }
 
     Node start(SimHost host, NodeConfig config) {

@@ -30,7 +30,7 @@ public final class Settings {
     public static final Setting<Integer> SIZE = define("cluster.size", Values.between(1, MAX_NODES));
     public static final Setting<Integer> SHARDS = define("cluster.shards", Values.between(1, 2 * MAX_NODES));
     public static final Setting<Duration> RETENTION = define("retention", Values::positiveDuration);
-    public static final Setting<Long> RETENTION_SIZE = define("retention.size", Values::bytes);
+    public static final Setting<Long> RETENTION_SIZE = define("retention.size", Values::sizeLimit);
     public static final Setting<Duration> REPLACE_AFTER = define("replace.after", Values::positiveDuration);
     public static final DoorSettings HTTP = defineDoor("http", 1);
     public static final Setting<List<String>> HTTP_HOSTS = define("http.hosts", Values::list);

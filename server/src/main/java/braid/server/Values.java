@@ -2,6 +2,7 @@ package braid.server;
 
 import braid.host.real.Address;
 import braid.model.BraidException;
+import braid.model.ClusterSettings;
 import braid.model.ErrorCode;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
@@ -58,6 +59,10 @@ public final class Values {
 
     public static long bytes(String text) {
         return quantity(text, BYTES, "a size, such as 512MiB or 100GB");
+    }
+
+    public static long sizeLimit(String text) {
+        return text.equalsIgnoreCase("none") ? ClusterSettings.NO_SIZE_LIMIT : bytes(text);
     }
 
     public static boolean flag(String text) {

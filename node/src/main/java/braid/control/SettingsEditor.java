@@ -1,0 +1,121 @@
+package braid.control;
+
+import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import braid.catalog.CatalogCopy;
+import braid.catalog.Schema;
+import braid.control.ControlProtocol.Report;
+import braid.link.Futures;
+import braid.model.BraidException;
+import braid.model.ClusterSettings;
+import braid.model.ErrorCode;
+import braid.model.PartitionSet;
+import braid.model.Stamps;
+import braid.peer.Leaders;
+import braid.peer.NodeContext;
+import braid.protocol.AdminProtocol.ChangeSettings;
+import braid.protocol.AdminProtocol.PreviewSettings;
+import braid.protocol.AdminProtocol.SettingsChange;
+import braid.protocol.Arguments;
+import braid.shard.ShardProtocol.Count;
+import braid.shard.ShardProtocol.Earliest;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** On the catalog's leader: previews and makes an operator's changes of the cluster's settings. */
+final class SettingsEditor {
+    private static final Logger LOG = LoggerFactory.getLogger(SettingsEditor.class);
+
+    /** Times are reckoned in microseconds, and a longer one would overflow. */
+    private static final long MAX_MILLIS = Long.MAX_VALUE / 1000;
+
+    private final NodeContext context;
+    private final CatalogCopy catalog;
+    private final Editor editor;
+    private final Surveyor surveyor;
+
+    SettingsEditor(NodeContext context, CatalogCopy catalog, Editor editor, Surveyor surveyor) {
+        this.context = context;
+        this.catalog = catalog;
+        this.editor = editor;
+        this.surveyor = surveyor;
+    }
+
+    void start() {
+        editor.serve(PreviewSettings.class, this::preview);
+        editor.serve(ChangeSettings.class, change -> editor.edit(draft -> change(draft, change)));
+    }
+
+    private CompletableFuture<SettingsChange> preview(PreviewSettings asked) {
+        return catalog.refresh().thenCompose(fresh -> surveyor.surveyAll()).thenCompose(census -> {
+            ClusterSettings before = catalog.settings();
+            ClusterSettings basis =
+                    requireNonNullElse(before, SettingsAdopter.mostOfTheFiles(catalog, context.config()));
+            ClusterSettings after = checked(new ClusterSettings(
+                    requireNonNullElse(asked.retentionMillis(), basis.retentionMillis()),
+                    requireNonNullElse(asked.retentionBytes(), basis.retentionBytes()),
+                    requireNonNullElse(asked.replaceAfterMillis(), basis.replaceAfterMillis())));
+            boolean sooner = before == null || after.retentionMillis() < before.retentionMillis();
+            long fullest = census.reports().stream()
+                    .mapToLong(Report::historyBytes)
+                    .max()
+                    .orElse(0);
+            return Futures.all(IntStream.range(0, sooner ? catalog.shards() : 0)
+                            .mapToObj(shard -> countOlderThan(after.retentionMillis(), shard))
+                            .toList())
+                    .thenApply(counts -> new SettingsChange(
+                            before,
+                            after,
+                            counts.stream().mapToLong(count -> count.orElse(0)).sum(),
+                            IntStream.range(0, counts.size())
+                                    .filter(shard -> counts.get(shard).isEmpty())
+                                    .boxed()
+                                    .toList(),
+                            after.limitsSize() ? Math.max(0, fullest - after.retentionBytes()) : 0));
+        });
+    }
+
+    /** A shard that is down goes uncounted, since it must not keep an operator from freeing the disks of the others. */
+    private CompletableFuture<OptionalLong> countOlderThan(long millis, int shard) {
+        Leaders leaders = context.leaders();
+        long stamp = Stamps.ofMillis(Math.max(0, context.loop().wallMicros() / 1000 - millis));
+        return leaders.call(new Earliest(shard, PartitionSet.ALL))
+                .thenCompose(trimmed -> trimmed.stamp() >= stamp
+                        ? completedFuture(0L)
+                        : leaders.call(new Count(shard, PartitionSet.ALL, stamp))
+                                .thenCombine(
+                                        leaders.call(new Count(shard, PartitionSet.ALL, trimmed.stamp())),
+                                        (old, gone) -> old.changes() - gone.changes()))
+                .handle((count, down) -> down == null ? OptionalLong.of(count) : OptionalLong.empty());
+    }
+
+    /** The request names the settings that it replaces, so a late repeat of it cannot undo a newer change. */
+    private void change(Draft draft, ChangeSettings change) {
+        ClusterSettings now = catalog.settings();
+        if (!checked(change.after()).equals(now) && !Objects.equals(now, change.before())) {
+            throw new BraidException(
+                    ErrorCode.CONFLICT, "The cluster's settings have changed since the preview. Look at them again.");
+        }
+        LOG.info("The cluster now has {}", String.join(", ", change.after().lines()));
+        draft.put(Schema.SETTINGS, "", new Schema.Adopted(change.after(), true));
+    }
+
+    private static ClusterSettings checked(ClusterSettings settings) {
+        Arguments.require(
+                isPossible(settings.retentionMillis())
+                        && isPossible(settings.replaceAfterMillis())
+                        && settings.retentionBytes() >= 0,
+                "A retention and a time before replacement are from 1 to %d ms, and a size is not negative.",
+                MAX_MILLIS);
+        return settings;
+    }
+
+    private static boolean isPossible(long millis) {
+        return millis > 0 && millis <= MAX_MILLIS;
+    }
+}
