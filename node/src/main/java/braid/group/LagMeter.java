@@ -17,14 +17,16 @@ import braid.protocol.GroupProtocol.StreamStatus;
 import braid.protocol.KafkaProtocol;
 import braid.shard.ShardProtocol.Count;
 import braid.shard.ShardProtocol.Counted;
+import braid.shard.ShardProtocol.Earliest;
+import braid.shard.ShardProtocol.Stamped;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongFunction;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -104,29 +106,70 @@ final class LagMeter {
         if (place.offset < 0) {
             return Futures.refused(ErrorCode.NOT_FOUND, "The group has not committed an offset.");
         }
-        return lag(place, Stamps.NONE, through -> {
+        Map<Integer, PartitionSet> partitions =
+                feed.partitionsOf(place.stream, feed.layouts().get(0));
+        LongFunction<CompletableFuture<Long>> unprocessed = through -> {
             List<CompletableFuture<Long>> parts = new ArrayList<>();
-            feed.partitionsOf(place.stream, feed.layouts().get(0))
-                    .forEach((shard, set) -> parts.add(count(shard, set, through)));
+            partitions.forEach((shard, set) -> parts.add(count(shard, set, through)));
             return sum(parts).thenApply(changes -> changes - place.offset % KafkaProtocol.ERA_OFFSETS);
+        };
+        return unprocessed.apply(NOW).thenCompose(changes -> {
+            if (changes < 0) {
+                return Futures.refused(
+                        ErrorCode.CURSOR_FOREIGN, "Offset %d is beyond the end. Reset it.".formatted(place.offset));
+            }
+            return changes == 0
+                    ? CompletableFuture.completedFuture(Lag.NONE)
+                    : oldestAfter(place, Stamps.NONE, unprocessed)
+                            .thenCompose(oldest -> requireKept(oldest, partitions, unprocessed)
+                                    .thenApply(kept -> lagSince(oldest, changes)));
+        });
+    }
+
+    /**
+     * Refuses as the shards do if retention has removed an unprocessed change. An offset has no stamp, and the one that
+     * was found for it lies a little too early. So a refusal there is confirmed at the last change that was removed.
+     */
+    private CompletableFuture<Long> requireKept(
+            long clear, Map<Integer, PartitionSet> partitions, LongFunction<CompletableFuture<Long>> unprocessed) {
+        return unprocessed.apply(clear).exceptionallyCompose(error -> {
+            if (!Futures.isRefusal(error, ErrorCode.CURSOR_EXPIRED)) {
+                return CompletableFuture.failedFuture(error);
+            }
+            List<CompletableFuture<Long>> trimmed = new ArrayList<>();
+            partitions.forEach((shard, set) ->
+                    trimmed.add(context.leaders().call(new Earliest(shard, set)).thenApply(Stamped::stamp)));
+            return Futures.all(trimmed)
+                    .thenCompose(stamps -> unprocessed.apply(Collections.max(stamps)))
+                    .thenCompose(lost ->
+                            lost > 0 ? CompletableFuture.failedFuture(error) : CompletableFuture.completedFuture(lost));
         });
     }
 
     /** Measures with a function that counts the unprocessed changes up to a stamp; it has none up to {@code clear}. */
     private CompletableFuture<Lag> lag(Place place, long clear, LongFunction<CompletableFuture<Long>> unprocessed) {
-        long now = Stamps.ofMillis(context.loop().wallMicros() / 1000);
         return unprocessed
                 .apply(NOW)
                 .thenCompose(changes -> changes <= 0
                         ? CompletableFuture.completedFuture(Lag.NONE)
-                        : oldestAfter(place, () -> lastClearStamp(clear, clear + PRECISION, now, unprocessed))
-                                .thenApply(oldest -> new Lag(changes, Stamps.toMillis(Math.max(0, now - oldest)), "")));
+                        : oldestAfter(place, clear, unprocessed).thenApply(oldest -> lagSince(oldest, changes)));
+    }
+
+    private Lag lagSince(long oldest, long changes) {
+        return new Lag(changes, Stamps.toMillis(Math.max(0, now() - oldest)), "");
+    }
+
+    private long now() {
+        return Stamps.ofMillis(context.loop().wallMicros() / 1000);
     }
 
     /** The first change after a place stays the same, so it is sought once for as long as any group stands there. */
-    private CompletableFuture<Long> oldestAfter(Place place, Supplier<CompletableFuture<Long>> search) {
+    private CompletableFuture<Long> oldestAfter(
+            Place place, long clear, LongFunction<CompletableFuture<Long>> unprocessed) {
         CompletableFuture<Long> known = oldestAfter.getOrDefault(place, oldestAfterBefore.get(place));
-        CompletableFuture<Long> oldest = known == null || known.isCompletedExceptionally() ? search.get() : known;
+        CompletableFuture<Long> oldest = known == null || known.isCompletedExceptionally()
+                ? lastClearStamp(clear, clear + PRECISION, now(), unprocessed)
+                : known;
         oldestAfter.put(place, oldest);
         return oldest;
     }

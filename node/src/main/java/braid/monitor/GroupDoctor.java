@@ -6,10 +6,12 @@ import static braid.monitor.Phrases.time;
 import static braid.protocol.MonitorProtocol.Severity.CRITICAL;
 import static braid.protocol.MonitorProtocol.Severity.NOTE;
 import static braid.protocol.MonitorProtocol.Severity.WARNING;
+import static java.util.stream.Collectors.joining;
 
 import braid.model.Stamps;
 import braid.model.Words;
 import braid.monitor.GroupProgress.Stream;
+import braid.protocol.GroupProtocol.Kind;
 import braid.protocol.GroupProtocol.Wait;
 import braid.protocol.MonitorProtocol.Ailment;
 import braid.protocol.MonitorProtocol.Finding;
@@ -63,9 +65,10 @@ final class GroupDoctor {
             add(
                     CRITICAL,
                     Ailment.GROUP_EXPIRED,
-                    "Retention has removed changes of " + nameOf(expired) + " that the group had not processed.",
-                    "Reload the group's copy, then run 'braid group seek %s --to earliest'. If nobody needs the group, run 'braid group drop %s'."
-                            .formatted(shellWord(name), shellWord(name)));
+                    "Retention has removed changes of " + nameOf(expired) + " that the group had not processed."
+                            + (isKafka() ? " Its consumers get TOPIC_AUTHORIZATION_FAILED." : ""),
+                    "Stop its workers, reload the group's copy, then run '%s'. If nobody needs the group, run 'braid group drop %s'."
+                            .formatted(seekToEarliest(expired), shellWord(name)));
         } else if (!expiring.isEmpty()) {
             long left =
                     expiring.stream().mapToLong(Stream::expiresInMillis).min().orElseThrow();
@@ -143,7 +146,26 @@ final class GroupDoctor {
                     + (retired ? "; a retired stream must be read to its end." : ".");
         }
         return "Find what slows " + named("worker", workersOf(streams))
-                + ". If it is the load, add workers, and streams for them with 'braid feed resize'.";
+                + (isKafka()
+                        ? ". If it is the load, add consumers, up to one for each partition. A resize does not change a topic:"
+                                + " for more partitions, make another feed over the same tables with 'braid feed create'."
+                        : ". If it is the load, add workers, and streams for them with 'braid feed resize'.");
+    }
+
+    private String seekToEarliest(List<Stream> streams) {
+        if (!isKafka()) {
+            return "braid group seek " + shellWord(name) + " --to earliest";
+        }
+        String topics = streams.stream()
+                .map(stream -> " --topic " + shellWord(stream.status().feed()))
+                .distinct()
+                .collect(joining());
+        return "kafka-consumer-groups.sh --bootstrap-server HOST:PORT --group " + shellWord(name) + topics
+                + " --reset-offsets --to-earliest --execute";
+    }
+
+    private boolean isKafka() {
+        return progress.group().kind() == Kind.KAFKA;
     }
 
     private static List<String> workersOf(List<Stream> streams) {
