@@ -1,5 +1,5 @@
 import sys
-from confluent_kafka import Consumer, Producer
+from confluent_kafka import Consumer, KafkaException, Producer
 
 servers = {"bootstrap.servers": sys.argv[1]}
 producer = Producer({**servers, "enable.idempotence": True})
@@ -9,5 +9,9 @@ producer.flush()
 consumer = Consumer({**servers, "group.id": "billing", "auto.offset.reset": "earliest"})
 consumer.subscribe(["orders"])
 message = consumer.poll(30)
+if message is None:
+    sys.exit("No record came in 30 s.")
+if message.error():
+    raise KafkaException(message.error())
 print(message.key().decode(), (message.value() or b"").decode())  # A delete has no value.
 consumer.close()
