@@ -1,11 +1,13 @@
 package braid.kafka;
 
+import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.protocol.KafkaProtocol.Goal;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.TopicPartition;
 
@@ -15,13 +17,42 @@ import org.apache.kafka.common.TopicPartition;
  */
 final class Claims {
     /** A feed, and a position up to which its partition is known to exist. */
-    record Claim(Feed feed, int stream, Numbering numbering, long end) {}
+    record Claim(Feed feed, int stream, Numbering numbering, long end) {
+        /** Asks the cluster for the end, to compare an offset with it. */
+        static CompletableFuture<Claim> latest(Caller caller, Feed feed, int stream, long offset) {
+            return caller.offset(feed, stream, Goal.LATEST, offset)
+                    .thenApply(end -> new Claim(feed, stream, Numbering.of(end), end.changes()));
+        }
+
+        /** Throws if the offset is unsafe. */
+        boolean endsBefore(long offset) {
+            return numbering.positionOf(offset) > end;
+        }
+
+        BraidException beyondTheEnd(long offset) {
+            return new BraidException(
+                    ErrorCode.CURSOR_FOREIGN,
+                    "Offset %d is beyond the end, %d. It may be from another cluster, or a feed that was dropped."
+                            .formatted(offset, numbering.offsetAt(end)));
+        }
+    }
+
+    final CommitCheck commits = new CommitCheck();
 
     private final Map<TopicPartition, CompletableFuture<Claim>> byPartition = new HashMap<>();
     private final Map<TopicPartition, Long> identities = new HashMap<>();
 
+    /** Offsets that were beyond the end. A consumer that waits at one would skip all before it, once it exists. */
+    private final Map<TopicPartition, Long> overshot = new HashMap<>();
+
     /** Returns a claim whose end is at or above an offset, or a refusal. A refusal is given once, then asked again. */
     CompletableFuture<Claim> of(Call<?> call, TopicPartition name, long offset) {
+        if (Objects.equals(overshot.get(name), offset)) {
+            return Futures.refused(
+                    ErrorCode.CURSOR_FOREIGN,
+                    "Offset " + offset + " was beyond the end when it was first asked for. Seek to another.");
+        }
+        overshot.remove(name);
         CompletableFuture<Claim> claim = byPartition.get(name);
         if (claim == null) {
             claim = call.caller()
@@ -51,17 +82,13 @@ final class Claims {
         return feed;
     }
 
-    private static CompletableFuture<Claim> confirm(Call<?> call, Feed feed, TopicPartition name, long offset) {
-        return call.caller().offset(feed, name.partition(), Goal.LATEST, offset).thenApply(end -> {
-            Numbering numbering = Numbering.of(end);
-            if (numbering.positionOf(offset) > end.changes()) {
-                // Waiting for it to come into being would skip whatever comes before.
-                throw new BraidException(
-                        ErrorCode.CURSOR_FOREIGN,
-                        "Offset %d is beyond the end, %d. It may be from another cluster, or a feed that was dropped."
-                                .formatted(offset, numbering.offsetAt(end.changes())));
+    private CompletableFuture<Claim> confirm(Call<?> call, Feed feed, TopicPartition name, long offset) {
+        return Claim.latest(call.caller(), feed, name.partition(), offset).thenApply(claim -> {
+            if (claim.endsBefore(offset)) {
+                overshot.put(name, offset);
+                throw claim.beyondTheEnd(offset);
             }
-            return new Claim(feed, name.partition(), numbering, end.changes());
+            return claim;
         });
     }
 }

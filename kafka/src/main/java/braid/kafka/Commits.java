@@ -1,12 +1,17 @@
 package braid.kafka;
 
+import static braid.kafka.StartOffsets.NO_OFFSET;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.link.Futures;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.model.Feed;
 import braid.protocol.GroupProtocol.KafkaGroup;
 import braid.protocol.GroupProtocol.KafkaOffset;
 import braid.protocol.GroupProtocol.ReadKafkaGroup;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,10 +34,10 @@ import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartition;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseTopic;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 
 /** A group's committed offsets. They never expire, because "no offset" sends a default consumer to the end. */
 final class Commits {
-    private static final long NO_OFFSET = -1;
     private static final int MAX_METADATA_CHARS = 4096;
 
     private Commits() {}
@@ -49,7 +54,7 @@ final class Commits {
                 var answer = new OffsetCommitResponsePartition().setPartitionIndex(asked.partitionIndex());
                 ofTopic.partitions().add(answer);
                 answers.add(answer);
-                offsets.add(check(call.caller(), topic.name(), asked, answer));
+                offsets.add(check(call, topic.name(), asked, answer));
             }
         }
         return Futures.all(offsets)
@@ -103,20 +108,35 @@ final class Commits {
     }
 
     private static CompletableFuture<Optional<KafkaOffset>> check(
-            Caller caller, String topic, OffsetCommitRequestPartition asked, OffsetCommitResponsePartition answer) {
+            Call<?> call, String topic, OffsetCommitRequestPartition asked, OffsetCommitResponsePartition answer) {
         String metadata = Objects.requireNonNullElse(asked.committedMetadata(), "");
         if (metadata.length() > MAX_METADATA_CHARS) {
             answer.setErrorCode(Errors.OFFSET_METADATA_TOO_LARGE.code());
             return completedFuture(Optional.empty());
         }
+        TopicPartition name = new TopicPartition(topic, asked.partitionIndex());
         return Refusals.orElse(
-                caller.topic(topic, asked.partitionIndex())
-                        .thenApply(feed -> Optional.of(new KafkaOffset(
-                                topic, asked.partitionIndex(), asked.committedOffset(), metadata, feed.identity()))),
+                call.caller()
+                        .topic(topic, name.partition())
+                        .thenCompose(feed -> call.connection()
+                                .claims
+                                .commits
+                                .check(call, feed, name, asked.committedOffset())
+                                .thenApply(offset -> Optional.of(
+                                        new KafkaOffset(topic, name.partition(), offset, metadata, feed.identity())))),
                 why -> {
-                    answer.setErrorCode((why.isRetryable() ? Refusals.ofGroup(why) : Refusals.ofTopic(why)).code());
+                    answer.setErrorCode(refuse(call, name, why).code());
                     return Optional.empty();
                 });
+    }
+
+    /** Only in the answer to a fetch does "out of range" make a consumer jump. */
+    private static Errors refuse(Call<?> call, TopicPartition name, BraidException why) {
+        if (why.code() != ErrorCode.CURSOR_FOREIGN) {
+            return why.isRetryable() ? Refusals.ofGroup(why) : Refusals.ofTopic(why);
+        }
+        call.complain("cannot commit " + name + ": " + why.getMessage());
+        return Errors.OFFSET_OUT_OF_RANGE;
     }
 
     private static CompletableFuture<Errors> store(Call<OffsetCommitRequestData> call, List<KafkaOffset> offsets) {
@@ -126,11 +146,42 @@ final class Commits {
                 stored -> {
                     Errors error = stored.group.mayCommit(
                             request.memberId(), request.groupInstanceId(), request.generationIdOrMemberEpoch());
-                    return error != Errors.NONE || offsets.isEmpty()
-                            ? completedFuture(error)
-                            : stored.commit(offsets).thenApply(done -> Errors.NONE);
+                    if (error != Errors.NONE || offsets.isEmpty()) {
+                        return completedFuture(error);
+                    }
+                    List<KafkaOffset> traced = offsets.stream()
+                            .map(offset -> withOrigin(call, stored, offset))
+                            .toList();
+                    return stored.commit(traced)
+                            .thenApply(
+                                    done -> traced.equals(offsets) ? Errors.NONE : onDroppedFeed(call, stored.group));
                 },
                 error -> error);
+    }
+
+    /**
+     * Labels an offset with the feed that it was read from, which may have been dropped since. A member that has lost
+     * its connection is taken to be still in the feed of its last commit.
+     */
+    private static KafkaOffset withOrigin(Call<OffsetCommitRequestData> call, StoredGroup stored, KafkaOffset offset) {
+        TopicPartition name = new TopicPartition(offset.feed(), offset.stream());
+        long guess = isMember(call) ? stored.identityOf(name).orElse(offset.identity()) : offset.identity();
+        long origin = call.connection().claims.commits.originOf(name, guess);
+        return new KafkaOffset(offset.feed(), offset.stream(), offset.offset(), offset.metadata(), origin);
+    }
+
+    /** A member that is expelled forgets its positions, joins again, and is sent to the new feed's beginning. */
+    private static Errors onDroppedFeed(Call<OffsetCommitRequestData> call, Group group) {
+        call.complain("committed an offset of a dropped feed. Its group starts the new feed of that name from 0.");
+        if (!isMember(call)) {
+            return Errors.OFFSET_OUT_OF_RANGE;
+        }
+        group.leave(call.request().memberId(), call.request().groupInstanceId());
+        return Errors.UNKNOWN_MEMBER_ID;
+    }
+
+    private static boolean isMember(Call<OffsetCommitRequestData> call) {
+        return call.request().generationIdOrMemberEpoch() >= 0;
     }
 
     private static CompletableFuture<OffsetFetchResponseData> answer(
@@ -139,6 +190,8 @@ final class Commits {
         record.offsets()
                 .forEach(offset -> stored.computeIfAbsent(offset.feed(), topic -> new LinkedHashMap<>())
                         .put(offset.stream(), offset));
+        Map<String, Long> since = new HashMap<>();
+        Generation.decode(record.state()).beginnings().forEach(each -> since.put(each.topic(), each.millis()));
         Map<String, List<Integer>> asked = new LinkedHashMap<>();
         if (call.request().topics() == null) {
             stored.forEach((topic, offsets) -> asked.put(topic, List.copyOf(offsets.keySet())));
@@ -146,36 +199,58 @@ final class Commits {
             call.request().topics().forEach(topic -> asked.put(topic.name(), topic.partitionIndexes()));
         }
         List<CompletableFuture<OffsetFetchResponseTopic>> topics = new ArrayList<>();
-        asked.forEach((topic, partitions) -> topics.add(identityOf(call.caller(), topic)
-                .thenApply(identity -> answer(topic, identity, partitions, stored.getOrDefault(topic, Map.of())))));
+        asked.forEach((topic, partitions) ->
+                topics.add(answer(call, topic, partitions, stored.getOrDefault(topic, Map.of()), since.get(topic))));
         return Futures.all(topics).thenApply(new OffsetFetchResponseData()::setTopics);
     }
 
-    /** An offset in a dropped feed of the same name means that nothing of this one has been read. */
-    private static OffsetFetchResponseTopic answer(
-            String topic, long identity, List<Integer> partitions, Map<Integer, KafkaOffset> stored) {
-        OffsetFetchResponseTopic answers = new OffsetFetchResponseTopic().setName(topic);
-        for (int partition : partitions) {
-            var answer = new OffsetFetchResponsePartition()
-                    .setPartitionIndex(partition)
-                    .setCommittedOffset(NO_OFFSET);
-            KafkaOffset offset = stored.get(partition);
-            if (offset != null) {
-                answer.setCommittedOffset(offset.identity() == identity ? offset.offset() : 0)
-                        .setMetadata(offset.metadata());
-            }
-            answers.partitions().add(answer);
-        }
-        return answers;
+    private static CompletableFuture<OffsetFetchResponseTopic> answer(
+            Call<?> call,
+            String topic,
+            List<Integer> partitions,
+            Map<Integer, KafkaOffset> stored,
+            @Nullable Long since) {
+        CompletableFuture<List<Long>> offsets = currentFeed(call.caller(), topic)
+                .thenCompose(feed -> {
+                    partitions.stream()
+                            .filter(partition -> partition >= 0 && partition < Topics.partitionsOf(feed))
+                            .forEach(partition -> call.connection()
+                                    .claims
+                                    .commits
+                                    .onResumed(new TopicPartition(topic, partition), feed));
+                    return Futures.all(partitions.stream()
+                            .map(new StartOffsets(call.caller(), feed, stored, since)::of)
+                            .toList());
+                });
+        return Refusals.orElse(offsets, why -> {
+                    if (why.isRetryable()) {
+                        throw why;
+                    }
+                    // If the topic comes back, it is another feed.
+                    return partitions.stream()
+                            .map(partition -> stored.containsKey(partition) ? 0 : NO_OFFSET)
+                            .toList();
+                })
+                .thenApply(found -> {
+                    OffsetFetchResponseTopic answers = new OffsetFetchResponseTopic().setName(topic);
+                    for (int i = 0; i < partitions.size(); i++) {
+                        KafkaOffset committed = stored.get(partitions.get(i));
+                        answers.partitions()
+                                .add(answer(partitions.get(i), found.get(i))
+                                        .setMetadata(committed == null ? "" : committed.metadata()));
+                    }
+                    return answers;
+                });
     }
 
-    private static CompletableFuture<Long> identityOf(Caller caller, String topic) {
-        return Refusals.orElse(caller.topic(topic).thenApply(feed -> feed.identity()), why -> {
-            if (why.isRetryable()) {
-                throw why;
-            }
-            return -1L;
-        });
+    /** The feed that a caller remembers may have just been replaced, and then its offsets mean nothing. */
+    private static CompletableFuture<Feed> currentFeed(Caller caller, String topic) {
+        return caller.topic(topic)
+                .thenCompose(feed -> feed.isTable() ? completedFuture(feed) : caller.client.describe(topic));
+    }
+
+    private static OffsetFetchResponsePartition answer(int partition, long offset) {
+        return new OffsetFetchResponsePartition().setPartitionIndex(partition).setCommittedOffset(offset);
     }
 
     /** Version 1 has room for an error only with each partition. */
@@ -183,9 +258,13 @@ final class Commits {
         OffsetFetchResponseData reply = new OffsetFetchResponseData().setErrorCode(error.code());
         if (request.topics() != null) {
             for (var topic : request.topics()) {
-                OffsetFetchResponseTopic answers = answer(topic.name(), 0, topic.partitionIndexes(), Map.of());
-                answers.partitions().forEach(partition -> partition.setErrorCode(error.code()));
-                reply.topics().add(answers);
+                reply.topics()
+                        .add(new OffsetFetchResponseTopic()
+                                .setName(topic.name())
+                                .setPartitions(topic.partitionIndexes().stream()
+                                        .map(partition ->
+                                                answer(partition, NO_OFFSET).setErrorCode(error.code()))
+                                        .toList()));
             }
         }
         return reply;

@@ -3,14 +3,18 @@ package braid.kafka;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.host.Loop;
+import braid.kafka.Generation.Beginning;
 import braid.kafka.Generation.Seat;
 import braid.kafka.Member.Profile;
 import braid.link.Futures;
+import braid.protocol.GroupProtocol.KafkaPartition;
 import braid.wire.Bytes;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.apache.kafka.common.message.JoinGroupResponseData;
@@ -24,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * each asks for its share.
  *
  * <pre>
- * EMPTY, ASSIGNING or STABLE -> JOINING    a consumer joins, leaves or falls silent
+ * EMPTY, ASSIGNING or STABLE -> JOINING    a consumer joins, leaves or falls silent, or a topic appears
  * JOINING   -> ASSIGNING                   all have joined again, or the rest are dropped at the deadline
  * JOINING   -> EMPTY                       nobody is left
  * ASSIGNING -> STABLE                      the leader's assignment is stored
@@ -52,6 +56,7 @@ final class Group {
     private final Loop loop;
     private final Function<Generation, CompletableFuture<Void>> store;
     private final Map<String, Member> members = new LinkedHashMap<>();
+    private final Map<String, Beginning> beginnings = new LinkedHashMap<>();
     private Phase phase;
     private long phaseBegan;
     private long gatherUntil;
@@ -68,10 +73,11 @@ final class Group {
         this.protocol = last.protocol();
         this.leader = last.leader();
         for (Seat seat : last.seats()) {
-            Member member = new Member(seat.profile(), loop.nowMicros());
+            Member member = new Member(seat.profile(), loop);
             member.assignment = seat.assignment();
             members.put(member.id(), member);
         }
+        last.beginnings().forEach(beginning -> beginnings.put(beginning.topic(), beginning));
         this.phase = members.isEmpty() ? Phase.EMPTY : Phase.STABLE;
     }
 
@@ -91,6 +97,27 @@ final class Group {
         return members.values();
     }
 
+    /** A leader starts a rebalance when a topic appears. One that has restarted does not know that it leads. */
+    boolean lacksLeader() {
+        return phase == Phase.STABLE && !members.containsKey(leader);
+    }
+
+    /** Returns each topic that a member subscribes to, with the number of its partitions that are assigned. */
+    Map<String, Integer> assignedByTopic() {
+        Map<String, Integer> assigned = new LinkedHashMap<>();
+        for (Member member : members.values()) {
+            topicsOf(member.profile).forEach(topic -> assigned.putIfAbsent(topic, 0));
+            partitionsOf(member).forEach(partition -> assigned.merge(partition.feed(), 1, Integer::sum));
+        }
+        return assigned;
+    }
+
+    /** Makes an empty group new to these topics. */
+    void forget(Collection<String> topics) {
+        topics.forEach(beginnings::remove);
+        saveThen(() -> {});
+    }
+
     /** Takes in a consumer. Unless it {@code isNew}, its id must be a member's. */
     CompletableFuture<JoinGroupResponseData> join(Profile profile, String type, boolean isNew) {
         Member member =
@@ -107,9 +134,11 @@ final class Group {
         }
 
         boolean restarted = member != null && !member.id().equals(profile.id());
-        Member joiner = new Member(profile, loop.nowMicros());
+        boolean sameTopics = member != null && topicsOf(member.profile).equals(topicsOf(profile));
+        Member joiner = new Member(profile, loop);
         if (member != null) {
             joiner.assignment = member.assignment;
+            joiner.joinedAtMillis = restarted ? joiner.joinedAtMillis : member.joinedAtMillis;
             members.remove(member.id());
             member.refuse(restarted ? Errors.FENCED_INSTANCE_ID : Errors.REBALANCE_IN_PROGRESS);
         }
@@ -117,7 +146,10 @@ final class Group {
         protocolType = type;
         CompletableFuture<JoinGroupResponseData> answer = new CompletableFuture<>();
         joiner.joining = answer;
-        if (restarted && phase == Phase.STABLE && profile.metadataFor(protocol).isPresent()) {
+        if (restarted
+                && sameTopics
+                && phase == Phase.STABLE
+                && profile.metadataFor(protocol).isPresent()) {
             // The answer names the leader by its old id, so even a restarted leader only asks for its share.
             saveThen(() -> joiner.answerJoin(joined(joiner)));
         } else {
@@ -140,7 +172,7 @@ final class Group {
         CompletableFuture<SyncGroupResponseData> answer = new CompletableFuture<>();
         member.syncing = answer;
         if (id.equals(leader)) {
-            members.values().forEach(each -> each.assignment = assignments.getOrDefault(each.id(), Bytes.EMPTY));
+            members.values().forEach(each -> assign(each, assignments.getOrDefault(each.id(), Bytes.EMPTY)));
             saveThen(() -> {
                 phase = Phase.STABLE;
                 for (Member each : List.copyOf(members.values())) {
@@ -241,12 +273,28 @@ final class Group {
                 .orElse(null);
     }
 
+    private Set<String> topicsOf(Profile profile) {
+        return new TreeSet<>(ConsumerMetadata.topicsOf(
+                protocolType, profile.metadataFor(protocol).orElse(Bytes.EMPTY)));
+    }
+
+    private List<KafkaPartition> partitionsOf(Member member) {
+        return ConsumerMetadata.partitionsOf(protocolType, member.assignment);
+    }
+
+    private void assign(Member member, Bytes assignment) {
+        member.assignment = assignment;
+        for (KafkaPartition partition : partitionsOf(member)) {
+            beginnings.computeIfAbsent(partition.feed(), topic -> new Beginning(topic, member.joinedAtMillis));
+        }
+    }
+
     private void remove(Member member) {
         members.remove(member.id());
         member.refuse(Errors.UNKNOWN_MEMBER_ID);
     }
 
-    private void rebalance() {
+    void rebalance() {
         if (phase == Phase.EMPTY) {
             gatherUntil = loop.nowMicros() + GATHER_MICROS;
             loop.schedule(GATHER_MICROS, this::finishJoining);
@@ -294,7 +342,8 @@ final class Group {
                 .toList();
         Futures.whenDone(
                 loop,
-                store.apply(new Generation(generation, protocolType, protocol, leader, seats)),
+                store.apply(new Generation(
+                        generation, protocolType, protocol, leader, seats, List.copyOf(beginnings.values()))),
                 done -> {
                     if (generation == saved && phase != Phase.JOINING) {
                         next.run();

@@ -1,5 +1,6 @@
 package braid.kafka;
 
+import braid.host.Loop;
 import braid.wire.Bytes;
 import java.util.List;
 import java.util.Optional;
@@ -37,6 +38,7 @@ final class Member {
 
     final Profile profile;
     Bytes assignment = Bytes.EMPTY;
+    long joinedAtMillis;
     long heardAt;
 
     @Nullable
@@ -45,9 +47,10 @@ final class Member {
     @Nullable
     CompletableFuture<SyncGroupResponseData> syncing;
 
-    Member(Profile profile, long now) {
+    Member(Profile profile, Loop loop) {
         this.profile = profile;
-        this.heardAt = now;
+        this.joinedAtMillis = loop.wallMicros() / 1000;
+        this.heardAt = loop.nowMicros();
     }
 
     static JoinGroupResponseData joinRefusal(String id, Errors why) {

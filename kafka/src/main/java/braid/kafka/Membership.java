@@ -95,8 +95,11 @@ final class Membership {
         Function<Errors, HeartbeatResponseData> reply = error -> new HeartbeatResponseData().setErrorCode(error.code());
         return call.withGroup(
                 request.groupId(),
-                stored -> completedFuture(reply.apply(
-                        stored.group.heartbeat(request.memberId(), request.groupInstanceId(), request.generationId()))),
+                stored -> {
+                    stored.watchTopics(call.caller());
+                    return completedFuture(reply.apply(stored.group.heartbeat(
+                            request.memberId(), request.groupInstanceId(), request.generationId())));
+                },
                 reply);
     }
 

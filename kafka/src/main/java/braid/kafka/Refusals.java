@@ -11,7 +11,7 @@ import org.apache.kafka.common.protocol.Errors;
  * Braid's errors in Kafka's words. Each is chosen for what clients then do, and some never appear:
  *
  * <ul>
- *   <li>{@code OFFSET_OUT_OF_RANGE} makes a default consumer jump to the end without a word.
+ *   <li>{@code OFFSET_OUT_OF_RANGE}, for a fetch, makes a default consumer jump to the end without a word.
  *   <li>{@code OUT_OF_ORDER_SEQUENCE_NUMBER} and {@code UNKNOWN_PRODUCER_ID} make a producer renumber batches that may
  *       be saved already.
  * </ul>
@@ -52,6 +52,7 @@ final class Refusals {
             case NOT_FOUND -> Errors.UNKNOWN_TOPIC_OR_PARTITION;
             case INVALID_ARGUMENT, CONFLICT -> Errors.INVALID_RECORD;
             case ALREADY_EXISTS -> Errors.DUPLICATE_SEQUENCE_NUMBER; // Saved long ago; the Java client reports success.
+            case WRITER_FORGOTTEN -> Errors.INVALID_PRODUCER_EPOCH; // Perhaps saved; final, and the producer goes on.
             case TOO_LARGE -> Errors.MESSAGE_TOO_LARGE;
             case UNAUTHENTICATED, FORBIDDEN -> Errors.TOPIC_AUTHORIZATION_FAILED;
             case OUT_OF_ORDER -> Errors.NOT_ENOUGH_REPLICAS; // Not saved; send it again, unchanged.

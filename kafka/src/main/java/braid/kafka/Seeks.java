@@ -52,7 +52,12 @@ final class Seeks {
                         .topic(topic, stream)
                         .thenCompose(feed ->
                                 time >= 0 ? atTime(call, feed, stream, time) : atEdge(call, feed, stream, time));
-        return Refusals.orElse(answer, why -> refusal(Refusals.ofReading(why)))
+        return Refusals.orElse(answer, why -> {
+                    if (!why.isRetryable()) {
+                        call.complain("cannot seek in " + topic + "-" + stream + ": " + why.getMessage());
+                    }
+                    return refusal(Refusals.ofReading(why));
+                })
                 .thenApply(found -> found.setPartitionIndex(stream));
     }
 

@@ -2,23 +2,19 @@ package braid.kafka;
 
 import braid.client.BraidClient;
 import braid.host.Loop;
-import braid.kafka.Generation.Seat;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.protocol.GroupProtocol.KafkaGroup;
 import braid.protocol.GroupProtocol.KafkaMember;
 import braid.protocol.GroupProtocol.KafkaOffset;
-import braid.protocol.GroupProtocol.KafkaPartition;
 import braid.protocol.GroupProtocol.WriteKafkaGroup;
 import braid.wire.Bytes;
-import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.protocol.types.SchemaException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * replaces, so of two doors that both take themselves for the coordinator only one can commit.
  */
 final class StoredGroup {
+    private static final long WATCH_MICROS = 1_000_000;
+
     final Group group;
 
     private final Loop loop;
@@ -35,6 +33,7 @@ final class StoredGroup {
     private long revision;
     private List<KafkaMember> members;
     private Bytes state;
+    private long nextWatchMicros;
 
     /** Whatever changes while a write is under way goes into the next one. */
     private @Nullable CompletableFuture<Void> nextWrite;
@@ -61,7 +60,31 @@ final class StoredGroup {
 
     CompletableFuture<Void> delete(List<TopicPartition> partitions) {
         partitions.forEach(offsets::remove);
-        return write();
+        group.forget(partitions.stream().map(TopicPartition::topic).toList());
+        return settle();
+    }
+
+    /** Returns the identity of the feed in which a partition's offset was committed. */
+    Optional<Long> identityOf(TopicPartition partition) {
+        return Optional.ofNullable(offsets.get(partition)).map(KafkaOffset::identity);
+    }
+
+    /** Does a missing leader's job: starts a rebalance if a topic has partitions that nobody was given. */
+    void watchTopics(Caller caller) {
+        if (!group.lacksLeader() || loop.nowMicros() < nextWatchMicros) {
+            return;
+        }
+        nextWatchMicros = loop.nowMicros() + WATCH_MICROS;
+        group.assignedByTopic()
+                .forEach((topic, assigned) -> Futures.whenDone(
+                        loop,
+                        caller.topic(topic),
+                        feed -> {
+                            if (Topics.partitionsOf(feed) > assigned && group.lacksLeader()) {
+                                group.rebalance();
+                            }
+                        },
+                        missing -> {}));
     }
 
     /** Completes once every change so far is stored. */
@@ -99,7 +122,9 @@ final class StoredGroup {
     private CompletableFuture<Void> save(Generation generation) {
         state = generation.encode();
         members = generation.seats().stream()
-                .map(seat -> new KafkaMember(seat.profile().id(), partitionsOf(seat)))
+                .map(seat -> new KafkaMember(
+                        seat.profile().id(),
+                        ConsumerMetadata.partitionsOf(generation.protocolType(), seat.assignment())))
                 .toList();
         return write();
     }
@@ -139,19 +164,5 @@ final class StoredGroup {
                     written.completeExceptionally(refusal);
                     writeIfDue();
                 });
-    }
-
-    /** Only for {@code group show}. An assignment is the consumers' own affair, and may have any form. */
-    private static List<KafkaPartition> partitionsOf(Seat seat) {
-        try {
-            return ConsumerProtocol.deserializeAssignment(
-                            ByteBuffer.wrap(seat.assignment().copy()))
-                    .partitions()
-                    .stream()
-                    .map(partition -> new KafkaPartition(partition.topic(), partition.partition()))
-                    .toList();
-        } catch (SchemaException otherForm) {
-            return List.of();
-        }
     }
 }

@@ -1,0 +1,40 @@
+package braid.kafka;
+
+import braid.protocol.GroupProtocol.KafkaPartition;
+import braid.wire.Bytes;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.Function;
+import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
+import org.apache.kafka.common.protocol.types.SchemaException;
+
+/** Reads what a group's members tell each other. Other kinds of member, such as Connect's workers, name no topics. */
+final class ConsumerMetadata {
+    private ConsumerMetadata() {}
+
+    static List<String> topicsOf(String protocolType, Bytes subscription) {
+        return read(
+                protocolType,
+                subscription,
+                bytes -> ConsumerProtocol.deserializeSubscription(bytes).topics());
+    }
+
+    static List<KafkaPartition> partitionsOf(String protocolType, Bytes assignment) {
+        return read(
+                protocolType,
+                assignment,
+                bytes -> ConsumerProtocol.deserializeAssignment(bytes).partitions().stream()
+                        .map(partition -> new KafkaPartition(partition.topic(), partition.partition()))
+                        .toList());
+    }
+
+    private static <T> List<T> read(String protocolType, Bytes bytes, Function<ByteBuffer, List<T>> parse) {
+        try {
+            return protocolType.equals(ConsumerProtocol.PROTOCOL_TYPE)
+                    ? parse.apply(ByteBuffer.wrap(bytes.copy()))
+                    : List.of();
+        } catch (SchemaException otherForm) {
+            return List.of();
+        }
+    }
+}
