@@ -94,7 +94,7 @@ public final class Journal {
         for (StoredSegment segment : found.live()) {
             journal.live.put(segment.number(), segment.file());
             // A copy, or one record that is kept would keep its whole segment in memory.
-            segment.records().forEach(record -> replay.accept(Bytes.of(record.copy()), segment.number()));
+            segment.replay(record -> replay.accept(Bytes.of(record.copy()), segment.number()));
         }
         journal.spares.giveBack(unused);
         return journal;

@@ -31,7 +31,7 @@ record Recovery(List<StoredSegment> live, List<SegmentFile> unused) {
             if (header == null) {
                 unused.add(file);
             } else {
-                found.add(StoredSegment.scan(file, header, content));
+                found.add(StoredSegment.scan(file, header, content, record -> {}));
             }
         }
         found.sort(Comparator.comparingLong(StoredSegment::number));
@@ -47,15 +47,13 @@ record Recovery(List<StoredSegment> live, List<SegmentFile> unused) {
                 unused.add(segment.file());
             }
         }
-        // The next records take the place of what was lost, and none of that may ever seem to follow them. Also, a
-        // killed
-        // process may have left writes unsynced, which must be durable before anyone relies on having read them.
+        // The next records take the place of what was lost, and none of that may ever seem to follow them.
         for (SegmentFile file : unused) {
             file.erase(0, Math.min(SegmentHeader.BYTES, file.file().size()));
         }
         if (!live.isEmpty()) {
             StoredSegment last = live.get(live.size() - 1);
-            last.file().erase(last.length(), last.file().file().size());
+            last.secure();
         }
         return new Recovery(live, unused);
     }

@@ -54,35 +54,35 @@ public final class Copies {
         }));
     }
 
-    /** Returns whether a file like this has ended here too. Looks at the trailer, not at the parts. */
+    /** Returns whether a file like this has ended here too, and is durable. Does not look at the windows' blocks. */
     public CompletableFuture<Boolean> hasEnded(Outline outline) {
-        return onWriter(() -> writer.describe(outline.start())).thenApply(file -> {
-            boolean same = outline.ended() && file.end() == outline.through();
-            if (same) {
-                onCopied(file);
-            }
-            return same;
-        });
+        boolean knownDurable = outline.through() <= history.durable().openStart();
+        return onWriter(() -> {
+                    StoredFile file = writer.describe(outline.start());
+                    return outline.endsLike(file) && !knownDurable ? writer.endAgain(file, outline.parts() - 1) : file;
+                })
+                .thenApply(file -> {
+                    if (outline.endsLike(file)) {
+                        onCopied(file);
+                    }
+                    return outline.endsLike(file);
+                });
     }
 
-    /** Returns whether a part is here and sound. Parts must be checked or written in order. */
+    /** Returns whether a part is here and sound, so that {@link #finish} makes it durable. Parts must be checked or written in order. */
     public CompletableFuture<Boolean> has(Outline outline, int part) {
-        return onWriter(() -> writer.has(outline, part));
+        return onWriter(() -> writer.keep(outline, part));
     }
 
     /** Writes a part that another replica has {@link #read}, and checks that it is the one expected. */
     public CompletableFuture<Void> write(Outline outline, int part, Bytes bytes) {
         inventory.onWriting(outline.start());
-        return onWriter(() -> {
-                    writer.write(outline.start(), part, bytes);
-                    return writer.has(outline, part);
-                })
-                .thenAccept(sound -> {
-                    if (!sound) {
-                        throw new BraidException(
-                                ErrorCode.UNAVAILABLE, "A part of shard " + shard + "'s history arrived damaged.");
-                    }
-                });
+        return onWriter(() -> writer.receive(outline, part, bytes)).thenAccept(sound -> {
+            if (!sound) {
+                throw new BraidException(
+                        ErrorCode.UNAVAILABLE, "A part of shard " + shard + "'s history arrived damaged.");
+            }
+        });
     }
 
     /** Makes a file durable once all its parts are here. A file that ends now counts its age from now. */

@@ -2,11 +2,13 @@ package braid.history;
 
 import braid.host.Disk;
 import braid.wire.Bytes;
+import braid.wire.MalformedException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Changes one shard's history files, for seals and for copies from other replicas alike. Belongs to one worker.
@@ -89,26 +91,58 @@ final class HistoryWriter {
         return new StoredFile(start, summary.through(), sync(start, false).bytes(), endedAtMillis);
     }
 
-    /** Returns whether a part is there, sound and as the outline has it, given that those before it are. */
-    boolean has(Outline outline, int part) {
+    /**
+     * Saves an ending that an earlier process may have left unsynced. The windows were durable before it was written.
+     * A file that turns out to be damaged counts as not ended.
+     */
+    StoredFile endAgain(StoredFile file, int windowCount) throws IOException {
+        try {
+            return end(file.start(), windowCount, file.endedAtMillis());
+        } catch (DamageException damaged) {
+            return StoredFile.unended(file.start(), file.bytes());
+        }
+    }
+
+    /**
+     * Writes a part again if it is there and sound, and returns whether it is. After a failed sync, Linux keeps the pages
+     * readable but counts them as written, so a part that was only found would not be saved by the next sync.
+     */
+    boolean keep(Outline outline, int part) throws IOException {
+        Bytes found = find(outline, part);
+        if (found != null) {
+            write(outline.start(), part, found);
+        }
+        return found != null;
+    }
+
+    /** Writes a part that has come from another replica, and returns whether it is the one expected. */
+    boolean receive(Outline outline, int part, Bytes bytes) throws IOException {
+        Place place = new Place(outline.start(), part, offsetOf(outline.start(), part));
+        write(outline.start(), part, bytes);
+        next = place;
+        Bytes found = find(outline, part);
+        if (found != null) {
+            next = new Place(place.start, part + 1, place.offset + found.length());
+        }
+        return found != null;
+    }
+
+    /** Returns a part if it is there, sound and as the outline has it, given that those before it are. */
+    private @Nullable Bytes find(Outline outline, int part) {
         try {
             long offset = offsetOf(outline.start(), part);
             return HistoryFile.use(disk, shard, outline.start(), file -> {
-                Bytes whole;
                 if (part == 0) {
-                    whole = file.wholeHeader();
-                } else {
-                    Window window = file.window(offset, outline.stampAfter(part - 1));
-                    if (window.directory().through() != outline.stampAfter(part)) {
-                        return false;
-                    }
-                    whole = window.readWhole(file);
+                    return file.wholeHeader();
                 }
-                next = new Place(outline.start(), part + 1, offset + whole.length());
-                return true;
+                Window window = file.window(offset, outline.stampAfter(part - 1));
+                if (window.directory().through() != outline.stampAfter(part)) {
+                    throw new MalformedException("a window ends elsewhere");
+                }
+                return window.readWhole(file);
             });
         } catch (DamageException damaged) {
-            return false;
+            return null;
         }
     }
 

@@ -30,6 +30,10 @@ public record Outline(long start, long[] windowEnds, boolean ended) {
                 : new Outline(start, Arrays.copyOf(windowEnds, manifest.openWindows()), false);
     }
 
+    boolean endsLike(StoredFile file) {
+        return ended && file.end() == through();
+    }
+
     long stampAfter(int part) {
         return part == 0 ? start : windowEnds[part - 1];
     }

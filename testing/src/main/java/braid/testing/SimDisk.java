@@ -130,6 +130,7 @@ public final class SimDisk implements Disk {
         maxSyncMicros = World.micros(longest);
     }
 
+    /** What that sync should have saved stays readable until the power goes, and no later sync saves it. */
     public void failNextSync() {
         syncFails = true;
     }
@@ -303,7 +304,12 @@ public final class SimDisk implements Disk {
 
         @Override
         public void sync() throws IOException {
-            beforeSync();
+            try {
+                beforeSync();
+            } catch (SyncFailure failure) {
+                file().failSync();
+                throw failure;
+            }
             file().sync();
         }
 

@@ -2,6 +2,7 @@ package braid.testing;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
@@ -22,6 +23,9 @@ final class SimFile {
 
     private final List<byte[]> syncedPages = new ArrayList<>();
     private final List<Change> unsynced = new ArrayList<>();
+    /** Pages that a failed sync has marked clean. They can be read, but only another write gets them to the disk. */
+    private final BitSet unwritten = new BitSet();
+
     private long size;
     private long syncedSize;
 
@@ -41,6 +45,7 @@ final class SimFile {
     void write(long position, byte[] bytes) {
         unsynced.add(new Write(position, bytes));
         put(position, bytes, 0, bytes.length);
+        markUnwritten(position, bytes.length, false);
     }
 
     void truncate(long newSize) {
@@ -52,16 +57,31 @@ final class SimFile {
 
     void sync() {
         unsynced.clear();
+        List<byte[]> stored = new ArrayList<>(pages);
+        unwritten.stream()
+                .filter(index -> index < stored.size())
+                .forEach(index -> stored.set(index, index < syncedPages.size() ? syncedPages.get(index) : ZEROS));
         syncedPages.clear();
-        syncedPages.addAll(pages);
+        syncedPages.addAll(stored);
         syncedSize = size;
+    }
+
+    /** Gives up on the unsynced writes as Linux does, so that a later sync succeeds without them. */
+    void failSync() {
+        for (Change change : unsynced) {
+            if (change instanceof Write write) {
+                markUnwritten(write.position, write.bytes.length, true);
+            }
+        }
+        unsynced.removeIf(Write.class::isInstance);
     }
 
     /** Keeps none, all, or a random choice of the unsynced sectors, in no order. */
     void losePower(RandomGenerator random) {
-        if (unsynced.isEmpty()) {
+        if (unsynced.isEmpty() && unwritten.isEmpty()) {
             return;
         }
+        unwritten.clear();
         double survival = random.nextBoolean() ? 0 : Math.min(1, random.nextDouble(1.3));
         pages.clear();
         pages.addAll(syncedPages);
@@ -107,6 +127,10 @@ final class SimFile {
         copy.size = size;
         copy.sync();
         return copy;
+    }
+
+    private void markUnwritten(long position, int length, boolean value) {
+        unwritten.set((int) (position / PAGE), (int) ((position + length + PAGE - 1) / PAGE), value);
     }
 
     private void tear(Write write, double survival, RandomGenerator random) {
