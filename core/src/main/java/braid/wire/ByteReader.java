@@ -2,14 +2,29 @@ package braid.wire;
 
 /** Reads what a {@link ByteWriter} wrote. Reading past the end throws {@link MalformedException}. */
 public final class ByteReader {
+    /** About what a small object takes, such as an element of a list. */
+    static final int OBJECT_BYTES = 64;
+
     private final byte[] array;
     private int position;
     private int limit;
+    private long decodedBytes;
+    private long decodedLimit = Long.MAX_VALUE;
 
     public ByteReader(byte[] array, int offset, int length) {
         this.array = array;
         this.position = offset;
         this.limit = offset + length;
+    }
+
+    /** Bounds the memory of the lists and texts that are read. An element of one byte can decode to an object. */
+    public void limitDecoded(long bytes) {
+        decodedLimit = bytes;
+    }
+
+    /** Returns about how much memory the lists and texts that were read take. */
+    public long decodedBytes() {
+        return decodedBytes;
     }
 
     public byte[] array() {
@@ -67,7 +82,7 @@ public final class ByteReader {
     }
 
     public long[] readLongs() {
-        long[] values = new long[readLength()];
+        long[] values = new long[readCount(Long.BYTES)];
         for (int i = 0; i < values.length; i++) {
             values[i] = readSigned();
         }
@@ -89,6 +104,18 @@ public final class ByteReader {
 
     public Bytes readSized() {
         return readRaw(readLength());
+    }
+
+    /** Reads a count of things that will take this much memory each, and checks it before any is made. */
+    int readCount(int bytesEach) {
+        int count = readLength();
+        decodedBytes += (long) count * bytesEach;
+        if (decodedBytes > decodedLimit) {
+            throw new MalformedException(
+                    "A message's lists and texts may take %d bytes, at %d for each element of a list"
+                            .formatted(decodedLimit, OBJECT_BYTES));
+        }
+        return count;
     }
 
     /** Narrows the reader to the next sized part, and returns what {@link #leave} needs to widen it again. */

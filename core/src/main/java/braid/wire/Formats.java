@@ -92,7 +92,7 @@ final class Formats {
     }
 
     private static String readText(ByteReader in) {
-        return in.readSized().text();
+        return in.readRaw(in.readCount(Character.BYTES)).text();
     }
 
     private record Plain(Object absent, BiConsumer<ByteWriter, Object> writer, Function<ByteReader, Object> reader)

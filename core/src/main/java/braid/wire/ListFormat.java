@@ -16,7 +16,7 @@ record ListFormat(Format element) implements Format {
 
     @Override
     public Object read(ByteReader in) {
-        int count = in.readLength();
+        int count = in.readCount(ByteReader.OBJECT_BYTES);
         List<Object> list = new ArrayList<>(Math.min(count, 1024));
         for (int i = 0; i < count; i++) {
             list.add(element.read(in));

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import braid.host.real.NettyLoop;
 import braid.host.real.NetworkOptions;
+import braid.host.real.OutputMeter;
 import braid.host.real.Sockets;
 import braid.json.ChangeLines;
 import braid.json.ChangeWriter;
@@ -65,7 +66,6 @@ public final class HttpDoor implements Door {
                 .channelFactory(channels)
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .childOption(ChannelOption.TCP_NODELAY, true)
-                .childOption(ChannelOption.SO_KEEPALIVE, true)
                 .childOption(ChannelOption.ALLOCATOR, PooledByteBufAllocator.DEFAULT)
                 .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, WATER_MARKS)
                 .childHandler(new ChannelInitializer<SocketChannel>() {
@@ -76,7 +76,9 @@ public final class HttpDoor implements Door {
                         if (site == null) {
                             site = new Site(context, loop);
                         }
+                        Sockets.keepAlive(channel);
                         context.protection().accept(channel, Bearers.NEEDS_TLS);
+                        channel.pipeline().addLast(new OutputMeter(context.budget(), channel, () -> {}));
                         HttpConnection.serve(channel, site);
                     }
                 })

@@ -56,9 +56,9 @@ import org.apache.kafka.common.message.SaslHandshakeResponseData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
-import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.protocol.MessageUtil;
+import org.apache.kafka.common.protocol.Readable;
 import org.apache.kafka.common.protocol.types.Schema;
 
 /**
@@ -78,10 +78,10 @@ final class Apis {
             int highest,
             int firstFlexible,
             Function<Call<Q>, CompletableFuture<R>> handler) {
-        CompletableFuture<R> answer(Broker broker, Connection connection, Head head, ByteBuffer body) {
+        CompletableFuture<R> answer(Broker broker, Connection connection, Head head, Readable body) {
             Q parsed = request.get();
             connection.login.admit(parsed);
-            parsed.read(new ByteBufferAccessor(body), head.version());
+            parsed.read(body, head.version());
             return handler.apply(new Call<>(broker, connection, head, parsed));
         }
     }
@@ -93,7 +93,7 @@ final class Apis {
             add(SaslHandshakeRequestData::new, SaslHandshakeResponseData::new, 0, 1, Login::handshake);
             add(SaslAuthenticateRequestData::new, SaslAuthenticateResponseData::new, 0, 2, Login::authenticate);
         }
-        add(ApiVersionsRequestData::new, ApiVersionsResponseData::new, 0, 3, call -> completedFuture(versions()));
+        add(ApiVersionsRequestData::new, ApiVersionsResponseData::new, 0, 3, this::greet);
         add(MetadataRequestData::new, MetadataResponseData::new, 0, 9, Topics::metadata);
         add(ListOffsetsRequestData::new, ListOffsetsResponseData::new, 1, 6, Seeks::listOffsets);
         add(FetchRequestData::new, FetchResponseData::new, 4, 12, Fetch::start);
@@ -128,7 +128,7 @@ final class Apis {
         return Head.read(frame, known, known && version >= api.firstFlexible);
     }
 
-    CompletableFuture<? extends ApiMessage> answer(Broker broker, Connection connection, Head head, ByteBuffer body) {
+    CompletableFuture<? extends ApiMessage> answer(Broker broker, Connection connection, Head head, Readable body) {
         return head.isKnown()
                 ? requireNonNull(byKey.get(head.key())).answer(broker, connection, head, body)
                 : completedFuture(versions().setErrorCode(Errors.UNSUPPORTED_VERSION.code()));
@@ -160,6 +160,11 @@ final class Apis {
         } catch (ReflectiveOperationException e) {
             throw new IllegalStateException(e);
         }
+    }
+
+    private CompletableFuture<ApiVersionsResponseData> greet(Call<ApiVersionsRequestData> call) {
+        call.connection().software = call.request().clientSoftwareName();
+        return completedFuture(versions());
     }
 
     private ApiVersionsResponseData versions() {

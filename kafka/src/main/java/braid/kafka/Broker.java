@@ -2,6 +2,7 @@ package braid.kafka;
 
 import braid.client.BraidClient;
 import braid.host.Loop;
+import braid.host.real.MemoryBudget;
 import braid.host.real.NettyLoop;
 import braid.link.Futures;
 import braid.model.BraidException;
@@ -19,13 +20,6 @@ import org.jspecify.annotations.Nullable;
 /** What all the connections of one door share. */
 final class Broker {
     private static final long SWEEP_MICROS = 500_000;
-    private static final long ROOM_BYTES = 128 << 20;
-
-    /** How long a reply may stay unsent while others get short answers: the 30 s after which clients give up. */
-    private static final int CROWDED_SWEEPS = 60;
-
-    /** The same while others get nothing. */
-    private static final int FULL_SWEEPS = 4;
 
     /** Longer than a failover, and shorter than a Kafka client waits for an answer. */
     static final Duration CALL_TIMEOUT = Duration.ofSeconds(8);
@@ -39,15 +33,8 @@ final class Broker {
     final Cache cache;
     final Coordinator coordinator;
 
-    /** Requests of which only a part has come. When it is full, the client that has been silent longest is dropped. */
-    final Room arriving = new Room(ROOM_BYTES);
-
-    /** Whole requests. When it is crowded each client waits for its answers, and when it is full large ones are dropped. */
-    final Room unanswered = new Room(2 * ROOM_BYTES);
-
-    /** Replies that no socket has taken. When it is crowded fetches get less, and when it is full they wait. */
-    final Room unsent = new Room(ROOM_BYTES);
-
+    final MemoryBudget budget;
+    final Room unsent = new Room(Long.MAX_VALUE);
     final Callers<Caller> callers;
     private final @Nullable Caller anyone;
     private final int maxConnections;
@@ -58,6 +45,7 @@ final class Broker {
         boolean secured = context.protection().isOn();
         this.apis = new Apis(secured);
         this.loop = loop;
+        this.budget = context.budget();
         this.startedAt = loop.nowMicros();
         this.complaints = new Complaints(loop);
         this.directory = new Directory(loop, own, context.nodeId());
@@ -93,8 +81,6 @@ final class Broker {
     }
 
     private void sweep() {
-        unsent.onSweep();
-        unsent.evict(unsent.isFull() ? FULL_SWEEPS : CROWDED_SWEEPS);
         cache.sweep();
         coordinator.sweep();
         if (!connections.isEmpty() && !directory.isAsking()) {

@@ -1,18 +1,26 @@
 package braid.kafka;
 
+import braid.host.real.FrameReader;
+import braid.host.real.MemoryBudget;
+import braid.host.real.OutputMeter;
+import braid.host.real.Sockets;
 import braid.link.Futures;
-import braid.server.Room;
+import braid.wire.MalformedException;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.SocketChannel;
-import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.jspecify.annotations.Nullable;
 
@@ -27,24 +35,13 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     /** With this much unanswered, the socket is left unread. */
     private static final int BACKLOG_BYTES = 8 << 20;
 
-    private static final int REQUEST_OVERHEAD_BYTES = 8 << 10;
+    private static final int REQUEST_OVERHEAD_BYTES = 1 << 10;
 
-    /** A connection may have this much unanswered whatever the others have, so that heartbeats and fetches go on. */
-    private static final int ASSURED_BYTES = 32 << 10;
+    /** How often a connection that waits for memory looks again. */
+    private static final long RECHECK_MILLIS = 20;
 
-    /** Cuts the input into requests, and accounts for the buffer of the one that is unfinished. */
-    private final class Framer extends LengthFieldBasedFrameDecoder {
-        Framer() {
-            super(REQUEST_BYTES, 0, 4, 0, 4);
-        }
-
-        @Override
-        public void channelRead(ChannelHandlerContext context, Object input) throws Exception {
-            super.channelRead(context, input);
-            arriving.set(internalBuffer().capacity());
-            broker.arriving.makeWay();
-        }
-    }
+    /** As at a Kafka broker. A proxy can keep a connection alive whose client is long gone. */
+    private static final int IDLE_SECONDS = 600;
 
     private static final class Exchange {
         final Head head;
@@ -66,35 +63,53 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     /** The id with which a consumer was told to join its group, until it does. */
     String offeredMemberId = "";
 
+    /** The name that the client gave for its software, if any. */
+    String software = "";
+
     private final Broker broker;
     private final SocketChannel channel;
     private final String host;
-    private final ArrayDeque<ByteBuffer> waiting = new ArrayDeque<>();
+    private final MemoryBudget budget;
+    private final Queue<ByteBuffer> waiting = new ConcurrentLinkedQueue<>();
     private final ArrayDeque<Exchange> started = new ArrayDeque<>();
-    private final Room.Share arriving;
-    private final Room.Share unanswered;
-    private final Room.Share unsent;
-    private @Nullable Exchange exclusive;
-    private long backlogBytes;
-    private boolean advancing;
+    private final AtomicLong backlogBytes = new AtomicLong();
+    private final MemoryBudget.Share unfinished;
 
-    /** Whether a request was discarded, after which no later one may take effect. Only the socket's thread uses it. */
-    private boolean refused;
+    /** Whole requests, except writes that have started. A client decides how long a fetch or a join waits. */
+    private final MemoryBudget.Share unanswered;
+
+    private @Nullable Exchange exclusive;
+    private Runnable closeListener = () -> {};
+    private boolean advancing;
+    private boolean awaitingMemory;
+
+    /** Whether a request was discarded, after which no later one may take effect. */
+    private volatile boolean refused;
+
+    // Only the socket's thread uses these.
+    private final FrameReader frames;
+    private boolean recheckScheduled;
 
     Connection(Broker broker, SocketChannel channel, String host, Login login) {
         this.login = login;
         this.broker = broker;
         this.channel = channel;
         this.host = host;
-        this.arriving =
-                broker.arriving.newShare(() -> drop("its request was unfinished, and others needed the memory"));
-        this.unanswered = broker.unanswered.newShare(() -> {});
-        this.unsent = broker.unsent.newShare(() -> drop("it did not take its reply, and others needed the memory"));
+        this.budget = broker.budget;
+        this.unfinished = budget.newShare(channel.eventLoop(), () -> evict("its request was unfinished"));
+        this.unanswered = budget.newShare(channel.eventLoop(), () -> evict("its requests were waiting"));
+        this.frames = new FrameReader(unfinished, REQUEST_BYTES);
         if (!login.isDone()) {
             channel.pipeline().addLast(login.limit(this, broker.loop));
         }
-        channel.pipeline().addLast(new Framer(), this);
-        channel.closeFuture().addListener(closed -> broker.loop.execute(this::onClosed));
+        channel.pipeline()
+                .addLast(new OutputMeter(budget, channel, () -> evict("it did not take its reply")))
+                .addLast(new IdleStateHandler(0, 0, IDLE_SECONDS), this);
+        channel.closeFuture().addListener(closed -> {
+            frames.discard();
+            unfinished.close();
+            broker.loop.execute(this::onClosed);
+        });
         channel.config().setAutoRead(true);
     }
 
@@ -117,6 +132,11 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         started.getLast().wantsReply = false;
     }
 
+    /** Calls back if the connection closes before the next request starts, so that the present one can stop waiting. */
+    void whenClosed(Runnable listener) {
+        closeListener = listener;
+    }
+
     /** Any thread may call. */
     void drop(String why) {
         if (channel.isOpen()) {
@@ -126,19 +146,28 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     @Override
-    protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
-        refused |= broker.unanswered.isFull() && unanswered.bytes() + frame.readableBytes() > ASSURED_BYTES;
-        if (refused) {
-            drop("the door has too many unanswered requests");
-            return;
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf input) {
+        boolean any = false;
+        try {
+            for (byte[] frame; !refused && isOpen() && (frame = frames.next(input)) != null; any = true) {
+                backlogBytes.addAndGet(frame.length + REQUEST_OVERHEAD_BYTES);
+                unanswered.add(frame.length + REQUEST_OVERHEAD_BYTES);
+                waiting.add(ByteBuffer.wrap(frame));
+            }
+        } catch (MalformedException tooLong) {
+            drop(String.valueOf(tooLong.getMessage()));
         }
-        byte[] request = ByteBufUtil.getBytes(frame);
-        unanswered.add(request.length);
-        broker.loop.execute(() -> {
-            waiting.add(ByteBuffer.wrap(request));
-            backlogBytes += request.length + REQUEST_OVERHEAD_BYTES;
-            advance();
-        });
+        if (any) {
+            broker.loop.execute(this::advance);
+        }
+        readIfRoom();
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof IdleStateEvent && (backlogBytes.get() == 0 || !channel.isWritable())) {
+            Sockets.closeNow(channel);
+        }
     }
 
     @Override
@@ -157,14 +186,41 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         }
     }
 
+    /** Under pressure each client gets one request at a time, and a large one waits in its socket. None is refused. */
+    private void readIfRoom() {
+        long backlog = backlogBytes.get();
+        int arriving = frames.declaredLength();
+        boolean room = backlog == 0
+                ? arriving <= MemoryBudget.SMALL_BYTES || budget.admits(arriving)
+                : backlog < BACKLOG_BYTES && !budget.isCrowded() && budget.admits(backlog + arriving);
+        channel.config().setAutoRead(room);
+        if (!room && !recheckScheduled && isOpen()) {
+            recheckScheduled = true;
+            Runnable recheck = () -> {
+                recheckScheduled = false;
+                readIfRoom();
+            };
+            var unused = channel.eventLoop().schedule(recheck, RECHECK_MILLIS, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    private void evict(String why) {
+        discardWaiting();
+        drop(why + ", and others needed the memory");
+        Sockets.closeNow(channel);
+    }
+
+    private void discardWaiting() {
+        refused = true;
+        waiting.clear();
+        unanswered.close();
+    }
+
     private void onClosed() {
         broker.forget(this);
         login.end();
-        arriving.close();
-        unsent.close();
+        closeListener.run();
         advance();
-        // Its requests may still be at work, and one that fails is never answered.
-        broker.loop.schedule(unanswered.bytes() > 0 ? Broker.CALL_TIMEOUT.toNanos() / 1000 : 0, unanswered::close);
     }
 
     /** Requests that came before the end of the connection still count: with acks=0 a producer waits for nothing. */
@@ -175,14 +231,16 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         advancing = true;
         try {
             sendReplies();
-            while (!waiting.isEmpty() && mayStart(waiting.peek())) {
-                start(waiting.remove());
+            // The queue is polled before the flag is read, so that nothing starts after a request that was discarded.
+            for (ByteBuffer next; mayStart(waiting.peek()) && (next = waiting.poll()) != null && !refused; ) {
+                start(next);
                 sendReplies();
             }
-            channel.config()
-                    .setAutoRead(backlogBytes == 0 || (backlogBytes < BACKLOG_BYTES && !broker.unanswered.isCrowded()));
+            if (!isOpen() && waiting.isEmpty()) {
+                unanswered.close();
+            }
         } catch (RuntimeException malformed) {
-            waiting.clear();
+            discardWaiting();
             drop(malformed.toString());
         } finally {
             advancing = false;
@@ -190,18 +248,40 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     /** Only writes overlap. A fetch's reply borrows from the cache, so it must not wait behind another. */
-    private boolean mayStart(ByteBuffer frame) {
-        boolean overlaps = exclusive == null && frame.remaining() >= Short.BYTES && frame.getShort(0) == Apis.PRODUCE;
-        return (started.isEmpty() || overlaps) && (channel.isWritable() || !isOpen());
+    private boolean mayStart(@Nullable ByteBuffer frame) {
+        if (frame == null) {
+            return false;
+        }
+        boolean writes = frame.remaining() >= Short.BYTES && frame.getShort(0) == Apis.PRODUCE;
+        return (started.isEmpty() || (writes && exclusive == null))
+                && (channel.isWritable() || !isOpen())
+                && (!writes || hasMemoryFor(frame));
+    }
+
+    private boolean hasMemoryFor(ByteBuffer write) {
+        boolean admitted = budget.admits(write.capacity());
+        if (!admitted && !awaitingMemory) {
+            awaitingMemory = true;
+            broker.loop.schedule(RECHECK_MILLIS * 1000, () -> {
+                awaitingMemory = false;
+                advance();
+            });
+        }
+        return admitted;
     }
 
     private void start(ByteBuffer frame) {
-        Exchange exchange = new Exchange(broker.apis.readHead(frame), frame.capacity());
+        Exchange exchange = new Exchange(broker.apis.readHead(frame), frame.capacity() + REQUEST_OVERHEAD_BYTES);
         started.add(exchange);
         exclusive = exchange;
-        CompletableFuture<? extends ApiMessage> answer = broker.apis.answer(broker, this, exchange.head, frame);
+        closeListener = () -> {};
+        RequestReader body = new RequestReader(frame);
+        CompletableFuture<? extends ApiMessage> answer = broker.apis.answer(broker, this, exchange.head, body);
+        Runnable release = account(exchange, body.decodedBytes());
         var unused = answer.whenComplete((reply, failure) -> {
+            release.run();
             if (failure != null) {
+                discardWaiting();
                 drop(Futures.cause(failure).toString());
                 return;
             }
@@ -213,12 +293,25 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         });
     }
 
+    /** Counts a request that has started, and returns what ends that. A write goes on if its connection is closed. */
+    private Runnable account(Exchange exchange, int decodedBytes) {
+        int bytes = exchange.bytes + decodedBytes;
+        if (exchange.head.key() != Apis.PRODUCE) {
+            unanswered.add(decodedBytes);
+            return () -> unanswered.add(-bytes);
+        }
+        budget.addWork(bytes);
+        unanswered.add(-exchange.bytes);
+        return () -> budget.addWork(-bytes);
+    }
+
     private void sendReplies() {
+        boolean answered = false;
         boolean written = false;
         for (Exchange next = started.peek(); next != null && next.reply != null; next = started.peek()) {
             started.remove();
-            backlogBytes -= next.bytes + REQUEST_OVERHEAD_BYTES;
-            unanswered.add(-next.bytes);
+            answered = true;
+            backlogBytes.addAndGet(-next.bytes);
             if (next.wantsReply && isOpen()) {
                 write(ReplyWriter.encode(channel.alloc(), next.head, next.reply));
                 written = true;
@@ -227,13 +320,13 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         if (written) {
             channel.flush();
         }
+        if (answered && !channel.config().isAutoRead()) {
+            channel.eventLoop().execute(this::readIfRoom);
+        }
     }
 
     private void write(ByteBuf reply) {
-        int bytes = reply.readableBytes();
-        unsent.add(bytes);
         ChannelPromise taken = channel.newPromise().addListener(outcome -> {
-            unsent.add(-bytes);
             if (!outcome.isSuccess() && isOpen()) {
                 channel.pipeline().fireExceptionCaught(outcome.cause());
             }

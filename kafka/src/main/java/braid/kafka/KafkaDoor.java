@@ -73,6 +73,7 @@ public final class KafkaDoor implements Door {
                     @Override
                     protected void initChannel(SocketChannel channel) {
                         String host = channel.remoteAddress().getHostString();
+                        Sockets.keepAlive(channel);
                         context.protection().accept(channel, ""); // Kafka's protocol has no way to say why.
                         loop.execute(() -> {
                             broker = broker != null ? broker : new Broker(context, loop);

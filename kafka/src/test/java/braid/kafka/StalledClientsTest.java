@@ -2,6 +2,7 @@ package braid.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.local.ClusterPlan;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -27,7 +28,7 @@ final class StalledClientsTest {
 
     @BeforeEach
     void start(@TempDir Path folder) {
-        cluster = new TestCluster(folder);
+        cluster = new TestCluster(folder, ClusterPlan.of(3).withJavaOptions(List.of("-Xms224m", "-Xmx512m")));
         cluster.createTable("large", 1);
     }
 
@@ -87,16 +88,16 @@ final class StalledClientsTest {
     }
 
     @Test
-    void largeRequestsAreRefusedWhileTooManyAreUnansweredAndSmallOnesAreServed() throws IOException {
+    void clientsWhoseLargeRequestsWaitAreDroppedAndAnotherIsServed() throws IOException {
         FetchRequestData waitsForAChange = Wire.fetchOf("large", 0, 1);
         waitsForAChange.unknownTaggedFields().add(new RawTaggedField(99, new byte[LARGE_BYTES]));
         for (int i = 0; i < 40; i++) {
             connect().send(waitsForAChange, 12);
         }
-        TestCluster.await("a refusal", () -> cluster.hasLogged(0, "too many unanswered requests"));
+        TestCluster.await("a refusal", () -> cluster.hasLogged(0, "its requests were waiting"));
 
         Wire healthy = connect();
-        assertThat(healthy.produce("large", Wire.batch(healthy.newProducer(), 0, 0, "v")))
+        assertThat(healthy.produce("large", Wire.batch(healthy.newProducer(), 0, 0, "v".repeat(50_000))))
                 .isEqualTo(Errors.NONE);
         for (Wire wire : wires) {
             wire.close();

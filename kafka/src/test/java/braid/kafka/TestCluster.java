@@ -38,7 +38,11 @@ final class TestCluster implements AutoCloseable {
     }
 
     TestCluster(Path folder, Map<String, String> settings) {
-        nodes = LocalCluster.up(folder.resolve("cluster"), ClusterPlan.of(3).withSettings(settings));
+        this(folder, ClusterPlan.of(3).withSettings(settings));
+    }
+
+    TestCluster(Path folder, ClusterPlan plan) {
+        nodes = LocalCluster.up(folder.resolve("cluster"), plan);
         braid = BraidClient.builder().servers(nodes.servers()).timeout(PATIENCE).build();
         braid.await(braid.admin().awaitReady());
     }

@@ -1,6 +1,7 @@
 package braid.server;
 
 import braid.host.real.Address;
+import braid.host.real.MemoryBudget;
 import braid.protocol.MonitorProtocol.Metrics;
 import braid.protocol.MonitorProtocol.Readiness;
 import java.io.Closeable;
@@ -31,6 +32,7 @@ public interface Door {
      *
      * @param advertised the address that clients are told for this door
      * @param nodeAddress where the client library finds this node
+     * @param budget what the connections of all doors, and of the node, draw on
      * @param readiness asks this node, from any thread and with no token, whether it has caught up
      * @param metrics asks this node for its metrics, from any thread, with the secret of the asker's token
      * @param onFailure stops the process
@@ -42,6 +44,7 @@ public interface Door {
             String nodeAddress,
             Configuration configuration,
             Protection protection,
+            MemoryBudget budget,
             Supplier<CompletableFuture<Readiness>> readiness,
             Function<String, CompletableFuture<Metrics>> metrics,
             Consumer<Throwable> onFailure) {

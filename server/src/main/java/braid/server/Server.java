@@ -3,6 +3,7 @@ package braid.server;
 import braid.config.NodeConfig;
 import braid.host.faults.FaultSwitch;
 import braid.host.real.Address;
+import braid.host.real.MemoryBudget;
 import braid.host.real.NetworkOptions;
 import braid.host.real.RealHost;
 import braid.link.Futures;
@@ -30,7 +31,9 @@ public final class Server implements AutoCloseable {
     public static final String UNTIL_INPUT_ENDS = "--until-input-ends";
 
     private static final Logger LOG = LoggerFactory.getLogger(Server.class);
+    private static final long SWEEP_MICROS = 1_000_000;
 
+    private final MemoryBudget budget = MemoryBudget.ofHeap();
     private final CompletableFuture<Void> failure = new CompletableFuture<>();
     private final List<Closeable> doors = new ArrayList<>();
     private final Configuration file;
@@ -44,6 +47,7 @@ public final class Server implements AutoCloseable {
         this.protection = Protection.of(file);
         NetworkOptions network = NetworkOptions.DEFAULT
                 .withMaxConnections(Settings.maxConnectionsIn(file))
+                .withBudget(budget)
                 .withSpareCores();
         Path data = file.resolve(file.require(Settings.DATA));
         this.host = RealHost.start("node", data, protection.secure(network), failure::completeExceptionally);
@@ -51,6 +55,7 @@ public final class Server implements AutoCloseable {
 
     /** Runs the node of a configuration file, as a local cluster does; users have {@code braid node run}. */
     public static void main(String[] arguments) {
+        Address.lookUpAfresh();
         if (List.of(arguments).contains(UNTIL_INPUT_ENDS)) {
             new Thread(Server::haltAtEndOfInput, "parent-watch").start();
         }
@@ -106,6 +111,7 @@ public final class Server implements AutoCloseable {
                 boolean switched = file.get(Settings.FAULT_SWITCH).orElse(false);
                 Node node = Node.start(switched ? FaultSwitch.fit(host) : host, config, protection.security());
                 ProcessCounters.addTo(node.context().counters());
+                host.loop().every(SWEEP_MICROS, budget::sweep);
                 Farewell.arrange(node, host, failure);
                 started.complete(node);
             } catch (IOException e) {
@@ -133,6 +139,7 @@ public final class Server implements AutoCloseable {
                 own,
                 file,
                 protection,
+                budget,
                 () -> onLoop(node.monitor()::readiness),
                 secret -> onLoop(() -> node.access()
                         .admitWatcher(secret)

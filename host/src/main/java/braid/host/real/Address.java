@@ -3,7 +3,12 @@ package braid.host.real;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import io.netty.util.NetUtil;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.security.Security;
+import java.util.Arrays;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -34,13 +39,28 @@ public record Address(String host, int port) {
         return isNumeric() && resolve().getAddress().isAnyLocalAddress();
     }
 
-    /** Looks the host up, or throws {@code UNAVAILABLE}. */
+    /**
+     * Has the JVM keep the name service's answers for a second, where it would for 30 and a failure for 10. A program
+     * calls it before its first look-up. The client library does not, since the setting is the whole JVM's.
+     */
+    public static void lookUpAfresh() {
+        Security.setProperty("networkaddress.cache.ttl", "1");
+        Security.setProperty("networkaddress.cache.negative.ttl", "1");
+    }
+
+    /** Looks the host up and returns its first address, or throws {@code UNAVAILABLE}. */
     public InetSocketAddress resolve() {
-        InetSocketAddress resolved = new InetSocketAddress(host, port);
-        if (resolved.isUnresolved()) {
+        return resolveAll().get(0);
+    }
+
+    List<InetSocketAddress> resolveAll() {
+        try {
+            return Arrays.stream(InetAddress.getAllByName(host))
+                    .map(address -> new InetSocketAddress(address, port))
+                    .toList();
+        } catch (UnknownHostException e) {
             throw new BraidException(ErrorCode.UNAVAILABLE, "The host name " + host + " is unknown");
         }
-        return resolved;
     }
 
     @Override

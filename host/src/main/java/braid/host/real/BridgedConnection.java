@@ -109,6 +109,7 @@ final class BridgedConnection implements Connection {
                 consumed = read;
                 owner.onMessage(envelope);
             });
+            thread.onPassed(socket.messageBytes());
             if (!paused && read - consumed > READ_AHEAD_BYTES) {
                 paused = true;
                 socket.setReading(false);

@@ -1,13 +1,16 @@
 package braid.host.real;
 
+import static braid.host.real.FrameReader.LENGTH_BYTES;
+
+import braid.link.LinkProtocol.Hello;
 import braid.model.Limits;
+import braid.wire.ByteReader;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
 import braid.wire.Envelope;
 import braid.wire.MalformedException;
 import braid.wire.Vocabulary;
 import io.netty.buffer.ByteBuf;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +22,9 @@ final class Frames {
     static final Bytes PREAMBLE = Bytes.of(new byte[] {'B', 'R', 'A', 'I', 'D', 0, 0, VERSION});
 
     private static final int MAGIC_BYTES = 6;
-    private static final int LENGTH_BYTES = 4;
+
+    /** Room for 65,536 elements in the lists of one message. */
+    private static final int CLIENT_DECODED_BYTES = 4 << 20;
 
     private Frames() {}
 
@@ -32,48 +37,48 @@ final class Frames {
             out.clear();
             out.writeFixed(0, LENGTH_BYTES);
             Vocabulary.write(out, envelope);
-            out.setFixed(0, checkLength(out.size() - LENGTH_BYTES, Limits.FRAME_BYTES), LENGTH_BYTES);
+            out.setFixed(0, FrameReader.checkLength(out.size() - LENGTH_BYTES, Limits.FRAME_BYTES), LENGTH_BYTES);
             return out.view();
         }
     }
 
-    /** Cuts one connection's input into envelopes. Each gets an array of its own, so keeping one pins no other. */
+    /** Cuts one connection's input into envelopes. */
     static final class Decoder {
-        /** The most that is set aside on a length's word alone. */
-        private static final int ADVANCE_BYTES = 256 << 10;
+        final FrameReader frames;
 
         private int preambleRead;
-        private int lengthRead;
-        private int length;
-        private byte[] frame = Bytes.EMPTY.array();
-        private int filled;
-        private int limit = Limits.FRAME_BYTES;
+        private long decodedLimit = CLIENT_DECODED_BYTES;
+        private long lastBytes;
 
-        void setLimit(int frameBytes) {
-            limit = frameBytes;
+        Decoder(MemoryBudget.Share unfinished) {
+            frames = new FrameReader(unfinished, Limits.FRAME_BYTES);
+        }
+
+        /** Lifts the limit on lists and texts, since a node sends such things as the whole catalog. */
+        void expectNode() {
+            decodedLimit = Long.MAX_VALUE;
+        }
+
+        /** Returns about how much memory the last envelope takes. */
+        long lastBytes() {
+            return lastBytes;
         }
 
         /** Returns the next envelope, or null once the input is used up. Throws {@link MalformedException}. */
         @Nullable
         Envelope next(ByteBuf in) {
-            if (!readPreamble(in) || !readLength(in)) {
+            byte[] frame = readPreamble(in) ? frames.next(in) : null;
+            if (frame == null) {
                 return null;
             }
-            int count = Math.min(in.readableBytes(), length - filled);
-            if (frame.length < filled + count) {
-                frame = Arrays.copyOf(frame, Math.min(length, 4 * (filled + count) + ADVANCE_BYTES));
+            ByteReader reader = new ByteReader(frame, 0, frame.length);
+            reader.limitDecoded(decodedLimit);
+            Envelope envelope = Vocabulary.read(reader);
+            if (envelope.message() instanceof Hello) {
+                FrameReader.checkLength(frame.length, Doorstep.FRAME_BYTES); // It is kept as long as its connection.
             }
-            in.readBytes(frame, filled, count);
-            filled += count;
-            if (filled < length) {
-                return null;
-            }
-            Bytes whole = Bytes.of(frame);
-            frame = Bytes.EMPTY.array();
-            lengthRead = 0;
-            length = 0;
-            filled = 0;
-            return Vocabulary.read(whole.reader());
+            lastBytes = frame.length + reader.decodedBytes();
+            return envelope;
         }
 
         private boolean readPreamble(ByteBuf in) {
@@ -87,23 +92,5 @@ final class Frames {
             }
             return preambleRead == PREAMBLE.length();
         }
-
-        private boolean readLength(ByteBuf in) {
-            while (lengthRead < LENGTH_BYTES && in.isReadable()) {
-                length = (length << 8) | in.readUnsignedByte();
-                if (++lengthRead == LENGTH_BYTES) {
-                    checkLength(length, limit);
-                }
-            }
-            return lengthRead == LENGTH_BYTES;
-        }
-    }
-
-    private static int checkLength(int length, int limit) {
-        if (length < 0 || length > limit) {
-            throw new MalformedException(
-                    "a frame has " + Integer.toUnsignedString(length) + " bytes; the limit is " + limit);
-        }
-        return length;
     }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import braid.host.Connection;
+import braid.link.LinkProtocol;
 import braid.link.LinkProtocol.Failure;
 import braid.link.LinkProtocol.Hello;
 import braid.model.BraidException;
@@ -21,6 +22,7 @@ import io.netty.channel.unix.FileDescriptor;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -51,7 +53,11 @@ final class NettyConnection implements Connection {
     private final NettyLoop loop;
     private final Frames.Encoder encoder;
     private final LentBuffer buffer;
-    private final Frames.Decoder decoder = new Frames.Decoder();
+    private final Frames.Decoder decoder;
+    private final MemoryBudget.Share unfinished;
+    private final MemoryBudget.Share unanswered;
+    private final MemoryBudget.Share unsent;
+    private final OpenRequests requests;
     private final Consumer<NettyConnection> flushLater;
     private final Deque<ByteBuf> chunks = new ArrayDeque<>();
     private final Deque<Envelope> uncopied = new ArrayDeque<>();
@@ -59,7 +65,12 @@ final class NettyConnection implements Connection {
     private @Nullable FileDescriptor bare;
     private @Nullable Listener listener;
     private State state = State.OPEN;
+    private Runnable onFirstInput = () -> {};
+    private boolean toNode;
     private long backlogBytes;
+    /** The memory of the chunks that hold the backlog. */
+    private long chunkBytes;
+
     private int uncopiedBytes;
     private int unweighed;
     private long bytesRead;
@@ -68,11 +79,22 @@ final class NettyConnection implements Connection {
     private boolean flushWanted;
     private int writesOpen;
 
-    NettyConnection(NettyLoop loop, Frames.Encoder encoder, LentBuffer buffer, Consumer<NettyConnection> flushLater) {
+    NettyConnection(
+            NettyLoop loop,
+            Frames.Encoder encoder,
+            LentBuffer buffer,
+            MemoryBudget budget,
+            Consumer<NettyConnection> flushLater) {
         this.loop = loop;
         this.encoder = encoder;
         this.buffer = buffer;
         this.flushLater = flushLater;
+        Runnable evict = () -> abort("the other side had stalled, and others needed the memory");
+        this.unfinished = budget.newShare(loop.eventLoop(), evict);
+        this.unanswered = budget.newShare(loop.eventLoop(), evict);
+        this.unsent = budget.newShare(loop.eventLoop(), evict);
+        this.decoder = new Frames.Decoder(unfinished);
+        this.requests = new OpenRequests(unanswered);
         queue(Frames.PREAMBLE);
         requestFlush();
     }
@@ -83,19 +105,28 @@ final class NettyConnection implements Connection {
         }
     }
 
-    /** Takes over a registered channel, or closes it and returns false if it has come too late. */
-    boolean attach(SocketChannel socket) {
+    /** Treats the other side as a node, which may send more than a client and is the last to be evicted. */
+    void expectNode() {
+        toNode = true;
+        decoder.expectNode();
+        unfinished.belongToNode();
+        unsent.belongToNode();
+    }
+
+    /** Takes over a channel, or closes it if it has come too late. */
+    void attach(SocketChannel socket, Runnable onHeardFrom) {
         if (state == State.CLOSED) {
             socket.close();
-            return false;
+            return;
         }
         channel = socket;
+        onFirstInput = onHeardFrom;
         if (Doorstep.hasTls(socket)) {
-            decoder.setLimit(Doorstep.FRAME_BYTES);
+            decoder.frames.setLimit(Doorstep.FRAME_BYTES);
         }
         bare = Sockets.bare(socket);
         socket.pipeline().addLast(new Events());
-        return true;
+        requestFlush();
     }
 
     @Override
@@ -106,6 +137,9 @@ final class NettyConnection implements Connection {
         if (backlogBytes > MAX_BACKLOG_BYTES) {
             abort("the other side has left " + (MAX_BACKLOG_BYTES >> 20) + " MiB unread");
             return;
+        }
+        if (envelope.call() < 0) {
+            requests.onAnswered(-envelope.call());
         }
         int shared = envelope.message().sharedBytes();
         uncopied.add(envelope);
@@ -145,6 +179,15 @@ final class NettyConnection implements Connection {
         return bytesRead;
     }
 
+    /** Returns about how much memory the message takes that the listener is being given. */
+    long messageBytes() {
+        return decoder.lastBytes();
+    }
+
+    boolean isClosed() {
+        return state == State.CLOSED;
+    }
+
     /** Holds back the other side, or lets it go on. */
     void setReading(boolean reading) {
         if (channel != null) {
@@ -160,15 +203,16 @@ final class NettyConnection implements Connection {
             return;
         }
         if (chunks.isEmpty() && !uncopied.isEmpty()) {
-            chunks.add(buffer.borrow());
+            addChunk(buffer.borrow());
         }
-        copyMessages();
+        encodeMessages();
         if (bare != null && chunks.size() == 1 && chunks.element().hasMemoryAddress()) {
             writeDirectly(bare, chunks.element());
         }
         if (!chunks.isEmpty()) {
             writeThroughPipeline(socket);
         }
+        unsent.set(chunkBytes); // Only now, so that what the socket takes at once never touches the budget.
     }
 
     void abortUnless(ChannelFuture step) {
@@ -188,13 +232,15 @@ final class NettyConnection implements Connection {
         chunks.forEach(ByteBuf::release);
         chunks.clear();
         uncopied.clear();
+        decoder.frames.discard();
+        List.of(unfinished, unanswered, unsent).forEach(MemoryBudget.Share::close);
         if (channel != null) {
-            channel.close();
+            Sockets.closeNow(channel);
         }
         tellLater(heard -> heard.onClosed(reason));
     }
 
-    private void abort(Throwable cause) {
+    void abort(Throwable cause) {
         if (cause instanceof Error fatal) {
             loop.fail(fatal);
         }
@@ -211,6 +257,7 @@ final class NettyConnection implements Connection {
         try {
             int bytes = socket.writeAddress(chunk.memoryAddress(), chunk.readerIndex(), chunk.writerIndex());
             if (!chunk.skipBytes(bytes).isReadable()) {
+                chunkBytes -= chunk.capacity();
                 chunks.remove().release();
             }
             onWritten(bytes);
@@ -222,6 +269,7 @@ final class NettyConnection implements Connection {
     private void writeThroughPipeline(SocketChannel socket) {
         for (ByteBuf chunk = chunks.poll(); chunk != null; chunk = chunks.poll()) {
             int bytes = chunk.readableBytes();
+            int capacity = chunk.capacity();
             writesOpen++;
             socket.write(chunk).addListener(write -> {
                 if (!write.isSuccess()) {
@@ -231,6 +279,8 @@ final class NettyConnection implements Connection {
                 if (--writesOpen == 0 && !chunks.isEmpty()) {
                     requestFlush();
                 }
+                chunkBytes -= capacity;
+                unsent.set(Math.min(chunkBytes, unsent.bytes()));
                 onWritten(bytes);
             });
         }
@@ -238,6 +288,11 @@ final class NettyConnection implements Connection {
     }
 
     private void copyMessages() {
+        encodeMessages();
+        unsent.set(chunkBytes);
+    }
+
+    private void encodeMessages() {
         for (Envelope next = uncopied.poll(); next != null; next = uncopied.poll()) {
             uncopiedBytes -= next.message().sharedBytes();
             try {
@@ -255,10 +310,15 @@ final class NettyConnection implements Connection {
         ByteBuf last = chunks.peekLast();
         if (last == null || last.writableBytes() < frame.length()) {
             last = PooledByteBufAllocator.DEFAULT.directBuffer(Math.max(CHUNK_BYTES, frame.length() + uncopiedBytes));
-            chunks.add(last);
+            addChunk(last);
         }
         last.writeBytes(frame.array(), frame.offset(), frame.length());
         backlogBytes += frame.length();
+    }
+
+    private void addChunk(ByteBuf chunk) {
+        chunks.add(chunk);
+        chunkBytes += chunk.capacity();
     }
 
     private void requestFlush() {
@@ -289,6 +349,9 @@ final class NettyConnection implements Connection {
             Envelope envelope;
             try {
                 envelope = decoder.next(in);
+                if (envelope != null && envelope.call() > 0 && !toNode) {
+                    requests.open(envelope.call(), decoder.lastBytes());
+                }
             } catch (MalformedException garbage) {
                 abort(String.valueOf(garbage.getMessage()));
                 return;
@@ -303,7 +366,10 @@ final class NettyConnection implements Connection {
     private boolean believes(Hello hello) {
         try {
             Doorstep.checkClaim(requireNonNull(channel), hello);
-            decoder.setLimit(Limits.FRAME_BYTES);
+            decoder.frames.setLimit(Limits.FRAME_BYTES);
+            if (hello.node() != LinkProtocol.CLIENT) {
+                expectNode();
+            }
             return true;
         } catch (BraidException impostor) {
             Envelope refusal = new Envelope(0, Failure.of(impostor));
@@ -331,6 +397,9 @@ final class NettyConnection implements Connection {
         @Override
         public void channelRead(ChannelHandlerContext context, Object input) {
             ByteBuf in = (ByteBuf) input;
+            if (bytesRead == 0) {
+                onFirstInput.run();
+            }
             bytesRead += in.readableBytes();
             try {
                 receive(in);

@@ -4,6 +4,7 @@ import static braid.model.Invariants.check;
 
 import braid.host.Connection;
 import braid.host.Network;
+import braid.link.Futures;
 import braid.link.LinkProtocol.Failure;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -15,14 +16,11 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.socket.SocketChannel;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -30,9 +28,9 @@ import java.util.function.Function;
 /** TCP for one loop. */
 final class NettyNetwork implements Network {
     private static final long ACCEPT_PAUSE_MICROS = 1_000_000;
-    private static final Executor LOOK_UPS = Executors.newCachedThreadPool(new DefaultThreadFactory("look-up", true));
 
     final LentBuffer buffer = new LentBuffer();
+    final Resolver resolver;
     private final Reads reads = new Reads(buffer);
     private final NettyLoop loop;
     private final NetworkOptions options;
@@ -45,19 +43,21 @@ final class NettyNetwork implements Network {
     NettyNetwork(NettyLoop loop, NetworkOptions options) {
         this.loop = loop;
         this.options = options;
+        this.resolver = new Resolver(loop);
     }
 
     @Override
     public Connection connect(String address, Connection.Listener listener) {
         NettyConnection connection = newConnection();
         connection.setListener(listener);
+        connection.expectNode();
         try {
             Address target = Address.parse(address);
-            if (target.isNumeric()) {
-                dial(connection, target, target.resolve());
-            } else {
-                LOOK_UPS.execute(() -> lookUpAndDial(connection, target));
-            }
+            Futures.whenDone(
+                    loop,
+                    resolver.resolve(target),
+                    addresses -> new Dial(loop, connection, target, addresses).tryNext(),
+                    unknown -> connection.abort(unknown.getMessage()));
         } catch (BraidException badAddress) {
             connection.abort(badAddress.getMessage());
         }
@@ -103,32 +103,14 @@ final class NettyNetwork implements Network {
     }
 
     private NettyConnection newConnection() {
-        return new NettyConnection(loop, encoder, buffer, unflushed::add);
+        return new NettyConnection(loop, encoder, buffer, options.budget(), unflushed::add);
     }
 
-    private void lookUpAndDial(NettyConnection connection, Address target) {
-        try {
-            InetSocketAddress resolved = target.resolve();
-            loop.execute(() -> dial(connection, target, resolved));
-        } catch (BraidException unknown) {
-            loop.execute(() -> connection.abort(unknown.getMessage()));
-        }
-    }
-
-    private void dial(NettyConnection connection, Address target, InetSocketAddress resolved) {
-        SocketChannel channel;
-        try {
-            channel = Sockets.newChannel();
-        } catch (RuntimeException outOfSockets) {
-            connection.abort("no socket: " + outOfSockets.getMessage());
-            return;
-        }
+    SocketChannel newChannelTo(Address target) {
+        SocketChannel channel = Sockets.newChannel();
         configure(channel);
         options.onDial().accept(channel, target);
-        ChannelFuture unused = loop.eventLoop().register(channel);
-        if (connection.attach(channel)) {
-            connection.abortUnless(channel.connect(resolved));
-        }
+        return channel;
     }
 
     private void accept(SocketChannel channel, Function<Connection, Connection.Listener> acceptor) {
@@ -150,7 +132,7 @@ final class NettyNetwork implements Network {
         home.configure(channel);
         options.onAccept().accept(channel);
         NettyConnection connection = home.newConnection();
-        connection.attach(channel);
+        connection.attach(channel, () -> {});
         connection.abortUnless(home.loop.eventLoop().register(channel));
         ChannelFuture unused = channel.closeFuture().addListener(closed -> accepted.decrementAndGet());
         if (accepted.incrementAndGet() <= options.maxConnections()) {

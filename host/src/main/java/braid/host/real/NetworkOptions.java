@@ -11,25 +11,39 @@ import java.util.function.Consumer;
  * @param socketThreads how many other threads share the accepted connections; with 0 the loop has them itself
  * @param onAccept may add handlers, such as TLS, below the frames of an accepted connection
  * @param onDial the same for a connection to an address
+ * @param budget what bounds the memory of all connections together
  */
 public record NetworkOptions(
         int maxConnections,
         int socketThreads,
         Consumer<SocketChannel> onAccept,
-        BiConsumer<SocketChannel, Address> onDial) {
+        BiConsumer<SocketChannel, Address> onDial,
+        MemoryBudget budget) {
     public static final NetworkOptions DEFAULT = new NetworkOptions(10_000, 0, channel -> {}, (channel, address) -> {});
 
+    public NetworkOptions(
+            int maxConnections,
+            int socketThreads,
+            Consumer<SocketChannel> onAccept,
+            BiConsumer<SocketChannel, Address> onDial) {
+        this(maxConnections, socketThreads, onAccept, onDial, MemoryBudget.unlimited());
+    }
+
+    public NetworkOptions withBudget(MemoryBudget shared) {
+        return new NetworkOptions(maxConnections, socketThreads, onAccept, onDial, shared);
+    }
+
     public NetworkOptions withHandlers(Consumer<SocketChannel> accepted, BiConsumer<SocketChannel, Address> dialled) {
-        return new NetworkOptions(maxConnections, socketThreads, accepted, dialled);
+        return new NetworkOptions(maxConnections, socketThreads, accepted, dialled, budget);
     }
 
     public NetworkOptions withMaxConnections(int limit) {
-        return new NetworkOptions(limit, socketThreads, onAccept, onDial);
+        return new NetworkOptions(limit, socketThreads, onAccept, onDial, budget);
     }
 
     /** Uses socket threads if the machine has cores to spare for them. */
     public NetworkOptions withSpareCores() {
         return new NetworkOptions(
-                maxConnections, Math.min(4, Runtime.getRuntime().availableProcessors() / 3), onAccept, onDial);
+                maxConnections, Math.min(4, Runtime.getRuntime().availableProcessors() / 3), onAccept, onDial, budget);
     }
 }

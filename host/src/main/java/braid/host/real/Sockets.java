@@ -2,22 +2,34 @@ package braid.host.real;
 
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelConfig;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.channel.unix.FileDescriptor;
+import io.netty.handler.ssl.SslHandler;
+import jdk.net.ExtendedSocketOptions;
 import org.jspecify.annotations.Nullable;
 
 /** Netty's best transport on this machine: epoll where its library loads, and NIO elsewhere. */
 public final class Sockets {
     private static final boolean EPOLL = Epoll.isAvailable();
+
+    private static final int PROBE_AFTER_SECONDS = 20;
+    private static final int PROBES_APART_SECONDS = 5;
+    private static final int PROBES = 4;
 
     private Sockets() {}
 
@@ -31,6 +43,27 @@ public final class Sockets {
 
     public static ServerSocketChannel newServerChannel() {
         return EPOLL ? new EpollServerSocketChannel() : new NioServerSocketChannel();
+    }
+
+    /** Has the kernel close a quiet connection 40 s after its other host has vanished. By default it takes two hours. */
+    public static void keepAlive(SocketChannel channel) {
+        ChannelConfig config = channel.config();
+        config.setOption(ChannelOption.SO_KEEPALIVE, true);
+        config.setOption(
+                EPOLL ? EpollChannelOption.TCP_KEEPIDLE : NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE),
+                PROBE_AFTER_SECONDS);
+        config.setOption(
+                EPOLL ? EpollChannelOption.TCP_KEEPINTVL : NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPINTERVAL),
+                PROBES_APART_SECONDS);
+        config.setOption(
+                EPOLL ? EpollChannelOption.TCP_KEEPCNT : NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPCOUNT),
+                PROBES);
+    }
+
+    /** Closes a channel and frees its unsent output. A usual close under TLS keeps that for seconds, to say goodbye. */
+    public static void closeNow(Channel channel) {
+        ChannelHandlerContext tls = channel.pipeline().context(SslHandler.class);
+        var unused = tls == null ? channel.close() : tls.close();
     }
 
     /** Returns a channel's socket if bytes may go straight to it, as they may while it has no handler such as TLS. */

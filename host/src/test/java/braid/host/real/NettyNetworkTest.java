@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import braid.host.Connection;
 import braid.link.LinkProtocol.Failure;
+import braid.link.LinkProtocol.Hello;
 import braid.link.LinkProtocol.Ping;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -39,6 +40,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(60)
 final class NettyNetworkTest {
     private static final Envelope PING = new Envelope(0, new Ping(0));
+    private static final Envelope AS_NODE = new Envelope(0, Hello.of(0, 1, ""));
 
     private final List<Throwable> failures = new CopyOnWriteArrayList<>();
     private final AtomicInteger writes = new AtomicInteger();
@@ -68,7 +70,7 @@ final class NettyNetworkTest {
     void messagesOfEverySizeArriveInOrderAndBeforeTheClose(boolean handler) throws Exception {
         withHandler = handler;
         List<Envelope> sent =
-                List.of(PING, text(1), text(40_000), text(5_000_000), PING, text(Limits.FRAME_BYTES - 99));
+                List.of(AS_NODE, PING, text(1), text(40_000), text(5_000_000), PING, text(Limits.FRAME_BYTES - 99));
         onLoop(() -> {
             Connection connection = loop.network().connect("localhost:" + port, client);
             sent.forEach(connection::send);

@@ -1,0 +1,64 @@
+package braid.host.real;
+
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The part of a request that has arrived, counted in a share of the budget. It takes at most twice what has arrived,
+ * whatever length was declared. It is kept in small pieces, since the collector cannot move a large array.
+ */
+public final class InputBuffer {
+    private static final int PIECE_BYTES = 256 << 10;
+
+    private final MemoryBudget.Share share;
+    private final List<byte[]> pieces = new ArrayList<>();
+    private int capacity;
+    private int size;
+
+    public InputBuffer(MemoryBudget.Share share) {
+        this.share = share;
+    }
+
+    public int size() {
+        return size;
+    }
+
+    /** Keeps all of the input. This may evict the share. */
+    public void append(ByteBuf in) {
+        while (in.isReadable()) {
+            if (size == capacity) {
+                int bytes = Math.min(PIECE_BYTES, Math.max(size, in.readableBytes()));
+                pieces.add(new byte[bytes]);
+                capacity += bytes;
+            }
+            byte[] last = pieces.get(pieces.size() - 1);
+            int count = Math.min(capacity - size, in.readableBytes());
+            in.readBytes(last, last.length - (capacity - size), count);
+            size += count;
+        }
+        share.set(capacity);
+    }
+
+    /** Returns what was kept and the next bytes of the input as one array, and is empty afterwards. */
+    public byte[] finish(ByteBuf in, int count) {
+        byte[] whole = new byte[size + count];
+        in.readBytes(whole, size, count);
+        if (size > 0) {
+            int at = 0;
+            for (byte[] piece : pieces) {
+                System.arraycopy(piece, 0, whole, at, Math.min(piece.length, size - at));
+                at += piece.length;
+            }
+            clear();
+        }
+        return whole;
+    }
+
+    public void clear() {
+        pieces.clear();
+        capacity = 0;
+        size = 0;
+        share.set(0);
+    }
+}

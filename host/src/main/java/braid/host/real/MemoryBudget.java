@@ -1,0 +1,244 @@
+package braid.host.real;
+
+import io.netty.util.concurrent.EventExecutor;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The memory that a node spends on its connections, of every protocol. Any thread may call. It is spent in two ways.
+ *
+ * <p>A {@link Share} waits for the other side: a request that is unfinished, or output that is unsent. Only closing the
+ * connection is sure to free it. So when the budget is exceeded, those with the most bytes times waiting time are closed.
+ *
+ * <p><em>Work</em> is requests that the node has begun, which closing would not free. It ends without the other side's
+ * help, so it is bounded by making new requests wait. Shares never make anyone wait, or stalled clients could stop all.
+ */
+public final class MemoryBudget {
+    /** Heartbeats and fetches are smaller than this, and go on while larger requests wait. */
+    public static final int SMALL_BYTES = 32 << 10;
+
+    private static final Logger LOG = LoggerFactory.getLogger(MemoryBudget.class);
+
+    /** How long a stalled client may keep the budget crowded: the time after which Kafka's clients give up. */
+    private static final long STALL_NANOS = Duration.ofSeconds(30).toNanos();
+
+    /** Shares below this are closed last however long they wait, as the request of a long read does. */
+    private static final int FREE_BYTES = 4 << 10;
+
+    private static final long WARNINGS_APART_NANOS = Duration.ofSeconds(10).toNanos();
+
+    /** Another node is closed only if it holds this many times more, or for this many times longer, than any client. */
+    private static final int NODE_PRIORITY = 1_000;
+
+    private final long limit;
+    private final LongSupplier nanoClock;
+    private final AtomicLong held = new AtomicLong();
+    private final AtomicLong work = new AtomicLong();
+    private final AtomicLong evictions = new AtomicLong();
+    private final Set<Share> shares = ConcurrentHashMap.newKeySet();
+
+    /** Evicted shares whose threads have not yet freed their memory. */
+    private final Queue<Share> evicted = new ConcurrentLinkedQueue<>();
+
+    private long warnedAt;
+
+    /** What one connection holds for one purpose. It counts as waiting since it was last empty, or last shrank. */
+    public final class Share {
+        private final EventExecutor owner;
+        private final Runnable onEvicted;
+        private volatile long bytes;
+        private volatile long waitingSince;
+        private volatile int priority = 1;
+        private volatile boolean closed;
+        private boolean listed;
+
+        private Share(EventExecutor owner, Runnable onEvicted) {
+            this.owner = owner;
+            this.onEvicted = onEvicted;
+        }
+
+        public long bytes() {
+            return bytes;
+        }
+
+        /** Says what is held now. Growth may evict any of this thread's shares before it returns, this one too. */
+        public void set(long now) {
+            add(now - bytes);
+        }
+
+        /** Like {@link #set}, for a share that several threads change. */
+        public void add(long more) {
+            if (more != 0 && change(more) && more > 0) {
+                onGrown();
+            }
+        }
+
+        /** Says that the other side has not stalled, though the share has not shrunk. */
+        public void onProgress() {
+            waitingSince = nanoClock.getAsLong();
+        }
+
+        /** Gives everything back, and ignores later changes. */
+        public void close() {
+            closeIfOpen();
+        }
+
+        void belongToNode() {
+            priority = NODE_PRIORITY;
+        }
+
+        private double costAt(long now) {
+            double waited = Math.max(1, Math.min(now - waitingSince, STALL_NANOS));
+            return Math.max(0, bytes - FREE_BYTES) * waited / priority;
+        }
+
+        private synchronized boolean change(long more) {
+            if (closed) {
+                return false;
+            }
+            if (!listed) {
+                listed = shares.add(this);
+            }
+            if (bytes == 0 || more < 0) {
+                onProgress();
+            }
+            bytes += more;
+            held.addAndGet(more);
+            return true;
+        }
+
+        private synchronized boolean closeIfOpen() {
+            boolean wasOpen = !closed;
+            closed = true;
+            held.addAndGet(-bytes);
+            bytes = 0;
+            shares.remove(this);
+            return wasOpen;
+        }
+    }
+
+    private record Ranked(Share share, double cost) {}
+
+    MemoryBudget(long limit, LongSupplier nanoClock) {
+        this.limit = limit;
+        this.nanoClock = nanoClock;
+        this.warnedAt = nanoClock.getAsLong() - WARNINGS_APART_NANOS;
+    }
+
+    /** Returns a node's budget, a quarter of its heap. The JVM allows as much memory outside the heap as in it. */
+    public static MemoryBudget ofHeap() {
+        return new MemoryBudget(Runtime.getRuntime().maxMemory() / 4, System::nanoTime);
+    }
+
+    /** Returns the budget of a client, which talks only to nodes. */
+    static MemoryBudget unlimited() {
+        return new MemoryBudget(Long.MAX_VALUE, System::nanoTime);
+    }
+
+    /** Returns an empty share. {@code onEvicted} runs on the owner's thread, and must free the memory. */
+    public Share newShare(EventExecutor owner, Runnable onEvicted) {
+        return new Share(owner, onEvicted);
+    }
+
+    /** Counts a request that has begun, or with a negative amount one that has ended. */
+    public void addWork(long bytes) {
+        work.addAndGet(bytes);
+    }
+
+    /** Returns whether a request of this size may begin, or go on arriving. */
+    public boolean admits(long requestBytes) {
+        return work.get() < (requestBytes <= SMALL_BYTES ? limit / 2 : limit / 4);
+    }
+
+    /** Returns whether work alone fills the budget, so that even what was admitted must not add to it. */
+    public boolean isExhausted() {
+        return work.get() >= limit;
+    }
+
+    /** Returns whether half is spent. Replies that can be made shorter then should be. */
+    public boolean isCrowded() {
+        return used() >= limit / 2;
+    }
+
+    public long limit() {
+        return limit;
+    }
+
+    public long used() {
+        return held.get() + work.get();
+    }
+
+    public long evictions() {
+        return evictions.get();
+    }
+
+    /** Ends the crowding that stalled clients cause. To be called about once a second. */
+    public void sweep() {
+        if (isCrowded()) {
+            long stalledSince = nanoClock.getAsLong() - STALL_NANOS;
+            evictDownTo(
+                    limit / 2 - work.get(),
+                    share -> share.bytes > SMALL_BYTES && share.waitingSince - stalledSince <= 0);
+        }
+    }
+
+    private void onGrown() {
+        long room = Math.max(limit - work.get(), limit / 4);
+        if (held.get() > room) {
+            evictDownTo(room - room / 8, share -> share.bytes > 0); // With some to spare, since ranking takes time.
+        }
+        // A busy thread may read thousands of sockets before it runs a task. It must not take more until it has freed.
+        freeEvicted();
+    }
+
+    private synchronized void evictDownTo(long heldBytes, Predicate<Share> candidate) {
+        if (held.get() <= heldBytes) {
+            return; // Another thread has done it.
+        }
+        long now = nanoClock.getAsLong();
+        List<Ranked> ranking = shares.stream()
+                .filter(candidate)
+                .map(share -> new Ranked(share, share.costAt(now)))
+                .sorted(Comparator.comparingDouble(Ranked::cost).reversed())
+                .toList();
+        for (int i = 0; i < ranking.size() && held.get() > heldBytes; i++) {
+            evict(ranking.get(i).share, now);
+        }
+    }
+
+    private void evict(Share share, long now) {
+        if (!share.closeIfOpen()) {
+            return;
+        }
+        evictions.incrementAndGet();
+        evicted.add(share);
+        share.owner.execute(this::freeEvicted);
+        if (now - warnedAt >= WARNINGS_APART_NANOS) {
+            warnedAt = now;
+            LOG.warn(
+                    "Closing stalled connections, {} so far: unfinished requests and unsent replies may take {} MiB",
+                    evictions.get(),
+                    limit >> 20);
+        }
+    }
+
+    private void freeEvicted() {
+        if (!evicted.isEmpty()) {
+            for (Share share : List.copyOf(evicted)) {
+                if (share.owner.inEventLoop() && evicted.remove(share)) {
+                    share.onEvicted.run();
+                }
+            }
+        }
+    }
+}
