@@ -82,7 +82,7 @@ public final class KafkaProtocol implements Vocabulary.Protocol {
     @Tag(215)
     public record NewProducer() implements Request<Producer> {}
 
-    /** An id above all that were given out before. */
+    /** An id that no other producer has. */
     @Tag(216)
     public record Producer(long id) implements Message {}
 
@@ -112,6 +112,9 @@ public final class KafkaProtocol implements Vocabulary.Protocol {
     @Tag(218)
     public record Produced(List<Outcome> outcomes) implements Message {}
 
-    /** With no refusal, every change of the batch is saved. */
+    /**
+     * With no refusal or {@code ALREADY_EXISTS}, every change of the batch is saved. After {@code WRITER_FORGOTTEN} any
+     * part of it may be, and the producer must go on with a higher epoch.
+     */
     public record Outcome(@Nullable Failure refusal) {}
 }

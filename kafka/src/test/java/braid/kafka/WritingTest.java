@@ -111,7 +111,7 @@ class WritingTest extends ClusterFixture {
         try (Wire slow = new Wire(cluster.nodes.kafkaAddress(0));
                 Wire fast = new Wire(cluster.nodes.kafkaAddress(2))) {
             long producer = slow.newProducer();
-            assertThat(fast.newProducer()).isGreaterThan(producer);
+            assertThat(fast.newProducer()).isNotEqualTo(producer);
             for (int sequence = 0; sequence < 80; sequence += 40) {
                 MemoryRecords first = Wire.batch(producer, 0, sequence, "" + sequence);
                 MemoryRecords second = Wire.batch(producer, 0, sequence + 20, "" + (sequence + 20));

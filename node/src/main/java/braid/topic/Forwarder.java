@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Sends batches until they are saved. To each shard it sends one at a time, as a sparse lane demands. */
 final class Forwarder {
@@ -39,10 +40,17 @@ final class Forwarder {
         }
     }
 
+    /** Returns whether the answer says that a waiting batch can never be saved, as its shard has a later one. */
+    boolean isPassed(Ack ack) {
+        return queueAwaiting(ack) != null
+                && ack.failure() != null
+                && ack.failure().code() == ErrorCode.CONFLICT;
+    }
+
     /** Returns whether the answer says that a waiting batch is saved. */
     boolean onAnswer(Ack ack) {
-        Queue queue = byShard.get(ack.shard());
-        if (queue == null || queue.batches.element().number() != ack.number()) {
+        Queue queue = queueAwaiting(ack);
+        if (queue == null) {
             return false;
         }
         // A shard forgets a permanent lane's answers but not its last number, so that refusal is of a repeat.
@@ -70,6 +78,11 @@ final class Forwarder {
     void close() {
         byShard.values().forEach(queue -> queue.retry.cancel());
         byShard.clear();
+    }
+
+    private @Nullable Queue queueAwaiting(Ack ack) {
+        Queue queue = byShard.get(ack.shard());
+        return queue != null && queue.batches.element().number() == ack.number() ? queue : null;
     }
 
     private void send(Queue queue) {

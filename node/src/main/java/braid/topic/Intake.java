@@ -2,6 +2,7 @@ package braid.topic;
 
 import static java.util.Objects.requireNonNull;
 
+import braid.catalog.Catalog.Recovery;
 import braid.host.Loop;
 import braid.link.Futures;
 import braid.link.LinkProtocol.Failure;
@@ -18,13 +19,14 @@ import braid.protocol.WriteProtocol.Batch;
 import braid.shard.Registers.Put;
 import braid.shard.Registers.Register;
 import braid.shard.Shard;
-import braid.wire.Bytes;
 import braid.wire.Records;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /**
  * Saves the batches of idempotent Kafka producers once and in order, though each spans many shards.
@@ -34,6 +36,10 @@ import java.util.function.Consumer;
  * a round's changes, already divided by shard, and the producers' new marks. The leader then forwards the parts on the
  * lane that has this shard's number, and answers once they are all saved. A new leader forwards whatever rounds it
  * finds, and the shards drop the repeats. A batch is therefore saved whole or not at all, even if its producer dies.
+ *
+ * <p>A forced recovery ends that. A part for the recovered shard may have been acknowledged and then lost, and to save it
+ * again would put it after newer writes. The intake drops such parts, or all if its own shard was recovered, and has
+ * {@link Producers} tell the producers.
  */
 final class Intake {
     private static final String ROUNDS = "intake/round/";
@@ -51,13 +57,29 @@ final class Intake {
     private static final long TIDY_MICROS = 1_000_000;
     private static final Outcome SAVED = new Outcome(null);
 
-    /** The highest number that a round or a batch has had. */
-    private record Head(long number) {}
+    /** Above the stamps that were once used as numbers. */
+    private static final long FIRST_NUMBER = 1L << 62;
+
+    /** More numbers than an intake can use between two recoveries. */
+    private static final long NUMBERS_PER_RECOVERY = 1L << 46;
+
+    /**
+     * What every entry of the intake writes.
+     *
+     * @param number the highest that a round or a batch has had
+     * @param uptime for how many microseconds the intake has had a leader
+     * @param recoveries how many of the cluster's forced recoveries it has dealt with
+     */
+    private record Head(long number, long uptime, int recoveries) {}
 
     /** Its number is below those of its batches, and above those of earlier rounds. */
     private record Round(long number, List<Batch> batches) {
         String key() {
             return ROUNDS + "%019d".formatted(number);
+        }
+
+        Put toPut() {
+            return new Put(key(), Put.ANY, Records.encode(Round.class, this));
         }
     }
 
@@ -85,10 +107,17 @@ final class Intake {
     private final List<Round> finished = new ArrayList<>();
     private final Loop.Timer tidier;
     private Producers producers;
+    private Head head;
     private long waitingBytes;
 
     /** The stamp of the head as this leader knows it. A round that it has missed then makes the next one fail. */
     private long headStamp;
+
+    /** The loop's time at which the uptime would have been 0. */
+    private final long startedAt;
+
+    /** Whether a shard has numbers from this intake that the intake does not know, so that its own log went back. */
+    private boolean behind;
 
     private boolean committing;
     private boolean closed;
@@ -99,12 +128,14 @@ final class Intake {
         this.forwarder = new Forwarder(context.loop(), gateway);
         this.pacer = new Pacer(context.loop(), context.beat()::micros, this::commitRound);
         this.producers = new Producers(shard);
+        this.head = readHead();
+        this.startedAt = context.loop().nowMicros() - head.uptime;
         this.tidier = context.loop().every(TIDY_MICROS, this::tidy);
         load();
     }
 
-    static boolean hasUnfinishedRounds(Shard shard) {
-        return !shard.registers().under(ROUNDS).isEmpty();
+    static boolean existsIn(Shard shard) {
+        return shard.registers().get(HEAD) != null;
     }
 
     CompletableFuture<Produced> submit(List<ProducerBatch> batches) {
@@ -123,7 +154,10 @@ final class Intake {
     }
 
     void onAnswer(Ack ack) {
-        if (forwarder.onAnswer(ack)) {
+        if (forwarder.isPassed(ack)) {
+            behind = true;
+            advance();
+        } else if (forwarder.onAnswer(ack)) {
             open.stream()
                     .filter(each -> each.round.number < ack.number())
                     .reduce((earlier, later) -> later)
@@ -144,11 +178,53 @@ final class Intake {
     }
 
     private void load() {
-        Register head = shard.registers().get(HEAD);
-        headStamp = head == null ? Put.ABSENT : head.stamp();
-        for (Register register : shard.registers().under(ROUNDS)) {
-            forward(Records.decode(Round.class, requireNonNull(register.value())), List.of());
+        Register stored = shard.registers().get(HEAD);
+        headStamp = stored == null ? Put.ABSENT : stored.stamp();
+        head = readHead();
+        if (!hasLoss()) {
+            storedRounds().forEach(round -> forward(round, List.of()));
         }
+    }
+
+    private List<Round> storedRounds() {
+        return shard.registers().under(ROUNDS).stream()
+                .map(register -> Records.decode(Round.class, requireNonNull(register.value())))
+                .toList();
+    }
+
+    private boolean hasLoss() {
+        return behind || context.catalog().recoveries().size() > head.recoveries;
+    }
+
+    /** Commits the rounds without the parts that must not be saved now, and starts again from them. */
+    private void recordLoss() {
+        List<Recovery> all = context.catalog().recoveries();
+        int recoveries = Math.max(head.recoveries, all.size());
+        List<Recovery> news = all.stream().skip(head.recoveries).toList();
+        IntPredicate recovered = id -> news.stream().anyMatch(recovery -> recovery.shard() == id);
+        boolean own = behind || recovered.test(shard.id());
+        List<Put> puts = new ArrayList<>();
+        if (own) {
+            int throughOwn = IntStream.range(0, all.size())
+                    .filter(index -> behind || all.get(index).shard() == shard.id())
+                    .max()
+                    .orElse(-1);
+            puts.add(Producers.lossOfMarks(uptime(), throughOwn + 1));
+        } else if (IntStream.range(0, context.catalog().shards()).anyMatch(recovered)) {
+            puts.add(Producers.lossOfChanges(uptime()));
+        }
+        for (Round round : storedRounds()) {
+            List<Batch> kept = round.batches.stream()
+                    .filter(part -> !own && !recovered.test(part.shard()))
+                    .toList();
+            puts.add(new Round(round.number, kept).toPut());
+        }
+        long number = Math.max(head.number, FIRST_NUMBER + recoveries * NUMBERS_PER_RECOVERY)
+                + (behind ? NUMBERS_PER_RECOVERY : 0);
+        behind = false;
+        refuseAll(
+                new BraidException(ErrorCode.UNAVAILABLE, "The intake of shard " + shard.id() + " is recovering.", 10));
+        commit(puts, number, recoveries, List.of(), this::load);
     }
 
     /** Rounds finish in order, so a repeat is answered only after the round that holds its first copy. */
@@ -158,22 +234,23 @@ final class Intake {
             finished.add(done.round);
             done.submissions.forEach(each -> each.answer.complete(new Produced(each.outcomes)));
         }
-        if (isRoundDue()) {
+        if (!committing && !closed && hasLoss()) {
+            recordLoss();
+        } else if (isRoundDue()) {
             pacer.setTick(context.tickMicros(), context.tickMicros() - LEAD_MICROS);
             pacer.request();
         }
     }
 
     private boolean isRoundDue() {
-        return !committing && !waiting.isEmpty() && open.size() < OPEN_ROUNDS;
+        return !committing && !waiting.isEmpty() && open.size() < OPEN_ROUNDS && !hasLoss();
     }
 
     private void commitRound() {
         if (!isRoundDue()) {
             return;
         }
-        // Stamps keep the numbers rising even after a forced recovery has taken the head back.
-        long number = Math.max(lastNumber() + 1, shard.closedStamp());
+        long number = Math.max(head.number + 1, FIRST_NUMBER);
         long oldest = open.isEmpty() ? number : open.peek().round.number;
         Splitter splitter = new Splitter(context.catalog(), Batch.permanentLane(shard.id()), number, oldest);
         List<Submission> submissions = new ArrayList<>();
@@ -188,15 +265,15 @@ final class Intake {
 
         Round round = new Round(number, splitter.finish());
         List<Put> puts = new ArrayList<>();
-        puts.add(new Put(round.key(), Put.ANY, Records.encode(Round.class, round)));
-        producers.takeChanges(puts);
-        commit(puts, number + round.batches.size(), submissions, () -> forward(round, submissions));
+        puts.add(round.toPut());
+        producers.takeChanges(puts, uptime());
+        commit(puts, number + round.batches.size(), head.recoveries, submissions, () -> forward(round, submissions));
     }
 
     private Outcome admit(ProducerBatch batch, Splitter splitter) {
         try {
             splitter.validate(batch);
-            if (producers.accept(batch)) {
+            if (producers.accept(batch, uptime())) {
                 splitter.add(batch);
             }
             return SAVED;
@@ -209,13 +286,14 @@ final class Intake {
     private void tidy() {
         advance();
         if (!committing && open.isEmpty() && !finished.isEmpty()) {
-            commit(new ArrayList<>(), lastNumber(), List.of(), () -> {});
+            commit(new ArrayList<>(), head.number, head.recoveries, List.of(), () -> {});
         }
     }
 
-    private void commit(List<Put> puts, long lastNumber, List<Submission> submissions, Runnable onCommitted) {
-        Bytes head = Records.encode(Head.class, new Head(lastNumber));
-        puts.add(new Put(HEAD, headStamp, head));
+    private void commit(
+            List<Put> puts, long lastNumber, int recoveries, List<Submission> submissions, Runnable onCommitted) {
+        Head next = new Head(lastNumber, uptime(), recoveries);
+        puts.add(new Put(HEAD, headStamp, Records.encode(Head.class, next)));
         finished.forEach(round -> puts.add(new Put(round.key(), Put.ANY, null)));
         finished.clear();
         committing = true;
@@ -224,6 +302,7 @@ final class Intake {
                 shard.update(puts),
                 stamp -> {
                     committing = false;
+                    head = next;
                     headStamp = stamp;
                     onCommitted.run();
                     advance();
@@ -264,8 +343,12 @@ final class Intake {
         refused.forEach(each -> each.answer.completeExceptionally(why));
     }
 
-    private long lastNumber() {
-        Register head = shard.registers().get(HEAD);
-        return head == null ? 0 : Records.decode(Head.class, requireNonNull(head.value())).number;
+    private long uptime() {
+        return context.loop().nowMicros() - startedAt;
+    }
+
+    private Head readHead() {
+        Register stored = shard.registers().get(HEAD);
+        return stored == null ? new Head(0, 0, 0) : Records.decode(Head.class, requireNonNull(stored.value()));
     }
 }

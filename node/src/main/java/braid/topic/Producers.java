@@ -3,150 +3,271 @@ package braid.topic;
 import static java.util.Objects.requireNonNull;
 
 import braid.model.BraidException;
+import braid.model.ChangeFormat;
 import braid.model.ErrorCode;
-import braid.model.Stamps;
 import braid.protocol.KafkaProtocol.ProducerBatch;
 import braid.shard.Registers.Put;
 import braid.shard.Registers.Register;
 import braid.shard.Shard;
 import braid.wire.Records;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Kafka's check of sequence numbers. A register holds a <em>mark</em> for each producer and partition. What a round
  * changes is kept aside until {@link #takeChanges}, to be committed together with the round.
+ *
+ * <p>Where it cannot tell whether a batch is saved, it <em>fences</em> the producer's epoch: every batch of it fails for
+ * good. A stock client reports that, takes the next epoch, and sends the rest of its unanswered batches with new
+ * numbers. Those may be saved too, so the next epochs are fenced in turn until none can be left.
+ *
+ * <p>Times are the intake's uptime, which no clock's step changes.
  */
 final class Producers {
     private static final String MARKS = "intake/mark/";
-    private static final String FORGOTTEN = "intake/forgotten";
+    private static final String LOST_CHANGES = "intake/lost/changes";
+    private static final String LOST_MARKS = "intake/lost/marks";
 
     /** As many as a producer may have in flight on one connection. */
     private static final int RECENT_BATCHES = 5;
 
     private static final int FEW_MARKS = 1024;
     private static final int MAX_MARKS = 16_384;
-    private static final long IDLE_STAMPS = Stamps.ofMillis(86_400_000);
-    private static final long IDLE_STAMPS_WHEN_CROWDED = Stamps.ofMillis(900_000);
-    private static final long SWEEP_STAMPS = Stamps.ofMillis(10_000);
+    private static final long IDLE_MICROS = 86_400_000_000L;
+    private static final long SWEEP_MICROS = 10_000_000;
 
-    /** The sequence number expected next, and for each recent batch its first number and its checksum. */
-    private record Mark(long producer, int epoch, int next, long[] recent) {}
+    /** A producer that has been silent for so long is taken to have no unanswered batch. */
+    private static final long RETRY_MICROS = 900_000_000;
 
-    /** No producer with a higher id has had a mark removed. */
-    private record Forgotten(long producer) {}
+    /** An id has this bit, which the stamps that were once ids lack, then a count of recoveries, then random bits. */
+    private static final long ID_FLAG = 1L << 62;
+
+    private static final int ID_RANDOM_BITS = 50;
+
+    /**
+     * What is known of a producer in one partition.
+     *
+     * @param next the sequence number that is expected
+     * @param recent for each of the last batches, its first number and then its checksum
+     * @param fences how many epochs are still to be refused at most, counting this one
+     */
+    private record Mark(long producer, int epoch, int next, long[] recent, long usedAt, int fences) {}
+
+    /** A producer whose id counts at least {@code recoveries} began after the loss. */
+    private record Loss(long at, int recoveries) {}
 
     private final Shard shard;
+    private final Forgotten forgotten;
+    private final Gaps gaps = new Gaps();
     private final Map<String, Mark> changed = new LinkedHashMap<>();
     private int marks;
-    private long sweptAt = Stamps.NONE;
+    private long sweptAt = -SWEEP_MICROS;
 
     Producers(Shard shard) {
         this.shard = shard;
+        this.forgotten = new Forgotten(shard);
         this.marks = shard.registers().under(MARKS).size();
     }
 
+    /** Returns an id. It is random because anything counted is counted again after a restore. */
+    static long newId(RandomGenerator random, int recoveries) {
+        return ID_FLAG | ((long) recoveries << ID_RANDOM_BITS) | random.nextLong(1L << ID_RANDOM_BITS);
+    }
+
+    /** Sequence numbers have 31 bits, and wrap. */
+    static boolean isBefore(int sequence, int other) {
+        return (sequence - other) << 1 < 0;
+    }
+
+    /** Returns the put after which no earlier mark proves that a batch is saved. */
+    static Put lossOfChanges(long now) {
+        return new Put(LOST_CHANGES, Put.ANY, Records.encode(Loss.class, new Loss(now, 0)));
+    }
+
+    /** The same, but nor does an earlier mark, or the lack of one, prove that a batch is not saved. */
+    static Put lossOfMarks(long now, int recoveries) {
+        return new Put(LOST_MARKS, Put.ANY, Records.encode(Loss.class, new Loss(now, recoveries)));
+    }
+
     /** Returns true for a producer's next batch and false for a repeat, and throws for any other. */
-    boolean accept(ProducerBatch batch) {
+    boolean accept(ProducerBatch batch, long now) {
         String key = MARKS + batch.table() + "/" + batch.stream() + "/" + Long.toString(batch.producer(), 36);
-        Mark mark = changed.containsKey(key) ? changed.get(key) : read(key, Mark.class);
-        long print = (long) batch.sequence() << 32
-                | Integer.toUnsignedLong(batch.changes().checksum());
-        long[] recent = {};
-        if (mark == null) {
-            admitNew(batch);
-        } else if (batch.epoch() != mark.epoch) {
-            requireInTurn(batch.epoch() > mark.epoch && batch.sequence() == 0, batch);
-        } else if (batch.sequence() == mark.next) {
-            recent = mark.recent;
-        } else if (Arrays.stream(mark.recent).anyMatch(earlier -> earlier == print)) {
+        Mark mark = markOf(key, batch, now);
+        int checksum = ChangeFormat.checksumWithoutTimestamps(batch.changes());
+        long print = ((long) batch.sequence() << 32) | Integer.toUnsignedLong(checksum);
+        if (mark.fences > 0 && batch.epoch() <= mark.epoch) {
+            throw fenced();
+        }
+        boolean sameEpoch = batch.epoch() == mark.epoch;
+        if (sameEpoch && mark.recent.length > 0 && isBefore(batch.sequence(), mark.next)) {
+            gaps.close(key);
+            requireRepeat(batch, print, mark);
             return false;
-        } else {
-            // Sequence numbers have 31 bits, and wrap.
-            requireInTurn((batch.sequence() - mark.next) << 1 < 0, batch);
-            if ((batch.sequence() - (int) (mark.recent[0] >>> 32)) << 1 < 0) {
-                // While one node owes a producer this answer, any number of later batches can pass through another.
-                throw new BraidException(
-                        ErrorCode.ALREADY_EXISTS,
-                        "Sequence number %d was saved before the producer's last %d batches."
-                                .formatted(batch.sequence(), mark.recent.length));
+        }
+        if (batch.epoch() < mark.epoch || batch.sequence() != (sameEpoch ? mark.next : 0)) {
+            if (gaps.isLasting(key, batch, now)) {
+                throw batch.epoch() < mark.epoch ? fenced() : fence(key, batch, mark.recent, fencesFor(mark), now);
             }
-            throw new BraidException(
-                    ErrorCode.CONFLICT,
-                    "The producer has used sequence number %d before, for other records. Make a new producer."
-                            .formatted(batch.sequence()));
-        }
-        int kept = Math.min(recent.length, RECENT_BATCHES - 1);
-        recent = Arrays.copyOfRange(recent, recent.length - kept, recent.length + 1);
-        recent[kept] = print;
-        int next = (batch.sequence() + batch.count()) & Integer.MAX_VALUE;
-        changed.put(key, new Mark(batch.producer(), batch.epoch(), next, recent));
-        return true;
-    }
-
-    /** Adds the puts that make the accepted batches known, and now and then those that forget idle producers. */
-    void takeChanges(List<Put> puts) {
-        if (shard.closedStamp() - sweptAt > SWEEP_STAMPS) {
-            sweptAt = shard.closedStamp();
-            forgetIdle(puts);
-        }
-        changed.forEach((key, mark) -> puts.add(new Put(key, Put.ANY, Records.encode(Mark.class, mark))));
-        changed.clear();
-    }
-
-    /** A batch that is not the first has overtaken that one, unless the producer is old enough to be forgotten. */
-    private void admitNew(ProducerBatch batch) {
-        requireInTurn(batch.sequence() == 0 || batch.producer() <= forgottenThrough(), batch);
-        if (marks >= MAX_MARKS) {
-            throw new BraidException(
-                    ErrorCode.OVERLOADED,
-                    "Too many Kafka producers have written in the last 15 minutes. Reuse producers, or wait.");
-        }
-        marks++;
-    }
-
-    private static void requireInTurn(boolean inTurn, ProducerBatch batch) {
-        if (!inTurn) {
             throw new BraidException(
                     ErrorCode.OUT_OF_ORDER,
                     "The batch with epoch %d and sequence number %d is not the producer's next."
                             .formatted(batch.epoch(), batch.sequence()));
         }
+        if (mark.fences > 1 && mayHaveTaken(mark, checksum)) {
+            throw fence(key, batch, mark.recent, mark.fences - 1, now);
+        }
+        int kept = sameEpoch ? Math.min(mark.recent.length, RECENT_BATCHES - 1) : 0;
+        long[] recent = Arrays.copyOfRange(mark.recent, mark.recent.length - kept, mark.recent.length + 1);
+        recent[kept] = print;
+        int next = (batch.sequence() + batch.count()) & Integer.MAX_VALUE;
+        put(key, new Mark(batch.producer(), batch.epoch(), next, recent, now, 0));
+        return true;
     }
 
-    private void forgetIdle(List<Put> puts) {
+    /** Adds the puts that make the accepted batches known, and now and then those that forget idle producers. */
+    void takeChanges(List<Put> puts, long now) {
+        if (now - sweptAt >= SWEEP_MICROS) {
+            sweptAt = now;
+            gaps.dropAbandoned(now);
+            forgetIdle(puts, now);
+        }
+        changed.forEach((key, mark) -> puts.add(new Put(key, Put.ANY, Records.encode(Mark.class, mark))));
+        changed.clear();
+    }
+
+    /** Returns the mark to judge a batch by, or throws if a loss has left none that can be believed. */
+    private Mark markOf(String key, ProducerBatch batch, long now) {
+        if (changed.containsKey(key)) {
+            return changed.get(key);
+        }
+        Register stored = shard.registers().get(key);
+        Register lostMarks = shard.registers().get(LOST_MARKS);
+        if (stored == null) {
+            if (isRecent(lostMarks, now) && recoveriesBefore(batch.producer()) < lossIn(lostMarks).recoveries) {
+                throw fence(key, batch, new long[0], RECENT_BATCHES, now);
+            }
+            boolean goesOn = batch.sequence() > 0 && forgotten.expects(key, batch.epoch(), batch.sequence());
+            return new Mark(batch.producer(), batch.epoch(), goesOn ? batch.sequence() : 0, new long[0], now, 0);
+        }
+        Mark mark = markIn(stored);
+        // However late a repeat comes, it must not be called saved.
+        boolean repeats = batch.epoch() == mark.epoch && isBefore(batch.sequence(), mark.next);
+        if (isAfter(lostMarks, stored) && (repeats || isRecent(lostMarks, now))) {
+            throw fence(key, batch, new long[0], RECENT_BATCHES, now);
+        }
+        Register lostChanges = shard.registers().get(LOST_CHANGES);
+        if (isAfter(lostChanges, stored) && (repeats || isRecent(lostChanges, now))) {
+            throw fence(key, batch, mark.recent, fencesFor(mark), now);
+        }
+        return mark;
+    }
+
+    /** Throws unless a batch from before the producer's next is one of its last few. */
+    private static void requireRepeat(ProducerBatch batch, long print, Mark mark) {
+        if (Arrays.stream(mark.recent).anyMatch(earlier -> earlier == print)) {
+            return;
+        }
+        if (isBefore(batch.sequence(), (int) (mark.recent[0] >>> 32))) {
+            // While one node owes a producer this answer, any number of later batches can pass through another.
+            throw new BraidException(
+                    ErrorCode.ALREADY_EXISTS,
+                    "Sequence number %d was saved before the producer's last %d batches."
+                            .formatted(batch.sequence(), mark.recent.length));
+        }
+        throw new BraidException(
+                ErrorCode.CONFLICT,
+                "The producer has used sequence number %d before, for other records. Make a new producer."
+                        .formatted(batch.sequence()));
+    }
+
+    /** One epoch for the batch that finds the fence, and one for each that may come again with a new number. */
+    private static int fencesFor(Mark mark) {
+        return Math.max(mark.fences, 1 + mark.recent.length);
+    }
+
+    /** A fenced mark has no recent batches if they were lost, and then any batch may be one of them. */
+    private static boolean mayHaveTaken(Mark mark, int checksum) {
+        return mark.recent.length == 0 || Arrays.stream(mark.recent).anyMatch(print -> (int) print == checksum);
+    }
+
+    private BraidException fence(String key, ProducerBatch batch, long[] recent, int fences, long now) {
+        Mark known = find(key);
+        int epoch = known == null ? batch.epoch() : Math.max(known.epoch, batch.epoch());
+        put(key, new Mark(batch.producer(), epoch, 0, recent, now, fences));
+        return fenced();
+    }
+
+    private static BraidException fenced() {
+        return new BraidException(
+                ErrorCode.WRITER_FORGOTTEN,
+                "The cluster has lost track of this producer, as after a forced recovery or a restore. Its last"
+                        + " acknowledged records may be gone, and this batch may be saved in part. Later ones will be"
+                        + " taken once the producer has a new epoch.");
+    }
+
+    private void put(String key, Mark mark) {
+        if (!changed.containsKey(key) && shard.registers().get(key) == null) {
+            if (marks >= MAX_MARKS) {
+                throw new BraidException(
+                        ErrorCode.OVERLOADED,
+                        "Too many Kafka producers have written in the last 15 minutes. Reuse producers, or wait.");
+            }
+            marks++;
+        }
+        gaps.close(key);
+        changed.put(key, mark);
+    }
+
+    private void forgetIdle(List<Put> puts, long now) {
         if (marks <= FEW_MARKS) {
             return;
         }
-        List<Register> oldestFirst = new ArrayList<>(shard.registers().under(MARKS));
-        oldestFirst.sort(Comparator.comparingLong(Register::stamp));
-        long forgotten = forgottenThrough();
+        List<Register> oldestFirst = shard.registers().under(MARKS).stream()
+                .filter(register -> !changed.containsKey(register.key()))
+                .sorted(Comparator.comparingLong(Register::stamp))
+                .toList();
         for (Register register : oldestFirst) {
-            long idle = shard.closedStamp() - register.stamp();
-            if (marks <= FEW_MARKS || idle < (marks > MAX_MARKS / 2 ? IDLE_STAMPS_WHEN_CROWDED : IDLE_STAMPS)) {
+            Mark mark = markIn(register);
+            if (marks <= FEW_MARKS || now - mark.usedAt < (marks > MAX_MARKS / 2 ? RETRY_MICROS : IDLE_MICROS)) {
                 break;
             }
-            if (!changed.containsKey(register.key())) {
-                forgotten = Math.max(forgotten, Records.decode(Mark.class, requireNonNull(register.value())).producer);
-                puts.add(new Put(register.key(), Put.ANY, null));
-                marks--;
+            if (mark.fences == 0) {
+                forgotten.add(register.key(), mark.epoch, mark.next);
             }
+            puts.add(new Put(register.key(), Put.ANY, null));
+            marks--;
         }
-        puts.add(new Put(FORGOTTEN, Put.ANY, Records.encode(Forgotten.class, new Forgotten(forgotten))));
+        forgotten.takeChanges(puts);
     }
 
-    private long forgottenThrough() {
-        Forgotten forgotten = read(FORGOTTEN, Forgotten.class);
-        return forgotten == null ? -1 : forgotten.producer;
+    private @Nullable Mark find(String key) {
+        Register stored = shard.registers().get(key);
+        return changed.getOrDefault(key, stored == null ? null : markIn(stored));
     }
 
-    private <T> @Nullable T read(String key, Class<T> type) {
-        Register register = shard.registers().get(key);
-        return register == null ? null : Records.decode(type, requireNonNull(register.value()));
+    private static int recoveriesBefore(long producer) {
+        return producer < ID_FLAG ? 0 : (int) ((producer - ID_FLAG) >>> ID_RANDOM_BITS);
+    }
+
+    private static boolean isAfter(@Nullable Register loss, Register mark) {
+        return loss != null && loss.stamp() > mark.stamp();
+    }
+
+    private static boolean isRecent(@Nullable Register loss, long now) {
+        return loss != null && now - lossIn(loss).at < RETRY_MICROS;
+    }
+
+    private static Loss lossIn(@Nullable Register register) {
+        return Records.decode(
+                Loss.class, requireNonNull(requireNonNull(register).value()));
+    }
+
+    private static Mark markIn(Register register) {
+        return Records.decode(Mark.class, requireNonNull(register.value()));
     }
 }

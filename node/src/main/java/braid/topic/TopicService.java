@@ -15,20 +15,15 @@ import braid.protocol.KafkaProtocol.Producer;
 import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;
 import braid.shard.Shard;
-import braid.shard.ShardProtocol.UpdateRegisters;
 import braid.shard.Shards;
 import braid.topic.TopicProtocol.GetBroker;
 import braid.topic.TopicProtocol.Submit;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /** Answers {@link KafkaProtocol}, and runs the {@link Intake} of each shard that this node leads and that has one. */
 public final class TopicService implements Shards.Observer {
-    /** Each entry of this shard has a stamp of its own, which makes a producer's id. */
-    private static final int ID_SHARD = 0;
-
     private final NodeContext context;
     private final Gateway gateway;
     private final Map<Integer, Intake> intakes = new TreeMap<>();
@@ -59,7 +54,7 @@ public final class TopicService implements Shards.Observer {
         if (earlier != null) {
             earlier.close();
         }
-        if (leading && Intake.hasUnfinishedRounds(shard)) {
+        if (leading && Intake.existsIn(shard)) {
             intakeOf(shard);
         }
     }
@@ -76,9 +71,9 @@ public final class TopicService implements Shards.Observer {
     }
 
     private CompletableFuture<Producer> newProducer() {
-        return context.leaders()
-                .call(new UpdateRegisters(ID_SHARD, List.of()))
-                .thenApply(entry -> new Producer(entry.stamp()));
+        int recoveries = context.catalog().recoveries().size();
+        return CompletableFuture.completedFuture(
+                new Producer(Producers.newId(context.loop().random(), recoveries)));
     }
 
     private CompletableFuture<Produced> produce(Produce request) {

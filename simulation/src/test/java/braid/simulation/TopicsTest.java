@@ -130,29 +130,6 @@ class TopicsTest {
     }
 
     @Test
-    void idleProducersAreForgottenAndMayGoOnFromAnyNumber() {
-        start(1);
-        for (int producer = 1; producer <= 1100; producer += 100) {
-            var batches = IntStream.range(producer, producer + 100).mapToObj(id -> batch(id, 0, 0));
-            world.await(client.call(new Produce(0, batches.toList())));
-        }
-        int nearTheEnd = Integer.MAX_VALUE - 3;
-        assertThat(world.await(produce(0, batch(1, nearTheEnd, 1)))).isFalse();
-
-        cluster.nodes.forEach(node -> node.setClockOffset(Duration.ofHours(25)));
-        assertThat(world.await(produce(0, batch(2000, 0, 0)))).isTrue();
-        assertThat(world.await(produce(0, batch(2000, KEYS, 1)))).isTrue();
-
-        assertThat(world.await(produce(0, batch(1, nearTheEnd, 1)))).isTrue();
-        assertThat(world.await(produce(0, batch(1, KEYS - 4, 2))))
-                .as("after wrapping")
-                .isTrue();
-        assertThat(world.await(produce(0, batch(2001, KEYS, 1))))
-                .as("a new producer's second batch")
-                .isFalse();
-    }
-
-    @Test
     void latestOffsetMissesNoLaterWriteWhateverTheClocks() {
         start(1);
         cluster.leaderOf(0).orElseThrow().setClockOffset(Duration.ofHours(1));

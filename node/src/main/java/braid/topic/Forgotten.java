@@ -1,0 +1,74 @@
+package braid.topic;
+
+import static java.util.Objects.requireNonNull;
+
+import braid.shard.Registers.Put;
+import braid.shard.Registers.Register;
+import braid.shard.Shard;
+import braid.wire.Bytes;
+import braid.wire.Records;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import net.jpountz.xxhash.XXHash64;
+import net.jpountz.xxhash.XXHashFactory;
+
+/**
+ * What is left of the marks of idle producers: a hash of the batch that each would send next. That lets one go on
+ * without a guess. A batch from an unknown producer may as well have overtaken its first, which would then be lost.
+ */
+final class Forgotten {
+    private static final String BUCKETS = "intake/next/";
+    private static final int BUCKET_COUNT = 256;
+    private static final int HASHES_PER_BUCKET = 128;
+    private static final XXHash64 HASH = XXHashFactory.safeInstance().hash64();
+
+    /** The newest hash is first. */
+    private record Bucket(long[] hashes) {}
+
+    private final Shard shard;
+    private final Map<String, Bucket> changed = new TreeMap<>();
+
+    Forgotten(Shard shard) {
+        this.shard = shard;
+    }
+
+    void add(String mark, int epoch, int next) {
+        long hash = hashOf(mark, epoch, next);
+        long[] older = bucketOf(hash).hashes;
+        long[] hashes = new long[Math.min(older.length + 1, HASHES_PER_BUCKET)];
+        hashes[0] = hash;
+        System.arraycopy(older, 0, hashes, 1, hashes.length - 1);
+        changed.put(keyOf(hash), new Bucket(hashes));
+    }
+
+    boolean expects(String mark, int epoch, int sequence) {
+        long hash = hashOf(mark, epoch, sequence);
+        return Arrays.stream(bucketOf(hash).hashes).anyMatch(each -> each == hash);
+    }
+
+    void takeChanges(List<Put> puts) {
+        changed.forEach((key, bucket) -> puts.add(new Put(key, Put.ANY, Records.encode(Bucket.class, bucket))));
+        changed.clear();
+    }
+
+    private Bucket bucketOf(long hash) {
+        String key = keyOf(hash);
+        Register stored = shard.registers().get(key);
+        return changed.getOrDefault(
+                key,
+                stored == null
+                        ? new Bucket(new long[0])
+                        : Records.decode(Bucket.class, requireNonNull(stored.value())));
+    }
+
+    private static String keyOf(long hash) {
+        return BUCKETS + Math.floorMod(hash, BUCKET_COUNT);
+    }
+
+    private static long hashOf(String mark, int epoch, int sequence) {
+        Bytes text = Bytes.utf8(mark + "/" + epoch + "/" + sequence);
+        return HASH.hash(text.array(), text.offset(), text.length(), 0);
+    }
+}

@@ -1,0 +1,391 @@
+package braid.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.client.Batch;
+import braid.client.BraidClient;
+import braid.client.Change;
+import braid.client.ReadOptions;
+import braid.client.Reader;
+import braid.config.NodeConfig.Policy;
+import braid.link.LinkProtocol.Failure;
+import braid.model.ChangeFormat;
+import braid.model.ErrorCode;
+import braid.model.Table;
+import braid.protocol.KafkaProtocol.NewProducer;
+import braid.protocol.KafkaProtocol.Produce;
+import braid.protocol.KafkaProtocol.ProducerBatch;
+import braid.protocol.WriteProtocol;
+import braid.shard.Registers.Put;
+import braid.simulation.SimCluster.Plan;
+import braid.simulation.check.Write;
+import braid.testing.SimDisk;
+import braid.testing.World;
+import braid.wire.ByteWriter;
+import braid.wire.Bytes;
+import braid.wire.Records;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What becomes of idempotent Kafka producers when a cluster loses or forgets what it knew of them. */
+class KafkaProducersTest {
+    private static final int SHARDS = 2;
+    private static final int KEYS = 24;
+    private static final int MOST_PRODUCERS = 16_384;
+
+    private World world;
+    private SimCluster cluster;
+    private Table orders;
+    private BraidClient door;
+
+    @Test
+    void overtakenFirstBatchIsSavedThoughYoungerProducersWereForgotten() {
+        start(1, 3);
+        long waiting = newProducer();
+        introduce(waiting + 1, 9_000);
+        world.runFor(Duration.ofMinutes(16));
+        assertThat(produce(0, newProducer(), 0, "other")).isEmpty();
+
+        assertThat(produce(0, waiting, SHARDS, "second")).contains(ErrorCode.OUT_OF_ORDER);
+        assertThat(produce(0, waiting, 0, "first")).isEmpty();
+        assertThat(produce(0, waiting, SHARDS, "second")).isEmpty();
+        assertThat(produce(0, waiting + 1, SHARDS, "forgotten"))
+                .as("a forgotten producer's next batch")
+                .isEmpty();
+        assertThat(valuesIn(0))
+                .filteredOn(value -> !value.equals("other"))
+                .containsExactly("first", "second", "forgotten");
+    }
+
+    @Test
+    void idleProducersMakeRoomThoughAClockWasAhead() {
+        start(1, 3);
+        stepClocks(Duration.ofDays(2));
+        assertThat(produce(0, 1, 0, "other")).isEmpty();
+        stepClocks(Duration.ZERO);
+        introduce(2, MOST_PRODUCERS - 1);
+        long late = newProducer();
+        assertThat(produce(0, late, 0, "late")).contains(ErrorCode.OVERLOADED);
+
+        world.runFor(Duration.ofMinutes(16));
+        produce(0, late, 0, "late");
+        assertThat(produce(0, late, 0, "late")).isEmpty();
+    }
+
+    @Test
+    void retryIsSavedOnceThoughTheClocksJumpMeanwhile() {
+        start(1, 3);
+        assertThat(produce(0, 1, 0, "once")).isEmpty();
+        introduce(2, 1_100);
+        stepClocks(Duration.ofDays(2));
+        world.runFor(Duration.ofSeconds(11));
+        introduce(2_000, 1);
+        introduce(2_001, 1);
+
+        assertThat(produce(0, 1, 0, "once")).isEmpty();
+        assertThat(valuesIn(0)).containsOnlyOnce("once");
+    }
+
+    @Test
+    void producerThatAnEarlierReleaseStoredGoesOnAndItsNumbersWrap() {
+        record EarlierMark(long producer, int epoch, int next, long[] recent) {}
+        start(1, 3);
+        int last = Integer.MAX_VALUE;
+        Bytes mark = Records.encode(EarlierMark.class, new EarlierMark(1, 0, last, new long[] {(last - 1L) << 32}));
+        Put put = new Put("intake/mark/" + orders.id() + "/0/1", Put.ANY, mark);
+        SimNode leader = cluster.leaderOf(0).orElseThrow();
+        leader.host.loop().execute(() -> {
+            var unused = SimCluster.shardOn(leader, 0).update(List.of(put));
+        });
+        world.runFor(Duration.ofSeconds(1));
+
+        assertThat(produce(0, 1, SHARDS - 1, "after")).contains(ErrorCode.OUT_OF_ORDER);
+        assertThat(produce(0, 1, last, "across")).isEmpty();
+        assertThat(produce(0, 1, SHARDS - 1, "after")).isEmpty();
+        assertThat(produce(0, 1, last, "across")).isEmpty();
+        assertThat(valuesIn(0)).containsExactly("across", "after");
+    }
+
+    @Test
+    void newProducerWritesAfterTheIntakeLostItsLastRounds() {
+        start(1, 6);
+        long producer = newProducer();
+        assertThat(produce(1, producer, 0, "kept")).isEmpty();
+        SimNode survivor = followerOf(1);
+        world.runFor(100_000);
+        world.network().isolate(survivor.name());
+        for (int batch = 1; batch <= 4; batch++) {
+            assertThat(produce(1, producer, batch * SHARDS, "lost")).isEmpty();
+        }
+        recoverFrom(survivor, 1);
+
+        assertThat(produce(1, newProducer(), 0, "later")).isEmpty();
+        assertThat(produce(1, producer, 4 * SHARDS, "lost")).as("a retry").contains(ErrorCode.WRITER_FORGOTTEN);
+        assertThat(valuesIn(0)).containsExactly("kept", "lost", "lost", "lost", "lost", "later");
+        assertThat(valuesIn(1)).containsExactly("kept", "later");
+    }
+
+    @Test
+    void lostWriteIsNotSavedAgainByTheIntakesNextLeader() {
+        start(1, 6);
+        SimNode survivor = followerOf(1);
+        world.network().isolate(survivor.name());
+        long producer = newProducer();
+        assertThat(produce(0, producer, 0, "lost")).isEmpty();
+        List<SimNode> intake = cluster.replicasOf(0);
+        intake.forEach(node -> node.host.crash());
+        cluster.replicasOf(1).stream().filter(node -> node != survivor).forEach(node -> node.host.crash());
+        world.network().blackHoleConnections(survivor.name());
+        world.network().heal();
+        // The catalog needs the intake's nodes, so they run while their batches are held back.
+        world.network().intercept((from, to, envelope, forward) -> {
+            if (!(from.startsWith("node")
+                    && envelope.message() instanceof WriteProtocol.Write write
+                    && write.batches().stream().anyMatch(part -> part.sparse() && part.shard() == 1))) {
+                forward.accept(envelope, 0);
+            }
+        });
+        intake.forEach(SimNode::restart);
+        world.runFor(Duration.ofSeconds(3));
+        world.await(cluster.operator.admin().recover(1));
+        world.await(door.writer().put("orders", keyIn(1), "newer"));
+        world.network().intercept(null);
+        world.runFor(Duration.ofSeconds(5));
+
+        assertThat(valuesIn(1)).containsExactly("newer");
+        assertThat(produce(0, producer, SHARDS, "next")).contains(ErrorCode.WRITER_FORGOTTEN);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1,0,true", "2,0,false", "3,1,true", "4,1,false", "5,1,true", "6,0,true"})
+    void busyProducersAreToldOfAForcedRecoveryAndGoOnInOrder(long seed, int shard, boolean deposedLeaderSurvives) {
+        start(seed, 6);
+        List<SimKafkaProducer> producers = List.of(tolerantProducer(), tolerantProducer());
+        keepWriting(producers, 300);
+        SimNode survivor = deposedLeaderSurvives ? cluster.leaderOf(shard).orElseThrow() : followerOf(shard);
+        List<SimNode> peers = new ArrayList<>(cluster.replicasOf(shard));
+        peers.forEach(peer -> world.network().cut(survivor.name(), peer.name()));
+        keepWriting(producers, 4_000);
+        recoverFrom(survivor, shard);
+        keepWriting(producers, 2_000);
+
+        for (SimKafkaProducer producer : producers) {
+            assertThat(producer.failed).isNotEmpty();
+            assertWritesGoOn(producer);
+        }
+        List<Change> changes = read();
+        assertEachKeyInOrder(changes);
+        List<Bytes> values = changes.stream().map(Change::value).toList();
+        for (SimKafkaProducer producer : producers) {
+            assertThat(producer.saved)
+                    .filteredOn(write -> orders.shardOf(orders.partitionOf(write.key())) != shard)
+                    .map(Write::value)
+                    .isSubsetOf(values);
+        }
+    }
+
+    @Test
+    void producerIsToldOfARestoreThatNobodyAnnouncedAndGoesOn() {
+        start(1, 3);
+        SimKafkaProducer older = tolerantProducer();
+        keepWriting(List.of(older), 100);
+        world.runUntil(older::isDone);
+        List<SimDisk.Image> backup = backUp(cluster.nodes);
+        SimKafkaProducer younger = tolerantProducer();
+        keepWriting(List.of(older, younger), 100);
+        world.runUntil(() -> older.isDone() && younger.isDone());
+        restore(cluster.nodes, backup);
+
+        for (SimKafkaProducer producer : List.of(older, younger)) {
+            assertWritesGoOn(producer);
+            assertThat(producer.failed).isNotEmpty();
+        }
+        assertEachKeyInOrder(read());
+    }
+
+    @Test
+    void intakeWhoseCopyIsOlderThanTheOtherShardsNeverCallsABatchSavedThatTheyRefuse() {
+        start(1, 6);
+        long producer = newProducer();
+        assertThat(produce(1, producer, 0, "kept")).isEmpty();
+        List<SimNode> intake = cluster.replicasOf(1);
+        List<SimDisk.Image> backup = backUp(intake);
+        for (int batch = 1; batch <= 4; batch++) {
+            assertThat(produce(1, producer, batch * SHARDS, "lost")).isEmpty();
+        }
+        restore(intake, backup);
+
+        SimKafkaProducer later = tolerantProducer();
+        assertWritesGoOn(later);
+        assertThat(read())
+                .map(Change::value)
+                .containsAll(later.saved.stream().map(Write::value).toList());
+    }
+
+    private void start(long seed, int nodes) {
+        world = new World(seed);
+        cluster = new SimCluster(
+                world, new Plan(nodes, SHARDS, Policy.DEFAULT, Story.tuning(1 << 20, 4, 64 << 10, 1 << 20)));
+        orders = cluster.createTable("orders", 20, "");
+        awaitHealth();
+        door = cluster.client(cluster.newHost("door"));
+    }
+
+    private void awaitHealth() {
+        cluster.await("health", cluster::isHealthy, cluster::toString);
+    }
+
+    private void stepClocks(Duration offset) {
+        cluster.nodes.forEach(node -> node.setClockOffset(offset));
+    }
+
+    private SimNode followerOf(int shard) {
+        SimNode leader = cluster.leaderOf(shard).orElseThrow();
+        return cluster.replicasOf(shard).stream()
+                .filter(node -> node != leader)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** Loses a shard's other replicas, and with them whatever a node that was cut off from them lacks. */
+    private void recoverFrom(SimNode survivor, int shard) {
+        List<SimNode> others = new ArrayList<>(cluster.replicasOf(shard));
+        others.remove(survivor);
+        boolean withCatalog = cluster.replicasOf(-1).containsAll(others);
+        others.forEach(node -> node.host.crash());
+        world.network().blackHoleConnections(survivor.name());
+        world.network().heal();
+        world.runFor(Duration.ofSeconds(3));
+        if (withCatalog) {
+            world.await(cluster.operator.admin().recover(-1));
+        }
+        world.await(cluster.operator.admin().recover(shard));
+        world.runFor(Duration.ofSeconds(3));
+    }
+
+    private List<SimDisk.Image> backUp(List<SimNode> nodes) {
+        nodes.forEach(node -> node.host.crash());
+        List<SimDisk.Image> images =
+                nodes.stream().map(node -> node.host.disk().copy()).toList();
+        nodes.forEach(SimNode::restart);
+        awaitHealth();
+        return images;
+    }
+
+    private void restore(List<SimNode> nodes, List<SimDisk.Image> images) {
+        nodes.forEach(node -> node.host.crash());
+        IntStream.range(0, nodes.size()).forEach(i -> nodes.get(i).host.disk().restore(images.get(i)));
+        nodes.forEach(SimNode::restart);
+        awaitHealth();
+    }
+
+    private SimKafkaProducer tolerantProducer() {
+        return new SimKafkaProducer(cluster)
+                .mayBeRefused(code -> assertThat(code).isEqualTo(ErrorCode.WRITER_FORGOTTEN));
+    }
+
+    private void keepWriting(List<SimKafkaProducer> producers, int millis) {
+        for (int passed = 0; passed < millis; passed += 4) {
+            for (SimKafkaProducer producer : producers) {
+                producer.write(
+                        orders, producer.host.name() + "-" + world.random().nextInt(KEYS), "value");
+            }
+            world.runFor(4_000);
+        }
+    }
+
+    /** Each partition may fail six times first. */
+    private void assertWritesGoOn(SimKafkaProducer producer) {
+        List<Write> last = List.of();
+        for (int attempt = 0; attempt < 7; attempt++) {
+            last = IntStream.range(0, KEYS)
+                    .mapToObj(key -> producer.write(orders, producer.host.name() + "-" + key, "value"))
+                    .toList();
+            cluster.await("answers", producer::isDone, producer::toString);
+        }
+        assertThat(producer.saved).containsAll(last);
+        assertThat(read())
+                .map(Change::value)
+                .containsAll(last.stream().map(Write::value).toList());
+    }
+
+    /** A write's value starts with its number. */
+    private static void assertEachKeyInOrder(List<Change> changes) {
+        var numbersByKey = changes.stream()
+                .collect(Collectors.groupingBy(
+                        Change::keyText,
+                        Collectors.mapping(
+                                change -> Integer.valueOf(change.valueText().replace(":value", "")),
+                                Collectors.toList())));
+        assertThat(numbersByKey.values())
+                .allSatisfy(numbers -> assertThat(numbers).isSorted().doesNotHaveDuplicates());
+    }
+
+    private long newProducer() {
+        return world.await(door.call(new NewProducer())).id();
+    }
+
+    /** Has many producers write once each. */
+    private void introduce(long firstId, int count) {
+        for (long id = firstId; id < firstId + count; id += 2_000) {
+            List<ProducerBatch> batches = LongStream.range(id, Math.min(id + 2_000, firstId + count))
+                    .mapToObj(producer -> batch(producer, 0, "other"))
+                    .toList();
+            assertThat(world.await(door.call(new Produce(0, batches))).outcomes())
+                    .allMatch(outcome -> outcome.refusal() == null);
+        }
+    }
+
+    /** Returns the refusal, if any. */
+    private Optional<ErrorCode> produce(int section, long producer, int sequence, String value) {
+        var produced = world.await(door.call(new Produce(section, List.of(batch(producer, sequence, value)))));
+        return Optional.ofNullable(produced.outcomes().get(0).refusal()).map(Failure::code);
+    }
+
+    /** Returns a batch with one change for each shard. */
+    private ProducerBatch batch(long producer, int sequence, String value) {
+        ByteWriter changes = new ByteWriter();
+        for (int shard = 0; shard < SHARDS; shard++) {
+            ChangeFormat.write(changes, Bytes.utf8(keyIn(shard)), Bytes.utf8(value), List.of());
+        }
+        return new ProducerBatch(orders.id(), 0, producer, 0, sequence, SHARDS, changes.view());
+    }
+
+    private String keyIn(int shard) {
+        return IntStream.iterate(0, i -> i + 1)
+                .mapToObj(i -> "key" + i)
+                .filter(key -> orders.shardOf(orders.partitionOf(Bytes.utf8(key))) == shard)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private List<String> valuesIn(int shard) {
+        String key = keyIn(shard);
+        return read().stream()
+                .filter(change -> change.keyText().equals(key))
+                .map(Change::valueText)
+                .toList();
+    }
+
+    private List<Change> read() {
+        List<Change> changes = new ArrayList<>();
+        try (Reader reader =
+                world.await(door.openReader(ReadOptions.feed("orders").untilNow()))) {
+            world.runUntil(() -> {
+                for (Batch batch = reader.poll(); batch != null; batch = reader.poll()) {
+                    changes.addAll(batch.changes());
+                }
+                return reader.isFinished();
+            });
+        }
+        return changes;
+    }
+}
