@@ -1,5 +1,6 @@
 package braid.http;
 
+import braid.host.real.MemoryBudget;
 import braid.host.real.NettyLoop;
 import braid.server.Door;
 import braid.server.Room;
@@ -22,6 +23,7 @@ final class Site {
     final OriginGuard origins;
     final Quota connections;
     final Quota bodyBytes = new Quota(BODY_BYTES, "bytes of HTTP requests");
+    final MemoryBudget budget;
     final Quota readers = new Quota(READERS, "HTTP readers");
     final PageRoom pageRoom = new PageRoom();
 
@@ -31,6 +33,7 @@ final class Site {
     Site(Door.Context context, NettyLoop loop) {
         this.context = context;
         this.loop = loop;
+        this.budget = context.budget();
         this.origins = new OriginGuard(context);
         this.connections = new Quota(Settings.maxConnectionsIn(context.configuration()), "HTTP connections");
         this.bearers = new Bearers(context, loop);

@@ -28,6 +28,7 @@ final class Broker {
     final long startedAt;
     final Apis apis;
     final Decoder decoder = new Decoder();
+    final KeyOrder keyOrder = new KeyOrder();
     final Complaints complaints;
     final Directory directory;
     final Cache cache;
