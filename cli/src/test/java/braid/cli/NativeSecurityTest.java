@@ -37,6 +37,7 @@ import braid.local.ClusterPlan;
 import braid.local.LocalCluster;
 import braid.model.BraidException;
 import braid.model.Feed;
+import braid.model.Lineage;
 import braid.model.Position;
 import braid.model.Right;
 import braid.model.Right.Level;
@@ -151,7 +152,7 @@ final class NativeSecurityTest extends SecuredFixture {
                 new NettyLoop("test", cluster.nodes.credentials().network(), first::completeExceptionally)) {
             Links links = supplyAsync(() -> new Links(loop, loop.network(), dispatcher, () -> hello), loop)
                     .join();
-            Subscribe subscribe = new Subscribe(1, View.of(wages, 0), Position.passed(0), 0, 1 << 20);
+            Subscribe subscribe = new Subscribe(1, View.of(wages, 0), Position.passed(0), Lineage.NONE, 1 << 20);
             // Again and again, since a node that has only just heard of the token asks for a new connection.
             loop.execute(() -> loop.every(
                     200_000, () -> links.dial(cluster.nodes.address(0)).send(subscribe)));

@@ -15,11 +15,13 @@ import braid.protocol.AdminProtocol.GetStatus;
 import braid.protocol.AdminProtocol.GetTicket;
 import braid.protocol.AdminProtocol.ListFeeds;
 import braid.protocol.AdminProtocol.PreviewSettings;
+import braid.protocol.AdminProtocol.RecordRestore;
 import braid.protocol.AdminProtocol.RecoverShard;
 import braid.protocol.AdminProtocol.Recovered;
 import braid.protocol.AdminProtocol.RemoveNode;
 import braid.protocol.AdminProtocol.Reshape;
 import braid.protocol.AdminProtocol.Reshaped;
+import braid.protocol.AdminProtocol.Restored;
 import braid.protocol.AdminProtocol.SettingsChange;
 import braid.protocol.AdminProtocol.Shape;
 import braid.wire.Message;
@@ -144,6 +146,16 @@ public final class Admin {
     /** Forces a shard that has lost its majority back to life. Acknowledged changes may be lost, and readers are told. */
     public CompletableFuture<Recovered> recover(int shard) {
         return once(ticket -> new RecoverShard(ticket, shard, false));
+    }
+
+    /** Says where the history of {@link #recordRestore} would end. */
+    public CompletableFuture<Restored> previewRestore() {
+        return client.call(new RecordRestore(0, true));
+    }
+
+    /** Tells Kafka clients that the cluster last started from older copies of its disks. Cursors show that by themselves. */
+    public CompletableFuture<Restored> recordRestore() {
+        return once(ticket -> new RecordRestore(ticket, false));
     }
 
     private <R extends Message> CompletableFuture<R> once(LongFunction<Request<R>> request) {

@@ -33,7 +33,7 @@ public final class Batch implements Iterable<Change> {
 
     /** Returns a cursor that resumes after this batch. At a hand-off it has arrived, but not passed. */
     public Cursor cursor() {
-        return new Cursor(scan.feed().identity(), stream, end(), page.recoveries());
+        return new Cursor(scan.feed().identity(), stream, end(), page.lineage());
     }
 
     /** Returns the stamp up to which the stream is complete: no later batch has a change at or below it. */

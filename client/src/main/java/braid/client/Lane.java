@@ -4,11 +4,13 @@ import braid.host.Loop;
 import braid.link.Futures;
 import braid.link.Link;
 import braid.model.BraidException;
+import braid.model.ErrorCode;
 import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;
 import braid.protocol.WriteProtocol.LaneOpened;
 import braid.protocol.WriteProtocol.OpenLane;
 import braid.wire.ByteWriter;
+import braid.wire.Bytes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,7 +18,7 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A writer's way to one shard. Writes become numbered batches, which never change and are sent until acknowledged.
+ * A writer's way to one shard. Writes become numbered batches, which are sent until acknowledged.
  *
  * <p>Only a refusal of the oldest batch is acted on, since a later one is refused merely for following it. So one
  * fault causes one resend, however many batches it caught.
@@ -35,7 +37,8 @@ final class Lane {
     private static final int MAX_BATCHES = 16;
 
     private static final class InFlight {
-        final Batch batch;
+        final long number;
+        final Bytes changes;
         final List<PendingWrite> writes;
         boolean sent;
         long sentAt;
@@ -43,15 +46,10 @@ final class Lane {
         @Nullable
         Ack answer;
 
-        InFlight(Batch batch, List<PendingWrite> writes) {
-            this.batch = batch;
+        InFlight(long number, Bytes changes, List<PendingWrite> writes) {
+            this.number = number;
+            this.changes = changes;
             this.writes = writes;
-        }
-
-        void send(Link through, BiConsumer<Link, Batch> out, long now) {
-            sent = true;
-            sentAt = now;
-            out.accept(through, batch);
         }
 
         boolean isSaved() {
@@ -82,6 +80,10 @@ final class Lane {
     private long attempt;
     private boolean windowWasFull;
     private boolean opening;
+
+    /** Whether the shard was recovered by force, and takes no batch until the lane has heard of it. */
+    private boolean fenced;
+
     private boolean paused;
     private long savedAt;
     private long waitingSince;
@@ -138,7 +140,7 @@ final class Lane {
         }
         Link through = route.link();
         link = through;
-        if (opened == null) {
+        if (opened == null || fenced) {
             open(through);
             return;
         }
@@ -149,15 +151,15 @@ final class Lane {
         int bytes = 0;
         for (InFlight each : inFlight) {
             if (!each.sent && window.hasRoom(bytes)) {
-                each.send(through, out, now);
+                out.accept(through, sending(each, opened, now));
             }
-            bytes += each.batch.changes().length();
+            bytes += each.changes.length();
         }
         while (window.hasRoom(bytes) && isBatchDue(now)) {
-            InFlight next = nextBatch(opened.since());
+            InFlight next = nextBatch();
             inFlight.add(next);
-            next.send(through, out, now);
-            bytes += next.batch.changes().length();
+            out.accept(through, sending(next, opened, now));
+            bytes += next.changes.length();
         }
         windowWasFull = !window.hasRoom(bytes);
     }
@@ -167,7 +169,7 @@ final class Lane {
             return;
         }
         for (InFlight each : inFlight) {
-            if (each.batch.number() == ack.number() && each.sent && !each.isSaved()) {
+            if (each.number == ack.number() && each.sent && !each.isSaved()) {
                 each.answer = ack;
             }
         }
@@ -179,7 +181,7 @@ final class Lane {
             }
             InFlight saved = inFlight.remove();
             onProgress();
-            window.onSaved(saved.batch.changes().length(), savedAt - saved.sentAt, windowWasFull);
+            window.onSaved(saved.changes.length(), savedAt - saved.sentAt, windowWasFull);
             outcomes.save(saved.writes, answer);
         }
         if (!waiting.isEmpty() || (!inFlight.isEmpty() && !inFlight.getLast().sent)) {
@@ -262,6 +264,11 @@ final class Lane {
     }
 
     private void onOpened(LaneOpened answer) {
+        fenced = false;
+        if (opened != null && !inFlight.isEmpty()) {
+            opened = new LaneOpened(opened.since(), answer.recoveries());
+            return;
+        }
         opened = answer;
         id = loop.random().nextLong();
         lastNumber = 0;
@@ -281,7 +288,15 @@ final class Lane {
                 || 3 * (now - inFlight.getLast().sentAt) >= now - inFlight.getFirst().sentAt;
     }
 
-    private InFlight nextBatch(long since) {
+    /** Says anew each time what has been acknowledged, by which a shard that has lost some of that can tell. */
+    private Batch sending(InFlight batch, LaneOpened lane, long now) {
+        batch.sent = true;
+        batch.sentAt = now;
+        long acknowledged = lastNumber - inFlight.size();
+        return new Batch(shard, id, lane.since(), batch.number, acknowledged, batch.changes, false, lane.recoveries());
+    }
+
+    private InFlight nextBatch() {
         List<PendingWrite> writes = new ArrayList<>();
         int size = 0;
         while (!waiting.isEmpty() && (size == 0 || size + waiting.peek().batchBytes() <= window.batchBytes())) {
@@ -293,8 +308,7 @@ final class Lane {
             write.moveInto(changes);
         }
         bytesWaiting -= size;
-        long acknowledged = lastNumber - inFlight.size();
-        return new InFlight(new Batch(shard, id, since, ++lastNumber, acknowledged, changes.view(), false), writes);
+        return new InFlight(++lastNumber, changes.view(), writes);
     }
 
     private void onProgress() {
@@ -319,6 +333,10 @@ final class Lane {
                 leaveGateway();
             }
             startOver(Math.max(MIN_PAUSE_MICROS, why.retryAfterMillis() * 1000L));
+        } else if (why.code() == ErrorCode.FENCED) {
+            fenced = true;
+            inFlight.forEach(each -> each.answer = null); // What was saved and not yet reported may be lost.
+            startOver(MIN_PAUSE_MICROS);
         } else {
             abandon(why);
         }

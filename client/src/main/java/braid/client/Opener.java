@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /** Turns a reader's options into cursors and an end, and refuses those that do not fit the feed. Runs on the loop. */
 final class Opener {
@@ -99,16 +100,15 @@ final class Opener {
         CompletableFuture<?> located = others.isEmpty()
                 ? completedFuture(null)
                 : locateStart(described, others)
-                        .thenAccept(at ->
-                                others.forEach(stream -> cursors.add(Start.cursorAt(at, described.feed(), stream))));
+                        .thenAccept(at -> IntStream.range(0, others.size())
+                                .forEach(i -> cursors.add(Start.cursorAt(at, described.feed(), others.get(i), i))));
         return located.thenApply(done ->
                 cursors.stream().sorted(Comparator.comparingInt(Cursor::stream)).toList());
     }
 
     private CompletableFuture<Located> locate(Feed feed, List<Integer> streams, Edge edge) {
-        // The streams of the first layout may draw on other shards than today's of the same numbers.
-        boolean all = options.firstLayout && feed.layouts().size() > 1;
-        return switchboard.nodes.call(new Locate(feed.id(), all ? List.of() : streams, edge), options.via);
+
+        return switchboard.nodes.call(new Locate(feed.id(), streams, edge, options.firstLayout), options.via);
     }
 
     private static void checkStreamOf(Cursor cursor, List<Integer> streams) {

@@ -3,6 +3,7 @@ package braid.client;
 import braid.model.Cursor;
 import braid.model.Feed;
 import braid.model.HandOff;
+import braid.model.Lineage;
 import braid.model.Position;
 import java.time.Duration;
 import java.util.Map;
@@ -64,7 +65,10 @@ final class Peek implements Source {
                 Position birth = Position.endOf(handOff.stamp());
                 reached.put(stream, birth);
                 reader.add(new Cursor(
-                        feed().identity(), stream, birth, batch.cursor().recoveries()));
+                        feed().identity(),
+                        stream,
+                        birth,
+                        batch.cursor().lineage().withEpoch(Lineage.UNKNOWN_EPOCH)));
             }
         }
         held.entrySet().removeIf(each -> tryPass(each.getKey(), each.getValue()));

@@ -3,6 +3,7 @@ package braid.client;
 import braid.model.ChangeFormat;
 import braid.model.Cursor;
 import braid.model.Feed;
+import braid.model.Lineage;
 import braid.model.Page;
 import braid.model.PageReader;
 import braid.model.PartitionIds;
@@ -16,7 +17,7 @@ public final class Scan {
     private final Feed feed;
     private Table table;
     private int stream;
-    private int recoveries;
+    private Lineage lineage = Lineage.NONE;
 
     Scan(Feed feed) {
         this.feed = feed;
@@ -25,7 +26,7 @@ public final class Scan {
 
     Scan open(int ofStream, Page page, Position after) {
         stream = ofStream;
-        recoveries = page.recoveries();
+        lineage = page.lineage();
         changes.open(page, after);
         return this;
     }
@@ -67,7 +68,7 @@ public final class Scan {
 
     /** Returns a cursor that resumes right after this change. */
     public Cursor cursor() {
-        return new Cursor(feed.identity(), stream, changes.position(), recoveries);
+        return new Cursor(feed.identity(), stream, changes.position(), lineage);
     }
 
     Change toChange() {

@@ -31,7 +31,7 @@ public final class Start {
         this.stamp = stamp;
     }
 
-    /** Starts at the oldest point after which retention has removed nothing, and is not about to. */
+    /** Starts with the oldest change of each shard that is within retention. */
     public static Start earliest() {
         return new Start(List.of(), Edge.EARLIEST, NO_STAMP);
     }
@@ -89,7 +89,7 @@ public final class Start {
         return CompletableFuture.completedFuture(new Located(stamp, described.recoveries()));
     }
 
-    static Cursor cursorAt(Located located, Feed feed, int stream) {
-        return new Cursor(feed.identity(), stream, Position.passed(located.stamp()), located.recoveries());
+    static Cursor cursorAt(Located located, Feed feed, int stream, int place) {
+        return new Cursor(feed.identity(), stream, Position.passed(located.stamp()), located.lineageOf(place));
     }
 }

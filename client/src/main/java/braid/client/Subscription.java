@@ -4,6 +4,7 @@ import braid.link.Link;
 import braid.model.BraidException;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
+import braid.model.Lineage;
 import braid.model.Page;
 import braid.model.Position;
 import braid.model.View;
@@ -25,7 +26,7 @@ final class Subscription {
     private final View view;
     private final long epoch;
     private Position position;
-    private int recoveries;
+    private Lineage lineage;
     private @Nullable Route route;
     private @Nullable Link link;
     private int id;
@@ -41,7 +42,7 @@ final class Subscription {
         this.view = view;
         this.epoch = epoch;
         this.position = after.position();
-        this.recoveries = after.recoveries();
+        this.lineage = after.lineage();
         this.slot = intake.inbox.newSlot(this::topUp);
     }
 
@@ -94,7 +95,7 @@ final class Subscription {
             deliver(page);
         } else {
             // The node has only confirmed the position. That is still a cursor for the consumer.
-            deliver(Page.of(position, position, page.recoveries(), List.of()));
+            deliver(Page.at(position, page.lineage()));
             if (page.changes() > 0) {
                 topUp();
             }
@@ -130,12 +131,12 @@ final class Subscription {
 
     private void deliver(Page page) {
         Position before = position;
+        lineage = page.lineageFor(before, lineage);
         position = page.to();
-        recoveries = page.recoveries();
-        slot.add(new Batch(intake.scan, stream(), epoch, before, page));
+        slot.add(new Batch(intake.scan, stream(), epoch, before, page.changes() == 0 ? page.with(lineage) : page));
         if (page.handOff() != null) {
             // This one waits behind the hand-off, and gives the cursor that has passed it.
-            deliver(Page.of(position, position, recoveries, List.of()));
+            deliver(Page.at(position, lineage));
         }
     }
 
@@ -146,7 +147,7 @@ final class Subscription {
         link = route.link();
         id = switchboard.add(this);
         credit = Math.max(0, room());
-        link.send(new Subscribe(id, view, position, recoveries, credit));
+        link.send(new Subscribe(id, view, position, lineage, credit));
         if (intake.lastStamp != Intake.NEVER) {
             link.send(new Await(id, intake.lastStamp));
         }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.model.Cursor;
 import braid.model.HandOff;
+import braid.model.Lineage;
 import braid.model.Page;
 import braid.model.Position;
 import braid.protocol.GroupProtocol.Grant;
@@ -18,7 +19,7 @@ class HoldingsTest {
         Holdings holdings = new Holdings(2);
         holdings.apply(new Synced(1, List.of(grant(0)), 2, false, true));
         holdings.onOpened(holdings.nextChore().holding(), null, grant(0).start());
-        Page page = Page.of(new HandOff(1, 7, List.of(1), 2, false), 0);
+        Page page = Page.of(new HandOff(1, 7, List.of(1), 2, false), Lineage.NONE);
 
         assertThat(holdings.onDelivered(new Batch(new Scan(CHANGES), 0, 1, Position.endOf(7), page)))
                 .isTrue();

@@ -14,6 +14,7 @@ import braid.model.ChangeFormat;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
 import braid.model.HandOff;
+import braid.model.Lineage;
 import braid.model.Page;
 import braid.model.PartitionIds;
 import braid.model.Position;
@@ -405,7 +406,7 @@ class ReaderTest {
         last().send(page(Position.START, 7));
         next(reader);
         HandOff handOff = new HandOff(1, 7, List.of(0), 2, false);
-        last().send(Page.of(handOff, 0));
+        last().send(Page.of(handOff, Lineage.NONE));
         return handOff;
     }
 
@@ -415,6 +416,6 @@ class ReaderTest {
             ChangeFormat.write(changes, Bytes.utf8(key), Bytes.EMPTY, List.of());
         }
         Run run = new Run(stamp, PartitionIds.of(ScriptedCluster.TABLE.id(), 3), 1, keys.length, changes.view());
-        return Page.of(from, Position.endOf(stamp), 0, keys.length == 0 ? List.of() : List.of(run));
+        return Page.of(from, Position.endOf(stamp), Lineage.NONE, keys.length == 0 ? List.of() : List.of(run));
     }
 }

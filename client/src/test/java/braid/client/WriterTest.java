@@ -282,7 +282,7 @@ class WriterTest {
                 GetRoutes.class,
                 (link, get) -> completedFuture(
                         new Routes(List.of(new District(0, ScriptedCluster.ADDRESSES, List.of())), TICK_MICROS)));
-        dispatcher.serve(OpenLane.class, (link, open) -> completedFuture(new LaneOpened(1)));
+        dispatcher.serve(OpenLane.class, (link, open) -> completedFuture(new LaneOpened(1, 0)));
         dispatcher.on(Write.class, (link, write) -> {
             received.add(new Received(node, link, write));
             List<Ack> acks = new ArrayList<>();

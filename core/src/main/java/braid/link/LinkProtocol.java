@@ -8,8 +8,8 @@ import braid.wire.Vocabulary;
 
 /** The messages of a link itself. Tags 1 to 9. */
 public final class LinkProtocol implements Vocabulary.Protocol {
-    public static final int VERSION = 3;
-    public static final int OLDEST_VERSION = 1;
+    public static final int VERSION = 4;
+    public static final int OLDEST_VERSION = 4;
     /** Stands for the node id of a client. */
     public static final int CLIENT = -1;
 
@@ -60,7 +60,7 @@ public final class LinkProtocol implements Vocabulary.Protocol {
     @Tag(5)
     public record ReadBeat() implements Request<Time> {}
 
-    /** A node's {@link Beat}: its time, and the length of its tick, which is 0 from a node of protocol version 1. */
+    /** A node's {@link Beat}: its time, and the length of its tick. */
     @Tag(6)
     public record Time(long micros, long tickMicros) implements Message {}
 }

@@ -6,14 +6,16 @@ import braid.wire.Bytes;
 import java.util.Base64;
 
 /**
- * Where a reader is, in a form to keep: 36 bytes, or 48 URL-safe characters. Both forms sort in stream order.
+ * Where a reader is, in a form to keep: 48 bytes, or 64 URL-safe characters. Both forms sort in stream order.
  *
  * @param feedIdentity the feed's {@link Feed#identity()}, which no other feed or cluster shares
  * @param stream a stream's number, or one of the other choices of {@link View#stream()}
- * @param recoveries how many forced recoveries the cluster had had when the cursor was issued
  */
-public record Cursor(long feedIdentity, int stream, Position position, int recoveries) implements Comparable<Cursor> {
-    public static final int BYTES = 36;
+public record Cursor(long feedIdentity, int stream, Position position, Lineage lineage) implements Comparable<Cursor> {
+    public static final int BYTES = 48;
+
+    /** The stored form that ends after the count of recoveries. */
+    private static final int SHORT_BYTES = 36;
 
     /** Format 1, placed so that the text starts with a letter. */
     private static final int VERSION = 0x31;
@@ -24,6 +26,24 @@ public record Cursor(long feedIdentity, int stream, Position position, int recov
     private static final byte[] TO_SORTED = translation(BASE64, SORTED);
     private static final byte[] TO_BASE64 = translation(SORTED, BASE64);
 
+    public Cursor {
+        lineage = lineage.at(position);
+    }
+
+    /** Makes a cursor that vouches for no history. */
+    public Cursor(long feedIdentity, int stream, Position position, int recoveries) {
+        this(feedIdentity, stream, position, Lineage.of(recoveries));
+    }
+
+    public int recoveries() {
+        return lineage.recoveries();
+    }
+
+    /** Returns the cursor that has passed the hand-off at which this one has arrived. */
+    public Cursor pastHandOff() {
+        return new Cursor(feedIdentity, stream, Position.passed(position.stamp()), lineage);
+    }
+
     public byte[] toBytes() {
         ByteWriter out = new ByteWriter(BYTES);
         out.writeByte(VERSION);
@@ -32,35 +52,39 @@ public record Cursor(long feedIdentity, int stream, Position position, int recov
         out.writeFixed(position.stamp(), 8);
         out.writeFixed(position.partition(), 5);
         out.writeFixed(position.sequence(), 6);
-        out.writeFixed(recoveries, 2);
+        out.writeFixed(lineage.recoveries(), 2);
+        out.writeFixed(lineage.leaderEpoch(), 4);
+        out.writeFixed(lineage.earliestAt(), 8);
         out.writeFixed(out.view().checksum(), 4);
         return out.toArray();
     }
 
     /** Reads the result of {@link #toBytes()}, or throws {@code CURSOR_DAMAGED}. */
     public static Cursor fromBytes(byte[] bytes) {
-        if (bytes.length != BYTES) {
+        if (bytes.length != BYTES && bytes.length != SHORT_BYTES) {
             throw damaged("it has " + bytes.length + " bytes instead of " + BYTES);
         }
         ByteReader in = Bytes.of(bytes).reader();
         int version = in.readByte();
-        Cursor cursor = new Cursor(
-                in.readFixed(6),
-                (int) in.readFixed(4),
-                new Position(in.readFixed(8), in.readFixed(5), in.readFixed(6)),
-                (int) in.readFixed(2));
-        if ((int) in.readFixed(4) != new Bytes(bytes, 0, BYTES - 4).checksum()) {
+        long feedIdentity = in.readFixed(6);
+        int stream = (int) in.readFixed(4);
+        Position position = new Position(in.readFixed(8), in.readFixed(5), in.readFixed(6));
+        int recoveries = (int) in.readFixed(2);
+        Lineage lineage = bytes.length == SHORT_BYTES
+                ? Lineage.of(recoveries)
+                : new Lineage(recoveries, (int) in.readFixed(4), in.readFixed(8));
+        if ((int) in.readFixed(4) != new Bytes(bytes, 0, bytes.length - 4).checksum()) {
             throw damaged("its checksum does not match");
         }
-        if (version != VERSION) {
+        if (version != VERSION || lineage.earliestAt() < 0) { // The sign is reserved for other kinds of start.
             throw new BraidException(ErrorCode.UNSUPPORTED_VERSION, "The cursor is from a later release of Braid.");
         }
-        return cursor;
+        return new Cursor(feedIdentity, stream, position, lineage);
     }
 
     /** Reads the result of {@link #toString()}, or throws {@code CURSOR_DAMAGED}. */
     public static Cursor parse(String text) {
-        if (text.length() != BYTES / 3 * 4) {
+        if (text.length() != BYTES / 3 * 4 && text.length() != SHORT_BYTES / 3 * 4) {
             throw damaged("it has " + text.length() + " characters instead of " + BYTES / 3 * 4);
         }
         return fromBytes(Base64.getUrlDecoder().decode(translate(text, TO_BASE64)));

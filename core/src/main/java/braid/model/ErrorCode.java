@@ -15,7 +15,7 @@ public enum ErrorCode {
     /** The cursor is from another cluster, feed or stream. */
     CURSOR_FOREIGN(false),
     CURSOR_EXPIRED(false),
-    /** A forced recovery may have removed changes before the cursor. */
+    /** A forced recovery or a restore may have removed changes before the cursor. */
     CURSOR_UNSAFE(false),
     /** A shard no longer remembers the writer, so it cannot tell whether a retried write was saved. */
     WRITER_FORGOTTEN(false),

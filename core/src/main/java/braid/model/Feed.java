@@ -2,13 +2,17 @@ package braid.model;
 
 import braid.wire.Bytes;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.IntFunction;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Some tables, or some key prefixes of them, divided into streams. Every table is also a feed, with its name and id.
@@ -119,7 +123,7 @@ public record Feed(
         while (at > 0 && layouts.get(at).since() >= stamp) {
             at--;
         }
-        return layouts.get(at);
+        return layouts.get(oldestKept == 0 ? at : Math.max(1, at));
     }
 
     public Table table(int tableId) {
@@ -137,22 +141,58 @@ public record Feed(
                 .streamOf(table(PartitionIds.table(partitionId)).slotOf(PartitionIds.partition(partitionId)));
     }
 
-    /** Returns a stream's hand-offs that a reader at this position has not passed, oldest first. */
-    public List<HandOff> handOffsAfter(int stream, Position position) {
-        List<HandOff> handOffs = new ArrayList<>();
-        handOffAtHorizon(stream)
+    /** Returns the first of a stream's hand-offs that a reader at this position has not passed. */
+    public @Nullable HandOff nextHandOff(int stream, Position position) {
+        HandOff next = handOffAtHorizon(stream)
                 .filter(handOff -> position.isBefore(Position.passed(handOff.stamp())))
-                .forEach(handOffs::add);
+                .findFirst()
+                .orElse(null);
         List<Layout> kept = keptLayouts();
-        for (int i = 1; i < kept.size(); i++) {
+        for (int i = 1; next == null && i < kept.size(); i++) {
             if (position.isBefore(Position.passed(kept.get(i).since()))) {
-                HandOff handOff = kept.get(i).handOffFrom(kept.get(i - 1), stream);
-                if (handOff != null) {
-                    handOffs.add(handOff);
+                next = kept.get(i).handOffFrom(kept.get(i - 1), stream);
+            }
+        }
+        return next;
+    }
+
+    /** Returns all that a reader at this position has not passed, oldest first. */
+    public List<HandOff> handOffsAfter(int stream, Position position) {
+        return Stream.iterate(
+                        nextHandOff(stream, position),
+                        Objects::nonNull,
+                        last -> nextHandOff(stream, Position.passed(last.stamp())))
+                .toList();
+    }
+
+    /**
+     * Marks the shards in which a layout gives partitions to streams, in one pass however many streams there are.
+     *
+     * @param shardsOf gives the set in which to mark a stream's shards, or null to leave the stream out
+     */
+    public void markShards(Layout layout, IntFunction<@Nullable BitSet> shardsOf) {
+        for (String prefix : prefixes) {
+            for (Table table : tables) {
+                int partition = table.partitionOf(Bytes.utf8(prefix));
+                BitSet marked = shardsOf.apply(layout.streamOf(table.slotOf(partition)));
+                if (marked != null) {
+                    marked.set(table.shardOf(partition));
                 }
             }
         }
-        return handOffs;
+        for (int range = 0; prefixes.isEmpty() && range < layout.starts().length; range++) {
+            BitSet marked = shardsOf.apply(layout.owners()[range]);
+            if (marked != null) {
+                byShard(layout.starts()[range], layout.endOf(range, shards()), (shard, from, to) -> {
+                    if (!marked.get(shard)
+                            && tables.stream()
+                                    .anyMatch(table ->
+                                            !table.partitionsIn(from, to).isEmpty())) {
+                        marked.set(shard);
+                    }
+                });
+            }
+        }
     }
 
     /** Returns, by shard, the partitions that a layout gives to a stream or another choice of {@link View#stream()}. */
@@ -163,18 +203,28 @@ public record Feed(
                 parts.computeIfAbsent(shard, key -> new ArrayList<>()).add(set);
             }
         };
-        for (Table table : tables) {
-            if (stream < View.WHOLE_FEED) {
-                int partition = View.partitionOf(stream);
+        SlotRange addSlots =
+                (shard, from, to) -> tables.forEach(table -> add.accept(shard, table.partitionsIn(from, to)));
+        BiConsumer<Table, Integer> addPartition = (table, partition) ->
                 add.accept(table.shardOf(partition), PartitionSet.of(PartitionIds.of(table.id(), partition)));
-            } else if (prefixes.isEmpty()) {
-                addRanges(table, stream, layout, add);
-            } else {
-                for (String prefix : prefixes) {
-                    int partition = table.partitionOf(Bytes.utf8(prefix));
+        if (stream < View.WHOLE_FEED) {
+            addPartition.accept(tables.get(0), View.partitionOf(stream));
+        } else if (!prefixes.isEmpty()) {
+            for (String prefix : prefixes) {
+                Bytes key = Bytes.utf8(prefix);
+                for (Table table : tables) {
+                    int partition = table.partitionOf(key);
                     if (stream == View.WHOLE_FEED || layout.streamOf(table.slotOf(partition)) == stream) {
-                        add.accept(table.shardOf(partition), PartitionSet.of(PartitionIds.of(table.id(), partition)));
+                        addPartition.accept(table, partition);
                     }
+                }
+            }
+        } else if (stream == View.WHOLE_FEED) {
+            byShard(0, shards() * Table.SLOTS_PER_SHARD, addSlots);
+        } else {
+            for (int range = 0; range < layout.starts().length; range++) {
+                if (layout.owners()[range] == stream) {
+                    byShard(layout.starts()[range], layout.endOf(range, shards()), addSlots);
                 }
             }
         }
@@ -187,17 +237,17 @@ public record Feed(
         return horizons.stream().filter(horizon -> horizon.stream == stream).map(Horizon::handOff);
     }
 
-    private static void addRanges(Table table, int stream, Layout layout, BiConsumer<Integer, PartitionSet> add) {
-        for (int range = 0; range < layout.starts().length; range++) {
-            if (stream == View.WHOLE_FEED || layout.owners()[range] == stream) {
-                long end = layout.endOf(range, table.shards());
-                for (long from = layout.starts()[range]; from < end; ) {
-                    int shard = (int) (from / Table.SLOTS_PER_SHARD);
-                    long to = Math.min(end, (shard + 1) * Table.SLOTS_PER_SHARD);
-                    add.accept(shard, table.partitionsIn(from, to));
-                    from = to;
-                }
-            }
+    /** Takes some slots of one shard. */
+    private interface SlotRange {
+        void accept(int shard, long from, long to);
+    }
+
+    private static void byShard(long start, long end, SlotRange each) {
+        for (long from = start; from < end; ) {
+            int shard = (int) (from / Table.SLOTS_PER_SHARD);
+            long to = Math.min(end, (shard + 1) * Table.SLOTS_PER_SHARD);
+            each.accept(shard, from, to);
+            from = to;
         }
     }
 }

@@ -51,8 +51,7 @@ public record Layout(long version, long since, int streams, long[] starts, int[]
     }
 
     public int streamOf(long slot) {
-        int at = Arrays.binarySearch(starts, slot);
-        return owners[at >= 0 ? at : -at - 2];
+        return owners[rangeOf(slot)];
     }
 
     /** Returns the slot after the last of a range. */
@@ -62,18 +61,30 @@ public record Layout(long version, long since, int streams, long[] starts, int[]
 
     /** Returns what taking over from an earlier layout means for a stream, or null if it means nothing. */
     public @Nullable HandOff handOffFrom(Layout earlier, int stream) {
-        TreeSet<Integer> givers = new TreeSet<>();
-        boolean changed = (stream < earlier.streams) != (stream < streams);
-        for (long[] edges : List.of(earlier.starts, starts)) {
-            for (long slot : edges) {
-                int before = earlier.streamOf(slot);
-                int after = streamOf(slot);
-                changed |= before != after && (before == stream || after == stream);
-                if (before != after && after == stream) {
-                    givers.add(before);
+        TreeSet<Integer> givers = othersOnSlotsOf(stream, earlier);
+        boolean changed = (stream < earlier.streams) != (stream < streams)
+                || !givers.isEmpty()
+                || !earlier.othersOnSlotsOf(stream, this).isEmpty();
+        return changed ? new HandOff(version, since, List.copyOf(givers), streams, stream >= streams) : null;
+    }
+
+    /** Returns the other streams to which another layout gives some of the slots that this one gives to a stream. */
+    private TreeSet<Integer> othersOnSlotsOf(int stream, Layout other) {
+        TreeSet<Integer> others = new TreeSet<>();
+        for (int range = 0; range < starts.length; range++) {
+            if (owners[range] == stream) {
+                long end = range + 1 < starts.length ? starts[range + 1] : Long.MAX_VALUE;
+                for (int at = other.rangeOf(starts[range]); at < other.starts.length && other.starts[at] < end; at++) {
+                    others.add(other.owners[at]);
                 }
             }
         }
-        return changed ? new HandOff(version, since, List.copyOf(givers), streams, stream >= streams) : null;
+        others.remove(stream);
+        return others;
+    }
+
+    private int rangeOf(long slot) {
+        int at = Arrays.binarySearch(starts, slot);
+        return at >= 0 ? at : -at - 2;
     }
 }

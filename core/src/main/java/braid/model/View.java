@@ -1,5 +1,7 @@
 package braid.model;
 
+import java.util.SortedMap;
+
 /**
  * One readable sequence of changes.
  *
@@ -44,5 +46,19 @@ public record View(int feed, long identity, int stream, boolean firstLayout) {
         return stream >= 0
                 ? of.homes().get(stream)
                 : of.partitionsOf(stream, of.layout()).firstKey();
+    }
+
+    /** Returns the layout by which this view gets the changes of a stamp. */
+    public Layout layoutAt(Feed of, long stamp) {
+        return firstLayout ? of.layouts().get(0) : of.layoutAt(stamp);
+    }
+
+    /** Returns by shard what is merged for a stamp. The home holds the fences, so it counts even with no partition. */
+    public SortedMap<Integer, PartitionSet> partitionsAt(Feed of, long stamp) {
+        SortedMap<Integer, PartitionSet> partitions = of.partitionsOf(stream, layoutAt(of, stamp));
+        if (stream >= 0) {
+            partitions.putIfAbsent(homeIn(of), PartitionSet.NONE);
+        }
+        return partitions;
     }
 }

@@ -172,7 +172,7 @@ public final class AdminProtocol implements Vocabulary.Protocol {
      * A forced recovery, or its preview.
      *
      * @param survivor the node whose log is kept
-     * @param stamp the last stamp in that log; acknowledged changes above it are lost
+     * @param stamp the last in that log that is known to be committed; acknowledged changes above it may be lost
      * @param missing the nodes that are down or have lost their replica, and may have had more
      */
     @Tag(136)
@@ -211,4 +211,11 @@ public final class AdminProtocol implements Vocabulary.Protocol {
     /** Changes the settings, unless they are no longer those that were previewed. */
     @Tag(139)
     public record ChangeSettings(@Nullable ClusterSettings before, ClusterSettings after) implements Request<Done> {}
+    /** Says that the cluster's last start was from older copies of all its disks, or only asks what those held. */
+    @Tag(140)
+    public record RecordRestore(long ticket, boolean preview) implements Request<Restored> {}
+
+    /** The last stamp that the restored disks held. */
+    @Tag(141)
+    public record Restored(long stamp) implements Message {}
 }

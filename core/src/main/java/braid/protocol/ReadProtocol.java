@@ -4,8 +4,10 @@ import braid.link.LinkProtocol.Failure;
 import braid.link.Request;
 import braid.model.Feed;
 import braid.model.HandOff;
+import braid.model.Lineage;
 import braid.model.Page;
 import braid.model.Position;
+import braid.model.Stamps;
 import braid.model.View;
 import braid.wire.ByteReader;
 import braid.wire.ByteWriter;
@@ -52,22 +54,49 @@ public final class ReadProtocol implements Vocabulary.Protocol {
     public record Relay(List<Integer> streams, List<String> addresses) {}
 
     public enum Edge {
-        /** The lowest stamp after which nothing has been trimmed, or is about to be. */
+        /** Before all that retention has not given up, in any shard. */
         EARLIEST,
         /** At or above every write acknowledged before the request, and below every write sent after the reply. */
         LATEST
     }
 
-    /** Asks for one stamp for these streams, or if none is named for all. Read from {@link Position#passed} of it. */
+    /**
+     * Asks for one stamp for these streams, or if none is named for all. Read from {@link Position#passed} of it.
+     *
+     * @param firstLayout see {@link View#firstLayout()}
+     */
     @Tag(34)
-    public record Locate(int feed, List<Integer> streams, Edge edge) implements Request<Located> {}
+    public record Locate(int feed, List<Integer> streams, Edge edge, boolean firstLayout) implements Request<Located> {
+        public Locate(int feed, List<Integer> streams, Edge edge) {
+            this(feed, streams, edge, false);
+        }
+    }
 
+    /**
+     * A start, and the parts of its {@link Lineage}. Groups store it.
+     *
+     * @param leaderEpochs for each of the request's streams, or empty
+     */
     @Tag(35)
-    public record Located(long stamp, int recoveries) implements Message {}
+    public record Located(long stamp, int recoveries, long earliestAt, List<Integer> leaderEpochs) implements Message {
+        public Located(long stamp, int recoveries) {
+            this(stamp, recoveries, Stamps.NONE, List.of());
+        }
 
-    /** Starts a subscription; {@code recoveries} is from the cursor. */
+        /** Returns the lineage for any stream, which vouches for no epoch. */
+        public Lineage lineage() {
+            return new Lineage(recoveries, Lineage.UNKNOWN_EPOCH, earliestAt);
+        }
+
+        /** Returns the lineage for the stream at this place in the request. */
+        public Lineage lineageOf(int place) {
+            return leaderEpochs.isEmpty() ? lineage() : lineage().withEpoch(leaderEpochs.get(place));
+        }
+    }
+
+    /** Starts a subscription after a cursor. */
     @Tag(36)
-    public record Subscribe(int id, View view, Position after, int recoveries, int creditBytes) implements Message {}
+    public record Subscribe(int id, View view, Position after, Lineage lineage, int creditBytes) implements Message {}
 
     @Tag(37)
     public record Deliver(int id, Page page) implements Message {
@@ -79,7 +108,10 @@ public final class ReadProtocol implements Vocabulary.Protocol {
                 page.from().writeTo(out);
                 page.to().writeTo(out);
                 Records.writeNullable(out, HandOff.class, page.handOff());
-                out.writeSigned(page.recoveries());
+                out.writeSigned(page.lineage().recoveries());
+                out.writeSigned(page.lineage().leaderEpoch());
+                out.writeSigned(page.lineage().earliestAt());
+
                 out.writeSigned(page.changes());
                 out.writeSigned(page.rawBytes());
                 out.writeSized(page.body());
@@ -88,13 +120,14 @@ public final class ReadProtocol implements Vocabulary.Protocol {
 
             @Override
             public Deliver read(ByteReader in) {
+
                 return new Deliver(
                         (int) in.readSigned(),
                         new Page(
                                 Position.readFrom(in),
                                 Position.readFrom(in),
                                 Records.readNullable(in, HandOff.class),
-                                (int) in.readSigned(),
+                                new Lineage((int) in.readSigned(), (int) in.readSigned(), in.readSigned()),
                                 (int) in.readSigned(),
                                 (int) in.readSigned(),
                                 in.readSized(),

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A writer keeps a <em>lane</em> to each shard: a random id and densely numbered batches. It sends the batches of
  * many lanes to one <em>gateway</em>, a node that passes them on to the shards' leaders along with those of other
- * writers. After any refusal or doubt it sends every unacknowledged batch of the lane again, unchanged and in order,
+ * writers. After any refusal or doubt it sends every unacknowledged batch of the lane again, with the same changes and in order,
  * through any gateway; the shard saves each once.
  */
 public final class WriteProtocol implements Vocabulary.Protocol {
@@ -39,7 +39,7 @@ public final class WriteProtocol implements Vocabulary.Protocol {
     /**
      * The shards from {@code firstShard} up to the next district's, and the addresses of their best gateways.
      *
-     * @param zones the zone of each gateway; nodes before version 3 name none
+     * @param zones the zone of each gateway
      */
     public record District(int firstShard, List<String> gateways, List<String> zones) {}
 
@@ -51,8 +51,9 @@ public final class WriteProtocol implements Vocabulary.Protocol {
         }
     }
 
+    /** A stamp that the shard has closed, and how many forced recoveries its leader knows of. */
     @Tag(13)
-    public record LaneOpened(long since) implements Message {}
+    public record LaneOpened(long since, int recoveries) implements Message {}
 
     @Tag(14)
     public record Write(List<Batch> batches) implements Message {}
@@ -67,9 +68,17 @@ public final class WriteProtocol implements Vocabulary.Protocol {
      *     braid.model.ChangeFormat}
      * @param sparse whether the lane's numbers may skip, for a sender that numbers its requests across all shards and
      *     finishes each before the next
+     * @param recoveries from {@link LaneOpened}. A batch from before a forced recovery of its shard is refused.
      */
     public record Batch(
-            int shard, long lane, long since, long number, long acknowledged, Bytes changes, boolean sparse) {
+            int shard,
+            long lane,
+            long since,
+            long number,
+            long acknowledged,
+            Bytes changes,
+            boolean sparse,
+            int recoveries) {
         private static final int OVERHEAD_BYTES = 64;
 
         static final Fields<Batch> FIELDS = new Fields<>() {
@@ -82,6 +91,7 @@ public final class WriteProtocol implements Vocabulary.Protocol {
                 out.writeSigned(batch.acknowledged);
                 out.writeSized(batch.changes);
                 out.writeByte(batch.sparse ? 1 : 0);
+                out.writeSigned(batch.recoveries);
             }
 
             @Override
@@ -93,9 +103,15 @@ public final class WriteProtocol implements Vocabulary.Protocol {
                         in.readSigned(),
                         in.readSigned(),
                         in.readSized(),
-                        in.readByte() != 0);
+                        in.readByte() != 0,
+                        in.hasRemaining() ? (int) in.readSigned() : 0);
             }
         };
+
+        /** Makes a batch whose sender sees to forced recoveries by other means. */
+        public Batch(int shard, long lane, long since, long number, long acknowledged, Bytes changes, boolean sparse) {
+            this(shard, lane, since, number, acknowledged, changes, sparse, Integer.MAX_VALUE);
+        }
 
         /** Hands over batches in order, in lists that end with the batch that reaches {@code messageBytes}. */
         public static void inMessages(List<Batch> batches, int messageBytes, Consumer<List<Batch>> send) {
@@ -175,7 +191,5 @@ public final class WriteProtocol implements Vocabulary.Protocol {
 
     /** Writers' batches from another node, which a junction or a gateway takes and answers as if it were one writer. */
     @Tag(27)
-    public record Pass(List<Batch> batches, boolean toJunction) implements Message {
-        public static final int SINCE_VERSION = 2;
-    }
+    public record Pass(List<Batch> batches, boolean toJunction) implements Message {}
 }

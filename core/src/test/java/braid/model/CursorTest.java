@@ -12,9 +12,10 @@ class CursorTest {
     @Test
     void textIsShortAndSafeInAUrlAndComesBackWhole() {
         for (int i = 0; i < 1000; i++) {
-            Cursor cursor =
-                    new Cursor(random.nextLong(1L << 48), random.nextInt(-9, 9), anyPosition(), random.nextInt(9));
-            assertThat(cursor.toString()).matches("[A-Z][-_0-9A-Za-z]{47}");
+            Lineage lineage = new Lineage(
+                    random.nextInt(9), random.nextInt(), anyPosition().stamp());
+            Cursor cursor = new Cursor(random.nextLong(1L << 48), random.nextInt(-9, 9), anyPosition(), lineage);
+            assertThat(cursor.toString()).matches("[A-Z][-_0-9A-Za-z]{63}");
             assertThat(Cursor.parse(cursor.toString())).isEqualTo(cursor);
             assertThat(Cursor.fromBytes(cursor.toBytes())).isEqualTo(cursor);
         }

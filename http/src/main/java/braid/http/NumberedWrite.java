@@ -68,7 +68,8 @@ final class NumberedWrite {
                         firstNumber + i,
                         firstNumber - 1,
                         part.changes.view(),
-                        true);
+                        true,
+                        writer.recoveries());
                 earlier = earlier.thenCompose(done -> sender.apply(batch)).thenAccept(ack -> note(part, ack));
             }
             shards.add(earlier);

@@ -3,7 +3,6 @@ package braid.http;
 import braid.json.ChangeWriter;
 import braid.model.Cursor;
 import braid.model.HandOff;
-import braid.model.Position;
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.util.List;
@@ -38,9 +37,8 @@ record Place(
             if (waitingFor != null) {
                 writeNumbers(json, "waiting_for", waitingFor);
             } else {
-                Position passed = Position.passed(handOff.stamp());
-                Cursor resume = new Cursor(cursor.feedIdentity(), cursor.stream(), passed, cursor.recoveries());
-                json.writeStringField("resume", resume.toString());
+
+                json.writeStringField("resume", cursor.pastHandOff().toString());
             }
             json.writeEndObject();
         }

@@ -104,7 +104,8 @@ final class WriteRoutes {
                         .thenCompose(feed -> exchange.client()
                                 .call(new Locate(feed.id(), List.of(), Edge.LATEST))
                                 .thenApply(now ->
-                                        new NewWriter(new WriterId(feed.identity(), lane, now.stamp()).toString()))));
+                                        new NewWriter(new WriterId(feed.identity(), lane, now.stamp(), now.recoveries())
+                                                .toString()))));
     }
 
     private static BraidException inDoubt(ErrorCode code, String cause) {

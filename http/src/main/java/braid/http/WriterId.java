@@ -5,22 +5,28 @@ import braid.wire.ByteReader;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
 import java.util.HexFormat;
+import java.util.regex.Pattern;
 
 /**
  * The name of an HTTP writer, which holds all that any door must know to continue its lanes.
  *
  * @param table the table's {@link Feed#identity()}
  * @param since a stamp below all of the writer's writes, and above every lane that a shard had forgotten by then
+ * @param recoveries how many forced recoveries the cluster had had by then
  */
-record WriterId(long table, long lane, long since) {
-    private static final int CHECKED_BYTES = 22;
+record WriterId(long table, long lane, long since, int recoveries) {
+    /** The count of recoveries is left out while it is 0. */
+    private static final Pattern FORM = Pattern.compile("[0-9a-f]{52}([0-9a-f]{4})?");
 
     static WriterId parse(String text) {
-        if (text.matches("[0-9a-f]{" + 2 * (CHECKED_BYTES + 4) + "}")) {
+        if (FORM.matcher(text).matches()) {
             Bytes bytes = Bytes.of(HexFormat.of().parseHex(text));
-            ByteReader in = bytes.reader();
-            WriterId id = new WriterId(in.readFixed(6), in.readFixed(8), in.readFixed(8));
-            if ((int) in.readFixed(4) == bytes.slice(0, CHECKED_BYTES).checksum()) {
+            int checked = bytes.length() - 4;
+            ByteReader in = bytes.slice(0, checked).reader();
+            WriterId id = new WriterId(
+                    in.readFixed(6), in.readFixed(8), in.readFixed(8), in.hasRemaining() ? (int) in.readFixed(2) : 0);
+            if ((int) bytes.slice(checked, 4).reader().readFixed(4)
+                    == bytes.slice(0, checked).checksum()) {
                 return id;
             }
         }
@@ -33,6 +39,9 @@ record WriterId(long table, long lane, long since) {
         out.writeFixed(table, 6);
         out.writeFixed(lane, 8);
         out.writeFixed(since, 8);
+        if (recoveries > 0) {
+            out.writeFixed(recoveries, 2);
+        }
         out.writeFixed(out.view().checksum(), 4);
         return HexFormat.of().formatHex(out.toArray());
     }

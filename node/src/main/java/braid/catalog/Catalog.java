@@ -7,6 +7,7 @@ import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Table;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -17,8 +18,33 @@ public interface Catalog {
     /** The catalog is kept in the registers of a shard of its own, which has no partitions. */
     int SHARD = -1;
 
-    /** An operator forced a shard back to life; its changes above {@code stamp} may have been lost. */
-    record Recovery(int shard, long stamp) {}
+    /**
+     * An operator forced a shard back to life, and what readers had of it above {@code stamp} may be gone.
+     *
+     * @param restored if the operator restored the whole cluster instead, that stamp for every shard
+     */
+    record Recovery(int shard, long stamp, List<Long> restored) {
+        public Recovery(int shard, long stamp) {
+            this(shard, stamp, List.of());
+        }
+
+        public static Recovery ofAll(List<Long> stamps) {
+            return new Recovery(SHARD, Collections.min(stamps), stamps);
+        }
+
+        public boolean isRestore() {
+            return !restored.isEmpty();
+        }
+
+        public boolean concerns(int other) {
+            return isRestore() || other == shard;
+        }
+
+        /** Returns the stamp up to which a shard is sure to be as it was. */
+        public long keptIn(int other) {
+            return isRestore() ? restored.get(other) : other == shard ? stamp : Long.MAX_VALUE;
+        }
+    }
 
     /** Returns the cluster's random id, or 0 while it is not known. */
     long cluster();
@@ -60,6 +86,16 @@ public interface Catalog {
 
     /** Returns whether this copy has been the present one at some moment since the node started. */
     boolean hasBeenCurrent();
+    /** Returns whether a shard has been recovered after the cluster's first so many recoveries. */
+    default boolean wasRecoveredSince(int known, int shard) {
+        List<Recovery> all = recoveries();
+        for (int i = Math.max(0, known); i < all.size(); i++) {
+            if (all.get(i).concerns(shard)) {
+                return true;
+            }
+        }
+        return false;
+    }
 
     default @Nullable Table table(int id) {
         Feed feed = feed(id);

@@ -88,7 +88,7 @@ public final class ControlProtocol implements Vocabulary.Protocol {
 
     /** Tells the survivor of a forced recovery to carry it out; for the catalog, {@code news} is the newest copy. */
     @Tag(171)
-    record Force(Forced forced, List<Integer> voters, List<Fact> news) implements Request<Done> {}
+    record Force(Forced forced, long lastStamp, List<Integer> voters, List<Fact> news) implements Request<Done> {}
 
     @Tag(172)
     record RecordRecovery(Force force) implements ToCatalog<Done> {}

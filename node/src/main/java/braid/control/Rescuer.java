@@ -1,5 +1,6 @@
 package braid.control;
 
+import static braid.protocol.Arguments.require;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -13,21 +14,27 @@ import braid.control.ControlProtocol.Force;
 import braid.control.ControlProtocol.Poll;
 import braid.control.ControlProtocol.RecordRecovery;
 import braid.control.ControlProtocol.Report;
+import braid.link.Futures;
 import braid.link.LinkProtocol.Done;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Stamps;
 import braid.model.Words;
 import braid.peer.NodeContext;
+import braid.protocol.AdminProtocol.RecordRestore;
 import braid.protocol.AdminProtocol.RecoverShard;
 import braid.protocol.AdminProtocol.Recovered;
+import braid.protocol.AdminProtocol.Restored;
 import braid.raft.Members;
 import braid.replication.ReplicaStatus;
 import braid.replication.Replicas;
 import braid.shard.Registers;
+import braid.shard.ShardProtocol.ReadColdStart;
+import braid.shard.ShardProtocol.Stamped;
 import braid.shard.Shards;
 import braid.wire.Bytes;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +42,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -82,7 +90,26 @@ final class Rescuer {
                                         census -> catchUp(census).thenCompose(newest -> recover(request, census))));
         context.dispatcher().serve(Force.class, (link, force) -> takeOver(force));
         shards.serve(RecordRecovery.class, (shard, request) -> editor.edit(draft -> record(draft, request.force())));
+        editor.serve(RecordRestore.class, this::recordRestore);
         editor.onLeading(this::restateIfForced);
+    }
+
+    /** A Kafka offset has no room for an epoch, so only an operator's word can tell its holder of a restore. */
+    private CompletableFuture<Restored> recordRestore(RecordRestore request) {
+        require(catalog.charter().formed(), "The cluster has not formed yet, so nothing was restored.");
+        return Futures.all(IntStream.range(0, catalog.shards())
+                        .mapToObj(shard ->
+                                context.leaders().call(new ReadColdStart(shard)).thenApply(Stamped::stamp))
+                        .toList())
+                .thenCompose(stamps -> editor.decide(draft -> {
+                    if (!request.preview() && recorded(request.ticket()) == null) {
+                        Catalog.Recovery all = Catalog.Recovery.ofAll(stamps);
+                        draft.put(
+                                new Forced(0, all, context.self(), List.of(), request.ticket()),
+                                catalog.recoveries().size());
+                    }
+                    return new Restored(Collections.max(stamps));
+                }));
     }
 
     private CompletableFuture<?> catchUp(Census census) {
@@ -149,10 +176,12 @@ final class Rescuer {
                 .distinct()
                 .limit(Cells.COPIES)
                 .toList();
+        // The rest of its log is kept too, but a deposed leader's may differ from what the others committed.
         Catalog.Recovery recovery = new Catalog.Recovery(
-                shard, best == null ? Stamps.NONE : best.getValue().lastStamp());
+                shard, best == null ? Stamps.NONE : best.getValue().commitStamp());
         return new Force(
                 new Forced(0, recovery, survivor, List.copyOf(missing), ticket),
+                best == null ? Stamps.NONE : best.getValue().lastStamp(),
                 voters,
                 shard == Catalog.SHARD ? catalog.factsAfter(Stamps.NONE) : List.of());
     }
@@ -168,7 +197,7 @@ final class Rescuer {
             Replicas replicas = shards.replicas();
             replicas.ensure(shard, Members.of(force.voters()), false);
             ReplicaStatus own = requireNonNull(replicas.status(shard));
-            if (own.inTouch() || own.lastStamp() != recovery.stamp()) {
+            if (own.inTouch() || own.lastStamp() != force.lastStamp()) {
                 throw new BraidException(ErrorCode.BUSY, "Shard " + shard + " has changed since it was looked at.");
             }
             if (shard == Catalog.SHARD) {

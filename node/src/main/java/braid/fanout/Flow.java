@@ -187,10 +187,12 @@ final class Flow implements PageSource.Sink {
     @Override
     public void onPage(Page page) {
         answeredAt = Math.min(answeredAt, flows.now());
+
         if (ring.head().isBefore(page.to())) {
             advanced = true;
             ring.add(page, flows.now());
         } else {
+            ring.confirm(page);
             source.release(page.weight());
         }
         flows.onPage(this);

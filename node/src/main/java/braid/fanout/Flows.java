@@ -1,5 +1,6 @@
 package braid.fanout;
 
+import braid.host.Loop;
 import braid.merge.PageSource;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -35,6 +36,7 @@ final class Flows {
     }
 
     final Courier courier;
+    final CursorCheck check;
 
     private final NodeContext context;
     private final Sources sources;
@@ -53,6 +55,7 @@ final class Flows {
         this.context = context;
         this.sources = sources;
         this.courier = new Courier(context);
+        this.check = new CursorCheck(context.catalog(), context.leaders());
         context.loop().every(SWEEP_MICROS, this::sweep);
         context.counters().add("flows", all::size);
         context.counters()
@@ -131,6 +134,10 @@ final class Flows {
 
     int recoveries() {
         return context.catalog().recoveries().size();
+    }
+
+    Loop loop() {
+        return context.loop();
     }
 
     long now() {

@@ -2,6 +2,7 @@ package braid.fanout;
 
 import static braid.model.Invariants.check;
 
+import braid.model.Lineage;
 import braid.model.Page;
 import braid.model.Position;
 import java.util.ArrayList;
@@ -10,13 +11,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Consecutive pages of one view: everything after {@link #start()}, up to {@link #head()}. */
 final class Ring {
-    private record Slot(Page page, long addedAt) {}
+    private record Slot(Page page, long addedAt, int epochBefore) {}
 
     private final List<Slot> slots = new ArrayList<>();
 
     private Position start;
     private Position head;
     private long bytes;
+    private int epochAtHead = Lineage.UNKNOWN_EPOCH;
 
     Ring(Position start) {
         this.start = start;
@@ -41,17 +43,35 @@ final class Ring {
 
     void add(Page page, long now) {
         check(!head.isBefore(page.from()) && head.isBefore(page.to()), "A page does not follow on", head, page);
-        slots.add(new Slot(page, now));
+        slots.add(new Slot(page, now, epochAtHead));
+        epochAtHead = page.lineage().leaderEpoch();
         head = page.to();
         bytes += page.weight();
+    }
+
+    /** Takes in a page that only confirms the head. */
+    void confirm(Page page) {
+        if (page.lineage().hasEpoch() && page.to().stamp() == head.stamp()) {
+            epochAtHead = page.lineage().leaderEpoch();
+        }
+    }
+
+    /** Returns the leader epoch at a position that the ring covers, as far as its pages tell. */
+    int epochAt(Position position) {
+        if (!position.isBefore(head)) {
+            return epochAtHead;
+        }
+        Slot slot = slotAfter(position);
+        return position.stamp() > slot.page.from().stamp() ? slot.page.lineage().leaderEpoch() : slot.epochBefore;
     }
 
     /** Returns the page that continues from a position that the ring covers, or null at its head. */
     @Nullable
     Page after(Position position) {
-        if (!position.isBefore(head)) {
-            return null;
-        }
+        return position.isBefore(head) ? slotAfter(position).page : null;
+    }
+
+    private Slot slotAfter(Position position) {
         int low = 0;
         int high = slots.size() - 1;
         for (int probe = high - 1; low < high; probe = (low + high) / 2) { // Nearly always it is the newest.
@@ -61,7 +81,7 @@ final class Ring {
                 low = probe + 1;
             }
         }
-        return slots.get(low).page;
+        return slots.get(low);
     }
 
     /** Drops the oldest pages while they are too many or too old, but none that ends after {@code last}. */

@@ -1,29 +1,44 @@
 package braid.fanout;
 
+import braid.link.Futures;
 import braid.link.Link;
 import braid.link.LinkProtocol;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.model.Lineage;
 import braid.model.Page;
 import braid.model.Position;
+import braid.model.Stamps;
 import braid.peer.Outlet;
 import braid.protocol.ReadProtocol.Deliver;
 import braid.protocol.ReadProtocol.Subscribe;
-import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** One reader of one view. All that a node holds for it is its position and its credit. */
 final class Subscriber extends Outlet {
-    final Topic topic;
+    /** It changes only while the subscriber has no flow. */
+    Topic topic;
+
     final long subscribedAt;
     private final Flows flows;
     private Position position;
+    private Lineage lineage;
     private @Nullable Flow flow;
+    /** Whether the flow is known to continue the history that the reader has had. */
+    private boolean checked;
+
+    /** The question that is out to the leaders, if the flow's pages could not tell. */
+    private @Nullable CompletableFuture<Void> asking;
+
     private boolean admitted;
     private boolean answered;
 
     Subscriber(Flows flows, Link link, Subscribe request) {
         super(link, request.id(), request.creditBytes());
         this.flows = flows;
-        this.topic = new Topic(request.view(), link.node() == LinkProtocol.CLIENT);
+        this.lineage = request.lineage().at(request.after());
+        this.topic = new Topic(request.view(), lineage.earliestAt(), link.node() == LinkProtocol.CLIENT);
         this.subscribedAt = flows.courier.wallMicros();
         this.position = request.after();
     }
@@ -46,6 +61,8 @@ final class Subscriber extends Outlet {
     void moveTo(@Nullable Flow next) {
         Flow left = flow;
         flow = next;
+        checked = false;
+        asking = null;
         if (next != null) {
             next.add(this);
             next.onReached(position);
@@ -75,13 +92,24 @@ final class Subscriber extends Outlet {
         if (awaited() > position.completeStamp()) {
             from.await(awaited());
         }
+        if (!from.hasAnswered() || !(checked || check(from.ring.epochAt(position)))) {
+            return;
+        }
+        if (!topic.relayed() && !lineage.hasEpoch() && from.ring.epochAt(position) != Lineage.UNKNOWN_EPOCH) {
+            confirm(from); // A relay checks its own subscribers' cursors against this.
+        }
         for (Page page = from.ring.after(position); page != null && canSend(); page = from.ring.after(position)) {
             deliver(page);
         }
-        if (!answered && from.hasAnswered()) {
-            deliver(Page.of(position, position, flows.recoveries(), List.of()));
+        if (!answered) {
+            confirm(from);
         }
         from.onReached(position);
+        if (lineage.earliestAt() != topic.earliestAt() && flow == from) {
+            moveTo(null); // From here on it can share the flows of all other readers.
+            topic = new Topic(topic.view(), lineage.earliestAt(), topic.relayed());
+            flows.queue(this);
+        }
     }
 
     @Override
@@ -90,8 +118,43 @@ final class Subscriber extends Outlet {
         flows.forget(this);
     }
 
+    /** Returns whether a flow with this epoch at the position may be read. If it cannot tell, it asks the leaders. */
+    private boolean check(int epoch) {
+        boolean claimsNothing = !lineage.hasEpoch() && lineage.earliestAt() == Stamps.NONE;
+        checked = claimsNothing || (epoch != Lineage.UNKNOWN_EPOCH && !Lineage.conflict(epoch, lineage.leaderEpoch()));
+        if (checked) {
+            asking = null;
+        } else if (asking == null) {
+            CompletableFuture<Void> answer = flows.check.confirm(topic.view(), position, lineage);
+            asking = answer;
+            Futures.whenDone(flows.loop(), answer, sound -> onAnswer(answer, null), why -> onAnswer(answer, why));
+            return false;
+        }
+        return checked;
+    }
+
+    private void onAnswer(CompletableFuture<Void> answer, @Nullable BraidException refusal) {
+        if (answer != asking || flow == null) {
+            return;
+        }
+        if (refusal != null) {
+            end(refusal);
+        } else if (Lineage.conflict(flow.ring.epochAt(position), lineage.leaderEpoch())) {
+            end(new BraidException(ErrorCode.UNAVAILABLE, "This node's pages are of a history that was given up."));
+        } else {
+            checked = true;
+            pump();
+        }
+    }
+
+    private void confirm(Flow from) {
+        Lineage here = new Lineage(flows.recoveries(), from.ring.epochAt(position), lineage.earliestAt());
+        deliver(Page.at(position, lineage.hasEpoch() ? here.withEpoch(lineage.leaderEpoch()) : here));
+    }
+
     private void deliver(Page page) {
         answered = true;
+        lineage = page.lineageFor(position, lineage);
         position = page.to();
         flows.courier.onDelivered(this, page);
         send(new Deliver(id(), page), page.weight());

@@ -4,11 +4,11 @@ import braid.catalog.Catalog;
 import braid.link.Dispatcher;
 import braid.link.Futures;
 import braid.link.Link;
-import braid.merge.Locator;
 import braid.merge.Mergers;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
+import braid.model.Lineage;
 import braid.model.Stamps;
 import braid.model.View;
 import braid.peer.Inlets;
@@ -18,7 +18,6 @@ import braid.protocol.ReadProtocol.Deliver;
 import braid.protocol.ReadProtocol.Describe;
 import braid.protocol.ReadProtocol.Described;
 import braid.protocol.ReadProtocol.Subscribe;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** The front of the read path: says where streams are best read, checks each request, and hands it to the flows. */
@@ -41,9 +40,12 @@ public final class Subscriptions {
                                 context.mergerShard(topic.view(), feed),
                                 topic.view(),
                                 after,
-                                context.catalog().recoveries().size(),
+                                new Lineage(
+                                        context.catalog().recoveries().size(),
+                                        Lineage.UNKNOWN_EPOCH,
+                                        topic.earliestAt()),
                                 sink)
-                        : mergers.create(feed, topic.view(), after, sink));
+                        : mergers.create(feed, topic.view(), after, topic.earliestAt(), sink));
     }
 
     public void start() {
@@ -76,7 +78,7 @@ public final class Subscriptions {
         Feed known = catalog.feed(view.feed());
         boolean understood = known != null
                 && view.existsIn(known)
-                && request.recoveries() <= catalog.recoveries().size();
+                && request.lineage().recoveries() <= catalog.recoveries().size();
         CompletableFuture<Void> current = understood ? CompletableFuture.completedFuture(null) : catalog.refresh();
         Futures.whenDone(
                 context.loop(),
@@ -88,28 +90,21 @@ public final class Subscriptions {
     private void verify(Subscribe request) {
         View view = request.view();
         Feed feed = context.catalog().feed(view.feed());
-        List<Catalog.Recovery> forced = context.catalog().recoveries();
+
         if (feed == null) {
             throw new BraidException(ErrorCode.NOT_FOUND, "The feed does not exist; it may have been dropped.");
         }
-        if (feed.identity() != view.identity() || request.recoveries() < 0 || request.recoveries() > forced.size()) {
+        if (feed.identity() != view.identity() || request.lineage().recoveries() < 0) {
             throw new BraidException(ErrorCode.CURSOR_FOREIGN, "The cursor is from another feed or another cluster.");
         }
         if (!view.existsIn(feed)) {
             throw new BraidException(
                     ErrorCode.NOT_FOUND, "Feed '" + feed.name() + "' has no such stream or partition.");
         }
-        if (request.after().stamp() < Stamps.NONE) {
+        if (request.after().stamp() < Stamps.NONE || request.lineage().earliestAt() < Stamps.NONE) {
             throw new BraidException(ErrorCode.INVALID_ARGUMENT, "A position cannot be negative.");
         }
-        for (Catalog.Recovery recovery : forced.subList(request.recoveries(), forced.size())) {
-            if (request.after().stamp() > recovery.stamp() && Locator.mayHaveLost(feed, view, recovery)) {
-                throw new BraidException(
-                        ErrorCode.CURSOR_UNSAFE,
-                        "Shard %d was recovered by force, and may have lost changes after %s that this reader has seen. Check your copy, then read from that time."
-                                .formatted(recovery.shard(), Stamps.toInstant(recovery.stamp())));
-            }
-        }
+        flows.check.requireOutsideRecoveries(feed, view, request.after(), request.lineage());
     }
 
     /** After a forced recovery every subscriber must come back and have its position checked. */

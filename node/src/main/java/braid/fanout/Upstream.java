@@ -2,6 +2,7 @@ package braid.fanout;
 
 import braid.merge.PageSource;
 import braid.model.BraidException;
+import braid.model.Lineage;
 import braid.model.Page;
 import braid.model.Position;
 import braid.model.View;
@@ -17,26 +18,26 @@ final class Upstream extends Inlet implements PageSource {
     private final View view;
     private final Sink sink;
     private Position position;
-    private int recoveries;
+    private Lineage lineage;
 
-    Upstream(Inlets inlets, int home, View view, Position after, int recoveries, Sink sink) {
+    Upstream(Inlets inlets, int home, View view, Position after, Lineage lineage, Sink sink) {
         super(inlets, home, WINDOW_BYTES);
         this.view = view;
         this.position = after;
-        this.recoveries = recoveries;
+        this.lineage = lineage;
         this.sink = sink;
     }
 
     void onPage(Page page) {
         received(page.weight());
+        lineage = page.lineageFor(position, lineage);
         position = page.to();
-        recoveries = page.recoveries();
         sink.onPage(page);
     }
 
     @Override
     protected Message subscription(int id, int credit) {
-        return new Subscribe(id, view, position, recoveries, credit);
+        return new Subscribe(id, view, position, lineage, credit);
     }
 
     @Override

@@ -20,7 +20,7 @@ import braid.protocol.WriteProtocol.Pass;
 import braid.protocol.WriteProtocol.Resend;
 import braid.protocol.WriteProtocol.Write;
 import braid.protocol.WriteProtocol.Written;
-import braid.shard.ShardProtocol.ReadClosedStamp;
+import braid.shard.ShardProtocol.ReadLaneStart;
 import braid.shard.Shards;
 import java.util.HashMap;
 import java.util.List;
@@ -121,9 +121,7 @@ public final class Gateway {
             case GATEWAY -> Leaders.UNKNOWN;
         };
         if (next == Leaders.UNKNOWN) {
-            return context.leaders()
-                    .callOnce(new ReadClosedStamp(shard))
-                    .thenApply(closed -> new LaneOpened(closed.stamp()));
+            return context.leaders().callOnce(new ReadLaneStart(shard));
         }
         LaneOpened recent = recentOpenings.get(shard);
         if (recent != null) {

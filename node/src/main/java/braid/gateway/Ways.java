@@ -1,10 +1,8 @@
 package braid.gateway;
 
 import braid.link.Link;
-import braid.link.LinkProtocol.Hello;
 import braid.peer.Leaders;
 import braid.peer.NodeContext;
-import braid.protocol.WriteProtocol.Pass;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -94,8 +92,7 @@ final class Ways {
     private int firstThatAnswers(List<Integer> nodes) {
         for (int node : nodes) {
             Link link = context.peers().to(node);
-            Hello hello = link == null ? null : link.remote();
-            if (hello == null ? context.peers().isReachable(node) : hello.version() >= Pass.SINCE_VERSION) {
+            if ((link != null && link.remote() != null) || context.peers().isReachable(node)) {
                 return node;
             }
         }

@@ -193,7 +193,12 @@ final class Edits {
     }
 
     private static Located checkStart(Located start) {
-        require(start.stamp() >= 0 && start.recoveries() >= 0, "A start cannot be negative.");
+        require(
+                start.stamp() >= 0
+                        && start.recoveries() >= 0
+                        && start.earliestAt() >= 0
+                        && start.leaderEpochs().isEmpty(),
+                "A group's start is one point for all streams, and cannot be negative.");
         return start;
     }
 

@@ -2,6 +2,7 @@ package braid.group;
 
 import braid.model.Cursor;
 import braid.model.Feed;
+import braid.model.Lineage;
 import braid.model.Position;
 import braid.protocol.GroupProtocol.GroupSummary;
 import braid.protocol.GroupProtocol.KafkaGroup;
@@ -41,25 +42,35 @@ record GroupRecord(
      * @param holder the member that may read it
      * @param heir the member that should; it gets the stream once the holder has let go
      * @param epoch of the last grant: the stamp that the shard had closed just before
+     * @param leaderEpoch with {@code recoveries} and {@code earliestAt}, the position's {@link Lineage}
      */
-    record Seat(Position position, int recoveries, long holder, long heir, long epoch) {
+    record Seat(
+            Position position, int recoveries, long holder, long heir, long epoch, int leaderEpoch, long earliestAt) {
+        private Seat(Position position, Lineage lineage, long holder, long heir, long epoch) {
+            this(position, lineage.recoveries(), holder, heir, epoch, lineage.leaderEpoch(), lineage.earliestAt());
+        }
+
+        Lineage lineage() {
+            return new Lineage(recoveries, leaderEpoch, earliestAt);
+        }
+
         static Seat at(Located start) {
-            return new Seat(Position.passed(start.stamp()), start.recoveries(), NOBODY, NOBODY, 0);
+            return new Seat(Position.passed(start.stamp()), start.lineage(), NOBODY, NOBODY, 0);
         }
 
         Seat advancedTo(Cursor cursor) {
-            return new Seat(cursor.position(), cursor.recoveries(), holder, heir, epoch);
+            return new Seat(cursor.position(), cursor.lineage(), holder, heir, epoch);
         }
 
         Seat vacated() {
-            return new Seat(position, recoveries, NOBODY, heir, epoch);
+            return new Seat(position, lineage(), NOBODY, heir, epoch);
         }
 
         /** Names the heir, who takes the seat at once if it is free. */
         Seat leftTo(long member, long newEpoch) {
             return holder == NOBODY && member != NOBODY
-                    ? new Seat(position, recoveries, member, member, newEpoch)
-                    : new Seat(position, recoveries, holder, member, epoch);
+                    ? new Seat(position, lineage(), member, member, newEpoch)
+                    : new Seat(position, lineage(), holder, member, epoch);
         }
 
         boolean isHeldBy(long member, long underEpoch) {
@@ -105,14 +116,14 @@ record GroupRecord(
 
     Cursor checkpoint(int stream) {
         Seat seat = seats.get(stream);
-        return new Cursor(feed.identity, stream, seat.position, seat.recoveries);
+        return new Cursor(feed.identity, stream, seat.position, seat.lineage());
     }
 
     /** Returns where a new holder begins, unless it has a cursor of its own. */
     Cursor resumePoint(int stream) {
         return kind == Kind.CHECKPOINTS
                 ? checkpoint(stream)
-                : new Cursor(feed.identity, stream, Position.passed(start.stamp()), start.recoveries());
+                : new Cursor(feed.identity, stream, Position.passed(start.stamp()), start.lineage());
     }
 
     GroupSummary summary(String name) {

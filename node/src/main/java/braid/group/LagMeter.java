@@ -85,6 +85,7 @@ final class LagMeter {
             return CompletableFuture.failedFuture(feed.behindHorizon(cursor.stream()));
         }
         List<Layout> layouts = feed.keptLayouts();
+        long earliestAt = cursor.lineage().earliestAt();
         return lag(place, done.completeStamp(), through -> {
             List<CompletableFuture<Long>> parts = new ArrayList<>();
             for (int i = 0; i < layouts.size(); i++) {
@@ -94,7 +95,7 @@ final class LagMeter {
                 Position from = done.stamp() > layout.since() ? done : Position.endOf(layout.since());
                 if (from.completeStamp() < end) {
                     feed.partitionsOf(cursor.stream(), layout)
-                            .forEach((shard, set) -> parts.add(countBetween(shard, set, from, end)));
+                            .forEach((shard, set) -> parts.add(countBetween(shard, set, from, end, earliestAt)));
                 }
             }
             return sum(parts);
@@ -110,7 +111,7 @@ final class LagMeter {
                 feed.partitionsOf(place.stream, feed.layouts().get(0));
         LongFunction<CompletableFuture<Long>> unprocessed = through -> {
             List<CompletableFuture<Long>> parts = new ArrayList<>();
-            partitions.forEach((shard, set) -> parts.add(count(shard, set, through)));
+            partitions.forEach((shard, set) -> parts.add(count(shard, set, through, Stamps.NONE)));
             return sum(parts).thenApply(changes -> changes - place.offset % KafkaProtocol.ERA_OFFSETS);
         };
         return unprocessed.apply(NOW).thenCompose(changes -> {
@@ -192,20 +193,23 @@ final class LagMeter {
                 });
     }
 
-    private CompletableFuture<Long> countBetween(int shard, PartitionSet set, Position from, long through) {
+    private CompletableFuture<Long> countBetween(
+            int shard, PartitionSet set, Position from, long through, long earliestAt) {
         // Within its stamp, a position is past the lower partitions and has not reached the higher ones.
         long partition = from.partition();
         CompletableFuture<Long> before = sum(List.of(
-                count(shard, within(set, 0, partition), from.stamp()),
+                count(shard, within(set, 0, partition), from.stamp(), earliestAt),
                 CompletableFuture.completedFuture(set.contains(partition) ? from.sequence() : 0),
-                count(shard, within(set, partition + 1, PartitionIds.END), from.stamp() - 1)));
-        return before.thenCompose(done -> count(shard, set, through).thenApply(all -> Math.max(0, all - done)));
+                count(shard, within(set, partition + 1, PartitionIds.END), from.stamp() - 1, earliestAt)));
+        return before.thenCompose(
+                done -> count(shard, set, through, earliestAt).thenApply(all -> Math.max(0, all - done)));
     }
 
-    private CompletableFuture<Long> count(int shard, PartitionSet set, long stamp) {
+    private CompletableFuture<Long> count(int shard, PartitionSet set, long stamp, long earliestAt) {
         return set.isEmpty()
                 ? CompletableFuture.completedFuture(0L)
-                : counter.apply(new Count(shard, set, stamp)).thenApply(Counted::changes);
+                : counter.apply(new Count(shard, set, stamp).forReaderFrom(earliestAt))
+                        .thenApply(Counted::changes);
     }
 
     private static CompletableFuture<Long> sum(List<CompletableFuture<Long>> parts) {

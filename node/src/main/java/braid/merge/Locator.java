@@ -1,14 +1,14 @@
 package braid.merge;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import braid.catalog.Catalog;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Layout;
-import braid.model.PartitionSet;
+import braid.model.Lineage;
 import braid.model.Stamps;
 import braid.model.View;
 import braid.peer.NodeContext;
@@ -17,14 +17,14 @@ import braid.protocol.ReadProtocol.Locate;
 import braid.protocol.ReadProtocol.Located;
 import braid.shard.Fences;
 import braid.shard.ShardProtocol.Close;
-import braid.shard.ShardProtocol.Earliest;
+import braid.shard.ShardProtocol.ClosePast;
+import braid.shard.ShardProtocol.FixStart;
 import braid.shard.ShardProtocol.ReadRegisters;
 import braid.shard.ShardProtocol.Stamped;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.TreeSet;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -53,45 +53,82 @@ public final class Locator {
                     }
                     return locateIn(feed, request);
                 })
-                .thenApply(stamp -> new Located(stamp, recoveries));
+                .thenApply(found -> new Located(found.stamp(), recoveries, found.earliestAt(), found.leaderEpochs()));
     }
 
-    private CompletableFuture<Long> locateIn(@Nullable Feed feed, Locate request) {
+    private CompletableFuture<Located> locateIn(@Nullable Feed feed, Locate request) {
+        List<Integer> streams = request.streams().isEmpty() ? List.of(View.WHOLE_FEED) : request.streams();
         if (feed == null
-                || !request.streams().stream()
-                        .allMatch(stream -> View.of(feed, stream).existsIn(feed))) {
+                || !streams.stream()
+                        .allMatch(stream -> viewOf(feed, stream, request).existsIn(feed))) {
             return Futures.refused(ErrorCode.NOT_FOUND, "The feed has no such stream or partition.");
         }
-        List<Integer> streams =
-                request.streams().isEmpty() ? List.of(View.WHOLE_FEED) : List.copyOf(new TreeSet<>(request.streams()));
-        SortedMap<Integer, PartitionSet> partitions = everOwned(feed, streams);
+        List<View> views = streams.stream()
+                .distinct()
+                .map(stream -> viewOf(feed, stream, request))
+                .toList();
+        BitSet shards = new BitSet();
+        for (Layout layout : request.firstLayout() ? feed.layouts().subList(0, 1) : feed.keptLayouts()) {
+            markShards(feed, views, layout, stream -> shards);
+        }
+        if (request.streams().isEmpty()) {
+            feed.homes().forEach(shards::set);
+        }
         return switch (request.edge()) {
-            case EARLIEST ->
-                highest(partitions.keySet(), shard -> new Earliest(shard, requireNonNull(partitions.get(shard)), true))
-                        .thenApply(stamp ->
-                                Math.max(stamp, feed.keptLayouts().get(0).since()));
-            case LATEST -> latest(feed, streams, partitions.keySet());
+            case EARLIEST -> earliest(feed, views, shards);
+            case LATEST -> latest(feed, views, shards, request);
         };
     }
 
-    /** Takes the highest stamp of all the shards, then closes them all just past it. So later writes come above it, and
+    /**
+     * Shards are trimmed to different stamps, so the earliest is no position. The reader starts before everything, and
+     * each shard leaves out what it had given up at one common stamp.
+     */
+    private CompletableFuture<Located> earliest(Feed feed, List<View> views, BitSet shards) {
+        long start = feed.keptLayouts().get(0).since(); // No shard keeps a change of a dropped layout.
+        return highest(shards, FixStart::new)
+                .thenCompose(stamp -> stamp == Stamps.NONE
+                        ? completedFuture(Stamps.NONE)
+                        : closePast(stamp, feed, views, shards).thenApply(epochs -> stamp))
+                .thenApply(earliestAt -> new Located(start, 0, earliestAt, List.of()));
+    }
+
+    /**
+     * Takes the highest stamp of all the shards, then closes them all just past it. So later writes come above it, and
      * the streams that are being read already can move past the new reader's start, and take it in.
      */
-    private CompletableFuture<Long> latest(Feed feed, List<Integer> streams, Set<Integer> owners) {
-        Set<Integer> shards = new TreeSet<>(owners);
-        shards.addAll(
-                streams.contains(View.WHOLE_FEED)
-                        ? feed.homes()
-                        : streams.stream()
-                                .map(stream -> View.of(feed, stream).homeIn(feed))
-                                .toList());
+    private CompletableFuture<Located> latest(Feed feed, List<View> views, BitSet shards, Locate request) {
         return highest(shards, shard -> new Close(shard, Stamps.NONE))
-                .thenCompose(stamp -> highest(shards, shard -> new Close(shard, stamp + 1))
-                        .thenCompose(closed -> Futures.all(streams.stream()
-                                .filter(stream -> stream >= 0)
-                                .map(stream -> requireNoUnknownMove(feed, stream))
-                                .toList()))
-                        .thenApply(checked -> stamp));
+                .thenCompose(stamp -> closePast(stamp, feed, views, shards).thenApply(epochs -> {
+                    Map<Integer, BitSet> merged = new HashMap<>();
+                    views.forEach(view -> merged.put(view.stream(), new BitSet()));
+                    markShards(
+                            feed,
+                            views,
+                            views.get(0).layoutAt(feed, stamp),
+                            stream -> requireNonNull(merged.get(stream)));
+                    List<Integer> sums = request.streams().stream()
+                            .map(stream -> Lineage.sum(requireNonNull(merged.get(stream)).stream()
+                                    .map(shard -> requireNonNull(epochs.get(shard)))
+                                    .toArray()))
+                            .toList();
+                    return new Located(stamp, 0, Stamps.NONE, sums);
+                }));
+    }
+
+    /** Closes every shard that the views can have up to a stamp, and returns their epochs there. */
+    private CompletableFuture<Map<Integer, Integer>> closePast(long stamp, Feed feed, List<View> views, BitSet shards) {
+        Map<Integer, Integer> epochs = new HashMap<>();
+        return Futures.all(shards.stream()
+                        .mapToObj(shard -> context.leaders()
+                                .call(new ClosePast(shard, stamp))
+                                .thenAccept(epoch -> epochs.put(shard, epoch.id())))
+                        .toList())
+                .thenCompose(closed -> Futures.all(views.stream()
+                        .filter(View::followsLayouts)
+                        .map(view -> requireNoUnknownMove(feed, view.stream()))
+                        .toList()))
+                .thenApply(checked -> epochs);
     }
 
     /** A move that this node has not heard of could have given the stream a shard that was not closed. */
@@ -106,29 +143,32 @@ public final class Locator {
                 });
     }
 
-    private CompletableFuture<Long> highest(Set<Integer> shards, IntFunction<ToShard<Stamped>> request) {
+    private CompletableFuture<Long> highest(BitSet shards, IntFunction<ToShard<Stamped>> request) {
         return Futures.all(shards.stream()
-                        .map(shard -> context.leaders().call(request.apply(shard)))
+                        .mapToObj(shard -> context.leaders().call(request.apply(shard)))
                         .toList())
                 .thenApply(replies ->
                         replies.stream().mapToLong(Stamped::stamp).max().orElse(Stamps.NONE));
     }
 
-    /** Returns whether a forced recovery may have given up changes of a view, also under layouts that are dropped. */
-    public static boolean mayHaveLost(Feed feed, View view, Catalog.Recovery recovery) {
-        return everOwned(feed, List.of(view.stream())).containsKey(recovery.shard())
-                || (view.followsLayouts() && recovery.stamp() < feed.horizonOf(view.stream()));
+    private static View viewOf(Feed feed, int stream, Locate request) {
+        return new View(feed.id(), feed.identity(), stream, request.firstLayout());
     }
 
-    /** Returns, by shard, the partitions that any layout still known has given to any of these streams. */
-    private static SortedMap<Integer, PartitionSet> everOwned(Feed feed, List<Integer> streams) {
-        SortedMap<Integer, PartitionSet> owned = new TreeMap<>();
-        for (int stream : streams) {
-            for (Layout layout : stream >= 0 ? feed.layouts() : List.of(feed.layout())) {
-                feed.partitionsOf(stream, layout)
-                        .forEach((shard, set) -> owned.merge(shard, set, (a, b) -> PartitionSet.union(List.of(a, b))));
+    /** Marks the shards of {@link View#partitionsAt} for many views at once. */
+    private static void markShards(Feed feed, List<View> views, Layout layout, IntFunction<BitSet> shardsOf) {
+        BitSet wanted = new BitSet();
+        for (View view : views) {
+            BitSet shards = shardsOf.apply(view.stream());
+            if (view.stream() >= 0) {
+                wanted.set(view.stream());
+                shards.set(view.homeIn(feed));
+            } else if (view.stream() == View.WHOLE_FEED) {
+                feed.markShards(layout, stream -> shards);
+            } else {
+                shards.set(view.homeIn(feed));
             }
         }
-        return owned;
+        feed.markShards(layout, stream -> wanted.get(stream) ? shardsOf.apply(stream) : null);
     }
 }

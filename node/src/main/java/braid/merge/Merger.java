@@ -7,7 +7,7 @@ import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.HandOff;
-import braid.model.Layout;
+import braid.model.Lineage;
 import braid.model.Page;
 import braid.model.PartitionSet;
 import braid.model.Position;
@@ -19,6 +19,7 @@ import braid.shard.ShardProtocol.Fencing;
 import braid.shard.ShardProtocol.OpenWatch;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.function.Consumer;
@@ -66,6 +67,7 @@ public final class Merger implements PageSource {
     private int stretches;
 
     private Position position;
+    private Lineage lineage;
     private long merged;
     private long awaited = Stamps.NONE;
     private long credit = WINDOW_BYTES;
@@ -74,12 +76,13 @@ public final class Merger implements PageSource {
     private boolean resting;
     private boolean closed;
 
-    Merger(Mergers mergers, Feed feed, View view, Position after, Sink sink) {
+    Merger(Mergers mergers, Feed feed, View view, Position after, long earliestAt, Sink sink) {
         this.mergers = mergers;
         this.context = mergers.context;
         this.feed = feed;
         this.view = view;
         this.position = after;
+        this.lineage = new Lineage(context.catalog().recoveries().size(), Lineage.UNKNOWN_EPOCH, earliestAt);
         this.sink = sink;
     }
 
@@ -164,23 +167,31 @@ public final class Merger implements PageSource {
             context.loop().execute(() -> fail(feed.behindHorizon(view.stream())));
             return;
         }
-        List<HandOff> ahead = view.followsLayouts() ? feed.handOffsAfter(view.stream(), position) : List.of();
-        handOff = ahead.isEmpty() ? null : ahead.get(0);
+        handOff = view.followsLayouts() ? feed.nextHandOff(view.stream(), position) : null;
         if (isAtHandOff()) {
             advanceSoon();
             return;
         }
-        Layout layout = view.firstLayout() ? feed.layouts().get(0) : feed.layoutAt(end());
-        SortedMap<Integer, PartitionSet> partitions = feed.partitionsOf(view.stream(), layout);
-        int home = view.homeIn(feed);
-        partitions.putIfAbsent(home, PartitionSet.NONE); // It holds the fences, whether or not it holds a partition.
+        SortedMap<Integer, PartitionSet> partitions = view.partitionsAt(feed, end());
+        long earliestAt = lineage.at(position).earliestAt();
         int window = Math.max(MIN_STRAND_BYTES, STRAND_BYTES_IN_ALL / partitions.size());
         partitions.forEach((shard, set) -> {
-            Fencing fencing = shard == home && view.followsLayouts()
+            Fencing fencing = view.followsLayouts() && shard == view.homeIn(feed)
                     ? new Fencing(feed.id(), view.stream(), feed.settled())
                     : null;
             Strand strand = new Strand(
-                    mergers.inlets, this, new OpenWatch(0, shard, set, feed.prefixes(), position, window, fencing));
+                    mergers.inlets,
+                    this,
+                    new OpenWatch(
+                            0,
+                            shard,
+                            set,
+                            feed.prefixes(),
+                            position,
+                            earliestAt,
+                            lineage.recoveries(),
+                            window,
+                            fencing));
             strands.add(strand);
             strand.await(awaited);
             strand.open();
@@ -190,7 +201,7 @@ public final class Merger implements PageSource {
     private void advance() {
         while (!closed && credit > 0 && !packing) {
             if (isAtHandOff()) {
-                emit(Page.of(requireNonNull(handOff), recoveries()));
+                emit(Page.of(requireNonNull(handOff), lineage));
                 if (!closed) {
                     startStretch();
                 }
@@ -198,6 +209,13 @@ public final class Merger implements PageSource {
             }
             if (ready.isEmpty() && !merge()) {
                 return;
+            }
+            int startEpoch =
+                    lineage.hasEpoch() || isAtStartOfLayout() ? Lineage.UNKNOWN_EPOCH : epochAt(position.stamp());
+            if (startEpoch != Lineage.UNKNOWN_EPOCH) {
+                emit(Page.at(
+                        position, lineage.withEpoch(startEpoch))); // Cursors at the start are checked against this.
+                continue;
             }
             if (ready.isEmpty() && !isProgressWanted()) {
                 return;
@@ -257,6 +275,7 @@ public final class Merger implements PageSource {
         return merged > complete
                 && (awaited > complete
                         || merged == end()
+                        || merged > endOfEpochAt(complete + 1)
                         || context.loop().nowMicros() - lastPageAt >= HEARTBEAT_MICROS);
     }
 
@@ -264,24 +283,25 @@ public final class Merger implements PageSource {
         List<Run> runs = new ArrayList<>();
         int limit = context.config().tuning().pageBytes();
         int bytes = 0;
-        while (bytes < limit && !ready.isEmpty()) {
+        long last = Math.min(merged, endOfEpochAt(position.completeStamp() + 1));
+        while (bytes < limit && !ready.isEmpty() && ready.getFirst().stamp() <= last) {
             bytes += ready.getFirst().changes().length();
             runs.add(ready.removeFirst());
         }
-        Position to = !ready.isEmpty()
+        Position to = !ready.isEmpty() && ready.getFirst().stamp() <= last
                 ? runs.get(runs.size() - 1).end()
-                : merged > position.completeStamp() ? Position.endOf(merged) : position;
+                : last > position.completeStamp() ? Position.endOf(last) : position;
         Position from = position;
-        int recoveries = recoveries();
+        Lineage ofPage = from.equals(to) ? lineage : lineage.withEpoch(epochAt(to.stamp()));
         if (bytes < limit / LARGE_PAGE_DIVISOR) {
-            emit(Page.of(from, to, recoveries, runs));
+            emit(Page.of(from, to, ofPage, runs));
             return;
         }
         packing = true;
         int begunIn = stretches;
         Futures.whenDone(
                 context.loop(),
-                context.host().calculator().submit(() -> Page.of(from, to, recoveries, runs)),
+                context.host().calculator().submit(() -> Page.of(from, to, ofPage, runs)),
                 page -> onPacked(begunIn, page),
                 context.loop()::fail);
     }
@@ -296,6 +316,7 @@ public final class Merger implements PageSource {
 
     private void emit(Page page) {
         position = page.to();
+        lineage = page.lineage();
         credit -= page.weight();
         lastPageAt = context.loop().nowMicros();
         mergers.onPage(page);
@@ -311,8 +332,27 @@ public final class Merger implements PageSource {
         return handOff != null && position.completeStamp() >= handOff.stamp();
     }
 
-    private int recoveries() {
-        return context.catalog().recoveries().size();
+    private int epochAt(long stamp) {
+        int[] epochs = new int[strands.size()];
+        Arrays.setAll(epochs, i -> (int) strands.get(i).epochs().at(stamp).value());
+        return Lineage.sum(epochs);
+    }
+
+    /** The epoch at a hand-off is that of the shards before it, which may not be the strands'. */
+    private boolean isAtStartOfLayout() {
+        long stamp = position.stamp();
+        return view.followsLayouts()
+                && stamp != Stamps.NONE
+                && stamp == position.completeStamp()
+                && (stamp == feed.layoutAt(stamp + 1).since() || stamp == feed.horizonOf(view.stream()));
+    }
+
+    private long endOfEpochAt(long stamp) {
+        long end = Long.MAX_VALUE;
+        for (Strand strand : strands) {
+            end = Math.min(end, strand.epochs().endOfStepAt(stamp));
+        }
+        return end;
     }
 
     private void dropStrands() {

@@ -34,8 +34,8 @@ public final class Mergers {
         context.counters().add("merged_changes_total", () -> changes);
     }
 
-    public PageSource create(Feed feed, View view, Position after, PageSource.Sink sink) {
-        return new Merger(this, feed, view, after, sink);
+    public PageSource create(Feed feed, View view, Position after, long earliestAt, PageSource.Sink sink) {
+        return new Merger(this, feed, view, after, earliestAt, sink);
     }
 
     void add(Merger merger) {

@@ -1,6 +1,8 @@
 package braid.merge;
 
 import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.model.Lineage;
 import braid.model.Position;
 import braid.model.Run;
 import braid.model.Stamps;
@@ -10,6 +12,7 @@ import braid.peer.NodeContext;
 import braid.shard.ShardProtocol.News;
 import braid.shard.ShardProtocol.OpenWatch;
 import braid.shard.ShardProtocol.Raise;
+import braid.shard.Timeline;
 import braid.wire.Message;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -19,6 +22,7 @@ final class Strand extends Inlet {
     private final Merger merger;
     private final OpenWatch interest;
     private final ArrayDeque<Run> runs = new ArrayDeque<>();
+    private final Timeline epochs = new Timeline(List.of());
     private Position position;
     private long raised = Stamps.NONE;
     private boolean answered;
@@ -38,6 +42,11 @@ final class Strand extends Inlet {
     /** Returns the stamp up to which nothing more will arrive. */
     long through() {
         return position.completeStamp();
+    }
+
+    /** Returns the shard's leader epochs from the strand's start on, as far as it has come. */
+    Timeline epochs() {
+        return epochs;
     }
 
     /** Returns the stamp of the last run that waits here, or {@link Stamps#NONE}. */
@@ -72,6 +81,18 @@ final class Strand extends Inlet {
 
     void onNews(News news) {
         received(news.weight());
+        if (!news.epochs().isEmpty()) {
+            Timeline.Step first = news.epochs().get(0);
+            if (first.after() < position.stamp()
+                    && Lineage.conflict((int) first.value(), (int)
+                            epochs.at(position.stamp()).value())) {
+                // Whether that concerns a reader depends on its own cursor, with which it will come back.
+                merger.onStrandFailed(new BraidException(
+                        ErrorCode.UNAVAILABLE, "The log of shard " + interest.shard() + " was replaced."));
+                return;
+            }
+            news.epochs().forEach(epochs::add);
+        }
         answered = true;
         runs.addAll(news.runs());
         if (news.through() > through()) {
@@ -83,7 +104,15 @@ final class Strand extends Inlet {
     @Override
     protected Message subscription(int id, int credit) {
         return new OpenWatch(
-                id, interest.shard(), interest.partitions(), interest.prefixes(), position, credit, interest.fencing());
+                id,
+                interest.shard(),
+                interest.partitions(),
+                interest.prefixes(),
+                position,
+                interest.earliestAt(),
+                interest.recoveries(),
+                credit,
+                interest.fencing());
     }
 
     @Override

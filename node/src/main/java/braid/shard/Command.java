@@ -19,4 +19,8 @@ public sealed interface Command {
     /** Drops the history files that lie wholly at or below a stamp. */
     @Tag(4)
     record Trim(long throughStamp) implements Command {}
+
+    /** From now on, readers that start at the earliest change leave out those at or below a stamp. */
+    @Tag(5)
+    record MoveStart(long throughStamp) implements Command {}
 }

@@ -17,10 +17,12 @@ import org.jspecify.annotations.Nullable;
  * the first. Replicated state: it depends on the log alone.
  */
 final class KnownLanes {
-    /** Up to this many lanes are remembered however long they idle. */
+    /** Beyond this many, the least recently used lane is forgotten. No clock has a say. */
+    private static final int MAX_LANES = 10_000;
+
+    /** A log whose terms have no ids also forgot lanes by their stamps, and must replay as it ran. */
     private static final int FEW_LANES = 256;
 
-    private static final int MAX_LANES = 10_000;
     private static final long IDLE_STAMPS = Stamps.ofMillis(3_600_000);
     private static final int MAX_UNACKNOWLEDGED = 4096;
 
@@ -28,7 +30,9 @@ final class KnownLanes {
     private static final long MAX_NUMBERS = 1 << 20;
 
     /** The state in a checkpoint, with the least recently used lane first. */
-    record Saved(long forgottenThrough, List<SavedLane> lanes) {}
+    record Saved(long forgottenThrough, List<SavedLane> lanes, boolean byCountOnly) {
+        static final Saved NONE = new Saved(Stamps.NONE, List.of(), false);
+    }
 
     record SavedLane(long id, List<Receipt> receipts) {}
 
@@ -52,12 +56,14 @@ final class KnownLanes {
             new PriorityQueue<>(Comparator.comparingLong(lane -> lane.useWhenQueued));
 
     private long uses;
+    private boolean byCountOnly;
 
     /** No forgotten lane had a batch saved above this stamp. */
     private long forgottenThrough;
 
     KnownLanes(Saved saved) {
         forgottenThrough = saved.forgottenThrough;
+        byCountOnly = saved.byCountOnly;
         for (SavedLane lane : saved.lanes) {
             Receipts receipts = open(lane.id).receipts;
             for (Receipt receipt : lane.receipts) {
@@ -80,7 +86,11 @@ final class KnownLanes {
             }
             saved.add(new SavedLane(lane.id, lane.receipts.all()));
         }
-        return new Saved(forgottenThrough, saved);
+        return new Saved(forgottenThrough, saved, byCountOnly);
+    }
+
+    void forgetByCountOnly() {
+        byCountOnly = true;
     }
 
     /** Returns the answer to a batch that must not be saved, being a repeat or out of turn; null if it is the next. */
@@ -140,7 +150,7 @@ final class KnownLanes {
             Lane lane = leastUsed.element();
             if (lane.useWhenQueued < lane.lastUse) {
                 queue(leastUsed.remove());
-            } else if (byId.size() < MAX_LANES && now - lane.receipts.lastStamp() < IDLE_STAMPS) {
+            } else if (byId.size() < MAX_LANES && (byCountOnly || now - lane.receipts.lastStamp() < IDLE_STAMPS)) {
                 return;
             } else {
                 forgottenThrough = Math.max(forgottenThrough, lane.receipts.lastStamp());
@@ -154,7 +164,7 @@ final class KnownLanes {
             return refusal(
                     batch,
                     ErrorCode.WRITER_FORGOTTEN,
-                    "The shard was recovered by force, and has lost writes that it had acknowledged to this writer.");
+                    "The shard was restored or recovered by force, and has lost writes that it had acknowledged to this writer.");
         }
         if (!batch.sparse() && batch.number() != last + 1) {
             return refusal(

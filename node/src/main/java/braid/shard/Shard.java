@@ -17,6 +17,7 @@ import braid.raft.Entry;
 import braid.replication.Replica;
 import braid.replication.StateMachine;
 import braid.shard.Command.Append;
+import braid.shard.Command.MoveStart;
 import braid.shard.Command.Seal;
 import braid.shard.Command.Trim;
 import braid.shard.Command.Update;
@@ -39,7 +40,8 @@ public final class Shard implements StateMachine {
     private static final long BACKLOG_BYTES = 4 << 20;
 
     /** The state in a checkpoint. */
-    private record Saved(Bytes logs, KnownLanes.Saved lanes, List<Registers.Register> registers) {}
+    private record Saved(
+            Bytes logs, KnownLanes.Saved lanes, List<Registers.Register> registers, LogMarks.@Nullable Saved marks) {}
 
     private final Shards shards;
     private final NodeContext context;
@@ -47,8 +49,9 @@ public final class Shard implements StateMachine {
     private final PartitionLogs logs;
     private final Proposer proposer;
     private final Watches watches;
-    private KnownLanes lanes = new KnownLanes(new KnownLanes.Saved(Stamps.NONE, List.of()));
+    private KnownLanes lanes = new KnownLanes(KnownLanes.Saved.NONE);
     private Registers registers = new Registers(List.of());
+    private LogMarks marks = new LogMarks(null);
     private long closedStamp = Stamps.NONE;
     private long windowBytes;
     private long checkpointBytes;
@@ -83,6 +86,10 @@ public final class Shard implements StateMachine {
     /** Returns the registers as of the last applied entry. */
     public Registers registers() {
         return registers;
+    }
+
+    public LogMarks marks() {
+        return marks;
     }
 
     /** Returns the stamp of the last applied entry: nothing more can appear at or below it. */
@@ -157,6 +164,10 @@ public final class Shard implements StateMachine {
     @Override
     public void apply(Entry entry) {
         check(entry.stamp() > closedStamp, "A stamp went back", id(), closedStamp, entry.stamp());
+        if (entry.termStart() != null) {
+            marks.onTermStart(closedStamp, entry.termStart());
+            lanes.forgetByCountOnly();
+        }
         closedStamp = entry.stamp();
         windowBytes += entry.payload().length() + ENTRY_OVERHEAD_BYTES;
         Command command = entry.payload().length() == 0 ? null : Records.decode(Command.class, entry.payload());
@@ -168,6 +179,9 @@ public final class Shard implements StateMachine {
             refusal = applyUpdate(update);
         } else if (command instanceof Trim trim) {
             logs.trim(trim.throughStamp());
+            marks.onTrimmed(trim.throughStamp());
+        } else if (command instanceof MoveStart move) {
+            marks.onStartMoved(entry.stamp(), move.throughStamp());
         }
         boolean sealAsked = command instanceof Seal || command instanceof Trim;
         if (command != null) {
@@ -252,7 +266,9 @@ public final class Shard implements StateMachine {
         }
         bytesSinceCheckpoint = 0;
         List<Registers.Register> savedRegisters = registers.under("");
-        Function<Manifest, Saved> toSave = manifest -> new Saved(manifest.encode(), savedLanes, savedRegisters);
+        LogMarks.Saved savedMarks = marks.toCheckpoint();
+        Function<Manifest, Saved> toSave =
+                manifest -> new Saved(manifest.encode(), savedLanes, savedRegisters, savedMarks);
         unlessReplaced(
                 sealed,
                 manifest -> unlessReplaced(
@@ -286,6 +302,7 @@ public final class Shard implements StateMachine {
         Saved saved = Records.decode(Saved.class, checkpoint.state());
         lanes = new KnownLanes(saved.lanes);
         registers = new Registers(saved.registers);
+        marks = new LogMarks(saved.marks);
         closedStamp = checkpoint.stamp();
         windowBytes = 0;
         checkpointBytes = checkpoint.state().length();

@@ -3,7 +3,9 @@ package braid.shard;
 import braid.model.PartitionSet;
 import braid.model.Position;
 import braid.model.Run;
+import braid.model.Stamps;
 import braid.peer.ToShard;
+import braid.protocol.WriteProtocol.LaneOpened;
 import braid.wire.Message;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;
@@ -19,6 +21,8 @@ public final class ShardProtocol implements Vocabulary.Protocol {
      * Registers a merger's partitions with one replica, which then sends their changes under credit.
      *
      * @param prefixes if not empty, only keys that start with one of these are wanted
+     * @param earliestAt see {@link braid.model.Lineage}
+     * @param recoveries how many forced recoveries the merger's node knows of
      * @param fencing set for a stream's home shard
      */
     @Tag(60)
@@ -28,6 +32,8 @@ public final class ShardProtocol implements Vocabulary.Protocol {
             PartitionSet partitions,
             List<String> prefixes,
             Position after,
+            long earliestAt,
+            int recoveries,
             int credit,
             @Nullable Fencing fencing)
             implements Message {}
@@ -35,9 +41,13 @@ public final class ShardProtocol implements Vocabulary.Protocol {
     /** The stream whose fences bind a watch, and the last proposal whose outcome its merger knows. */
     public record Fencing(int feed, int stream, long settled) {}
 
-    /** The watched changes since the last of these, in stream order and complete up to {@code through}. */
+    /**
+     * The watched changes since the last of these, in stream order and complete up to {@code through}.
+     *
+     * @param epochs the leader epochs from the watch's last position to there; empty while the replica has not reached it
+     */
     @Tag(61)
-    public record News(int id, long through, List<Run> runs) implements Message {
+    public record News(int id, long through, List<Run> runs, List<Timeline.Step> epochs) implements Message {
         public static int weightOf(Run run) {
             return run.changes().length() + 64;
         }
@@ -82,9 +92,19 @@ public final class ShardProtocol implements Vocabulary.Protocol {
      * Asks how many changes some partitions have had up to a stamp, or up to now if that is not closed yet.
      *
      * @param cuts rising partition ids, if the answer is also wanted in parts that begin at these
+     * @param earliestAt see {@link braid.model.Lineage}; the changes that such a reader leaves out always count
      */
     @Tag(66)
-    public record Count(int shard, PartitionSet partitions, long stamp, long[] cuts) implements ToShard<Counted> {
+    public record Count(int shard, PartitionSet partitions, long stamp, long[] cuts, long earliestAt)
+            implements ToShard<Counted> {
+        public Count(int shard, PartitionSet partitions, long stamp, long[] cuts) {
+            this(shard, partitions, stamp, cuts, Stamps.NONE);
+        }
+
+        public Count forReaderFrom(long earliest) {
+            return new Count(shard, partitions, stamp, cuts, earliest);
+        }
+
         public Count(int shard, PartitionSet partitions, long stamp) {
             this(shard, partitions, stamp, WHOLE);
         }
@@ -97,6 +117,29 @@ public final class ShardProtocol implements Vocabulary.Protocol {
             this(changes, stamp, WHOLE);
         }
     }
+
+    /** Asks for what a new lane's batches must carry. */
+    @Tag(73)
+    public record ReadLaneStart(int shard) implements ToShard<LaneOpened> {}
+
+    /** Gives up what is past retention for new readers, and answers with the stamp since which that has been so. */
+    @Tag(74)
+    public record FixStart(int shard) implements ToShard<Stamped> {}
+
+    /** Sees to it that the shard has closed more than a stamp, which must come from a shard, and tells its epoch. */
+    @Tag(75)
+    public record ClosePast(int shard, long stamp) implements ToShard<Epoch> {}
+
+    /** Asks for the epoch at a reader's stamp. {@code CURSOR_UNSAFE} if the log does not reach the stamp {@code claimed}. */
+    @Tag(76)
+    public record ReadEpoch(int shard, long stamp, long claimed) implements ToShard<Epoch> {}
+
+    @Tag(77)
+    public record Epoch(int id) implements Message {}
+
+    /** Asks where the log ended when all its replicas last started from their disks. */
+    @Tag(78)
+    public record ReadColdStart(int shard) implements ToShard<Stamped> {}
 
     /** Sets registers, all or none: {@code CONFLICT} if any is not as expected. Answers with their new stamp. */
     @Tag(68)

@@ -148,6 +148,7 @@ public final class Shards {
                             ErrorCode.DISK_FULL, "The disk of node " + context.self() + " is full.", 500);
                 }
                 shard.requireRoom();
+                Lineages.requireCurrent(batch, context.catalog());
                 admission.admit(batch);
                 shard.write(gateway, batch);
             } catch (BraidException refusal) {
@@ -187,10 +188,12 @@ public final class Shards {
                 (shard, read) -> shard.close(Stamps.NONE)
                         .thenApply(stamp -> new RegistersRead(shard.registers().under(read.prefix()))));
         serve(Count.class, Shards::count);
+        Lineages.serve(this, context.catalog());
     }
 
     private static CompletableFuture<Counted> count(Shard shard, Count count) {
-        long stamp = Math.min(count.stamp(), shard.closedStamp());
+        long start = shard.marks().startAt(count.earliestAt());
+        long stamp = Math.min(Math.max(count.stamp(), start), shard.closedStamp());
         return count.cuts().length == 0
                 ? shard.logs().countThrough(count.partitions(), stamp).thenApply(changes -> new Counted(changes, stamp))
                 : shard.logs()
@@ -214,6 +217,12 @@ public final class Shards {
                             ErrorCode.UNAVAILABLE,
                             "Node " + context.self() + " has no replica of shard " + request.shard() + ".");
             link.send(new Ended(request.id(), Failure.of(reason)));
+            return;
+        }
+        if (context.catalog().wasRecoveredSince(request.recoveries(), request.shard())) {
+            // The recovery may have lost a fence, on which a merger with an old catalog relies.
+            String why = "Node " + link.node() + " has not heard that shard " + shard.id() + " was recovered by force.";
+            link.send(new Ended(request.id(), Failure.of(new BraidException(ErrorCode.UNAVAILABLE, why))));
             return;
         }
         Watch watch = new Watch(shard, context.loop(), historyPace, link, request);

@@ -101,15 +101,20 @@ final class Watch extends Outlet {
         }
     }
 
+    /** Where the log began for a reader from the earliest change is not settled until the stamp of its start is closed. */
     private long limit() {
-        return Math.min(shard.closedStamp(), fence);
+        boolean settled = request.earliestAt() <= shard.closedStamp()
+                || request.partitions().isEmpty();
+        return settled ? Math.min(shard.closedStamp(), fence) : Stamps.NONE - 1;
     }
 
     private void read(long limit) {
         reading = true;
         ready = limit < shard.closedStamp();
         int maxBytes = (int) Math.max(MIN_READ_BYTES, Math.min(MAX_READ_BYTES, credit()));
-        CompletableFuture<Slice> result = shard.logs().read(request.partitions(), position, limit, maxBytes);
+        long start = shard.marks().startAt(request.earliestAt());
+        Position after = position.completeStamp() < start ? Position.endOf(start) : position;
+        CompletableFuture<Slice> result = shard.logs().read(request.partitions(), after, limit, maxBytes);
         boolean fromMemory = result.isDone();
         boolean live = shard.closedStamp() - position.stamp() < LIVE_STAMPS;
         Futures.whenDone(
@@ -139,10 +144,13 @@ final class Watch extends Outlet {
 
     private void report(long through, List<Run> runs) {
         answered = true;
+        List<Timeline.Step> epochs = limit() < position.stamp()
+                ? List.of()
+                : shard.marks().epochs.between(position.stamp(), Math.max(through, position.stamp()));
         if (through > position.completeStamp()) {
             position = Position.endOf(through);
         }
-        News news = new News(id(), through, runs);
+        News news = new News(id(), through, runs, epochs);
         send(news, news.weight());
     }
 }

@@ -73,7 +73,7 @@ final class Offsets {
             case OFFSET -> within((first, last) -> near(request.given(), first, last));
         };
         List<CompletableFuture<Long>> eras = recoveries.stream()
-                .filter(recovery -> partitions.containsKey(recovery.shard()))
+                .filter(recovery -> partitions.keySet().stream().anyMatch(recovery::concerns))
                 .map(this::keptBy)
                 .toList();
         return found.thenCombine(
@@ -81,10 +81,11 @@ final class Offsets {
     }
 
     private CompletableFuture<Long> keptBy(Recovery recovery) {
+        long kept =
+                partitions.keySet().stream().mapToLong(recovery::keptIn).min().orElseThrow();
         return earliest(false)
-                .thenCompose(first -> recovery.stamp() < first.stamp()
-                        ? completedFuture(Offset.NONE)
-                        : at(recovery.stamp()).thenApply(Point::changes));
+                .thenCompose(first ->
+                        kept < first.stamp() ? completedFuture(Offset.NONE) : at(kept).thenApply(Point::changes));
     }
 
     private CompletableFuture<Point> earliest(boolean lasting) {
@@ -107,7 +108,14 @@ final class Offsets {
     }
 
     private CompletableFuture<Point> atTime(long millis, Point first, Point last) {
-        long stamp = Math.max(first.stamp(), Math.min(Stamps.ofMillis(millis) - 1, last.stamp()));
+        long before = Math.max(Stamps.NONE, Stamps.ofMillis(millis) - 1);
+        if (before < first.stamp()) {
+            return Futures.refused(
+                    ErrorCode.CURSOR_EXPIRED,
+                    "Cannot start at %s: retention has removed changes up to %s. Seek to the beginning, or to a later time."
+                            .formatted(Stamps.toInstant(before + 1), Stamps.toInstant(first.stamp())));
+        }
+        long stamp = Math.min(before, last.stamp());
         return at(stamp).thenApply(found -> found.changes() < last.changes() ? found : new Point(Offset.NONE, stamp));
     }
 

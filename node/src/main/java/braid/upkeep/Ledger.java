@@ -94,7 +94,8 @@ final class Ledger {
                 .mapToLong(each -> each == null ? 0 : stamp.applyAsLong(each.wish))
                 .sorted()
                 .toArray();
-        return votes[(votes.length - 1) / 2];
+        // The only voter after a forced recovery must not delete by its own clock alone.
+        return votes.length == 1 && context.catalog().nodes() > 1 ? 0 : votes[(votes.length - 1) / 2];
     }
 
     /** Ending a file early loses nothing, so either sign will do. Only the stamp outlasts a restart. */

@@ -9,6 +9,7 @@ import braid.model.PartitionSet;
 import braid.partition.PartitionLogs;
 import braid.peer.NodeContext;
 import braid.replication.Replica;
+import braid.shard.Command;
 import braid.shard.Shard;
 import braid.shard.ShardProtocol.Earliest;
 import braid.shard.ShardProtocol.Stamped;
@@ -100,6 +101,16 @@ final class Retention {
                                                 ErrorCode.BUSY, "History was trimmed while its start was looked for.")
                                         : CompletableFuture.failedFuture(error)))
                 .thenApply(Stamped::new);
+    }
+
+    /** Moves the start for new readers past what is trimmed or about to be, and delays the trim after that. */
+    CompletableFuture<Stamped> fixStart(Shard shard) {
+        long through =
+                Math.max(ledgerOf(shard).promise(), shard.logs().history().trimmedThrough());
+        CompletableFuture<?> moved = through > shard.marks().startAt(Long.MAX_VALUE)
+                ? shard.submit(new Command.MoveStart(through))
+                : CompletableFuture.completedFuture(null);
+        return moved.thenApply(done -> new Stamped(shard.marks().startMovedAt()));
     }
 
     private Wish wishFor(Shard shard, ClusterSettings settings, long excessThrough, int shardCount) {

@@ -7,6 +7,7 @@ import braid.model.ErrorCode;
 import braid.peer.NodeContext;
 import braid.shard.Shard;
 import braid.shard.ShardProtocol.Earliest;
+import braid.shard.ShardProtocol.FixStart;
 import braid.shard.Shards;
 import braid.upkeep.UpkeepProtocol.GetOutline;
 import braid.upkeep.UpkeepProtocol.GetPiece;
@@ -41,6 +42,7 @@ public final class Upkeep implements Shards.Fetcher {
             retention.round();
         });
         shards.serve(Earliest.class, retention::earliest);
+        shards.serve(FixStart.class, (shard, request) -> retention.fixStart(shard));
         context.dispatcher().on(Wish.class, (link, wish) -> retention.onWish(link.node(), wish));
         context.dispatcher()
                 .serve(

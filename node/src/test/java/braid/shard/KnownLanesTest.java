@@ -9,7 +9,6 @@ import braid.protocol.WriteProtocol.Batch;
 import braid.wire.Bytes;
 import braid.wire.Records;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -17,7 +16,7 @@ import org.junit.jupiter.api.Test;
 class KnownLanesTest {
     private static final long HOUR = Stamps.ofMillis(3_600_000);
 
-    private KnownLanes lanes = new KnownLanes(new KnownLanes.Saved(0, List.of()));
+    private KnownLanes lanes = new KnownLanes(KnownLanes.Saved.NONE);
 
     @Test
     void aRepeatGetsTheFirstAnswerAlsoAfterACheckpoint() {

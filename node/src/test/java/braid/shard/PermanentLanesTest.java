@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import braid.model.Stamps;
 import braid.protocol.WriteProtocol.Batch;
 import braid.wire.Bytes;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class PermanentLanesTest {
@@ -13,7 +12,7 @@ class PermanentLanesTest {
 
     @Test
     void repeatOnAPermanentLaneIsKnownHoweverLongItIdledAmongOthers() {
-        KnownLanes lanes = new KnownLanes(new KnownLanes.Saved(Stamps.NONE, List.of()));
+        KnownLanes lanes = new KnownLanes(KnownLanes.Saved.NONE);
         lanes.save(batch(Batch.permanentLane(3)), 10, CHECKSUM, 1);
         lanes.save(batch(0), 11, CHECKSUM, 1);
         for (int lane = 1; lane < 300; lane++) {

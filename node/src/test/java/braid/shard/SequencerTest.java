@@ -16,7 +16,7 @@ import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 
 class SequencerTest {
-    private final KnownLanes lanes = new KnownLanes(new KnownLanes.Saved(0, List.of()));
+    private final KnownLanes lanes = new KnownLanes(KnownLanes.Saved.NONE);
     private final PartitionLogs logs = new Storage(new World(1).host("db"), 4).open(0, null);
     private final Sequencer sequencer = new Sequencer();
 

@@ -31,7 +31,8 @@ final class Leadership {
     Leadership(Self self, Map<Integer, Ballot.Cast> votes, @Nullable Members members, List<Integer> wantedVoters) {
         this.self = self;
         this.wantedVoters = wantedVoters;
-        firstIndex = appendOwn(members);
+        boolean cold = votes.values().stream().noneMatch(cast -> cast.vote().trusted());
+        firstIndex = appendOwn(members, new TermStart(self.environment.random().nextInt() | 1, cold));
         votes.forEach((node, cast) -> {
             Progress voter = follower(node);
             if (voter != null) {
@@ -60,9 +61,9 @@ final class Leadership {
         return self.members().hasMajority(this::isUsable);
     }
 
-    long append(long stamp, Bytes payload, @Nullable Members members) {
+    long append(long stamp, Bytes payload, @Nullable Members members, @Nullable TermStart start) {
         long index = self.log.lastIndex() + 1;
-        self.append(List.of(new Entry(index, self.term(), stamp, payload, members)));
+        self.append(List.of(new Entry(index, self.term(), stamp, payload, members, start)));
         return index;
     }
 
@@ -236,7 +237,7 @@ final class Leadership {
     private void stepMembers() {
         Members next = MemberSteps.next(self.members(), wantedVoters, self.node, this::isUsable, this::isCaughtUp);
         if (!next.equals(self.members())) {
-            appendOwn(next);
+            appendOwn(next, null);
         } else if (next.equals(Members.of(wantedVoters))) {
             wantedVoters = List.of();
         }
@@ -256,7 +257,7 @@ final class Leadership {
                 .ifPresent(this::transferTo);
     }
 
-    private long appendOwn(@Nullable Members members) {
+    private long appendOwn(@Nullable Members members, @Nullable TermStart start) {
         List<Integer> nodes = (members == null ? self.members() : members).all();
         followers.stream().filter(each -> !nodes.contains(each.node)).forEach(this::dismiss);
         followers.removeIf(each -> !nodes.contains(each.node));
@@ -265,7 +266,7 @@ final class Leadership {
                 followers.add(new Progress(self, node));
             }
         }
-        return append(self.log.lastEntry().stamp() + 1, Bytes.EMPTY, members);
+        return append(self.log.lastEntry().stamp() + 1, Bytes.EMPTY, members, start);
     }
 
     private void dismiss(Progress follower) {

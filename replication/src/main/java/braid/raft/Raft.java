@@ -181,7 +181,7 @@ public final class Raft {
 
     public long propose(long stamp, Bytes payload) {
         check(leader() == self.node, "Only a leader takes proposals", self.shard);
-        return requireNonNull(leadership).append(stamp, payload, null);
+        return requireNonNull(leadership).append(stamp, payload, null, null);
     }
 
     /** Records the state after a committed entry, unless a later checkpoint has been installed. */

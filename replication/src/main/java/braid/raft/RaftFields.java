@@ -79,6 +79,7 @@ final class RaftFields {
             out.writeSigned(entry.stamp());
             out.writeSized(entry.payload());
             Records.writeNullable(out, Members.class, entry.members());
+            Records.writeNullable(out, TermStart.class, entry.termStart());
         }
 
         @Override
@@ -88,7 +89,8 @@ final class RaftFields {
                     in.readSigned(),
                     in.readSigned(),
                     in.readSized(),
-                    Records.readNullable(in, Members.class));
+                    Records.readNullable(in, Members.class),
+                    in.hasRemaining() ? Records.readNullable(in, TermStart.class) : null);
         }
     };
 

@@ -209,6 +209,12 @@ public final class RaftLog {
         Bytes payload = entry.payload();
         return payload.array().length <= 3L * payload.length()
                 ? entry
-                : new Entry(entry.index(), entry.term(), entry.stamp(), Bytes.of(payload.copy()), entry.members());
+                : new Entry(
+                        entry.index(),
+                        entry.term(),
+                        entry.stamp(),
+                        Bytes.of(payload.copy()),
+                        entry.members(),
+                        entry.termStart());
     }
 }

@@ -193,6 +193,7 @@ final class HostedReplica implements Replica {
                 last.term(),
                 last.stamp(),
                 raft.commitIndex(),
+                raft.log().entry(raft.commitIndex()).stamp(),
                 raft.followers(),
                 raft.waitingFor());
     }

@@ -10,6 +10,7 @@ import java.util.List;
  *
  * @param leader the node believed to lead, or {@link Replica#NO_LEADER}
  * @param lastIndex with {@code lastTerm} and {@code lastStamp}, what a forced recovery from this replica would keep
+ * @param commitStamp of the last entry that is known here to be committed. Those after it may never have been.
  * @param followers on a leader, every other member; otherwise empty
  * @param waitingFor while the shard is stuck as seen from here, the voters whose return would help; otherwise empty
  */
@@ -25,6 +26,7 @@ public record ReplicaStatus(
         long lastTerm,
         long lastStamp,
         long commitIndex,
+        long commitStamp,
         List<FollowerView> followers,
         List<Integer> waitingFor) {
 

@@ -1,0 +1,54 @@
+package braid.model;
+
+/**
+ * Which history a position belongs to. A stamp alone does not say: after a forced recovery or a restore, other changes
+ * take the stamps of those that were lost.
+ *
+ * @param recoveries how many forced recoveries the cluster had had
+ * @param leaderEpoch the {@link #sum} of the random ids of the terms in which the view's shards closed the position's
+ *     stamp, or {@link #UNKNOWN_EPOCH}. Two logs that closed a stamp in the same term are equal up to there.
+ * @param earliestAt for a reader that began at the earliest change, the stamp at which it did; otherwise {@link
+ *     Stamps#NONE}. What retention had given up by then is not part of its stream.
+ */
+public record Lineage(int recoveries, int leaderEpoch, long earliestAt) {
+    /** Vouches for nothing, as for a start by time, which has seen no change. */
+    public static final int UNKNOWN_EPOCH = 0;
+
+    public static final Lineage NONE = of(0);
+
+    public static Lineage of(int recoveries) {
+        return new Lineage(recoveries, UNKNOWN_EPOCH, Stamps.NONE);
+    }
+
+    /** Combines the epochs of some shards, in any order. The result is known only if all of them are. */
+    public static int sum(int... epochs) {
+        int sum = 0;
+        for (int epoch : epochs) {
+            if (epoch == UNKNOWN_EPOCH) {
+                return UNKNOWN_EPOCH;
+            }
+            sum += epoch;
+        }
+        return sum == UNKNOWN_EPOCH ? 1 : sum;
+    }
+
+    /** Returns whether two epochs at one stamp prove that their histories differ. */
+    public static boolean conflict(int one, int other) {
+        return one != other && one != UNKNOWN_EPOCH && other != UNKNOWN_EPOCH;
+    }
+
+    public boolean hasEpoch() {
+        return leaderEpoch != UNKNOWN_EPOCH;
+    }
+
+    public Lineage withEpoch(int epoch) {
+        return new Lineage(recoveries, epoch, earliestAt);
+    }
+
+    /** Forgets the start once a position has reached it, since from there on all readers have the same stream. */
+    public Lineage at(Position position) {
+        return earliestAt != Stamps.NONE && position.completeStamp() >= earliestAt
+                ? new Lineage(recoveries, leaderEpoch, Stamps.NONE)
+                : this;
+    }
+}

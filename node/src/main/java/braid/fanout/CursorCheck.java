@@ -1,0 +1,115 @@
+package braid.fanout;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import braid.catalog.Catalog;
+import braid.link.Futures;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.model.Feed;
+import braid.model.Layout;
+import braid.model.Lineage;
+import braid.model.Position;
+import braid.model.Stamps;
+import braid.model.View;
+import braid.peer.Leaders;
+import braid.shard.Lineages;
+import braid.shard.ShardProtocol.Epoch;
+import braid.shard.ShardProtocol.ReadEpoch;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Refuses a cursor whose reader may have seen changes that a forced recovery or a restore has given up. */
+final class CursorCheck {
+    private final Catalog catalog;
+    private final Leaders leaders;
+
+    CursorCheck(Catalog catalog, Leaders leaders) {
+        this.catalog = catalog;
+        this.leaders = leaders;
+    }
+
+    /**
+     * Checks what the cursor's epoch does not vouch for against the catalog's list of recoveries: the shards that its
+     * stream had before a move, or all of them if it has no epoch.
+     */
+    void requireOutsideRecoveries(Feed feed, View view, Position position, Lineage lineage) {
+        List<Catalog.Recovery> all = catalog.recoveries();
+        if (lineage.recoveries() > all.size()) {
+            throw Lineages.unsafe(position.stamp()); // The catalog itself has gone back.
+        }
+        for (Catalog.Recovery recovery : all.subList(lineage.recoveries(), all.size())) {
+            if (position.stamp() > recovery.stamp()
+                    && !(recovery.isRestore() && lineage.hasEpoch())
+                    && mayHaveLost(feed, view, position.stamp(), lineage, recovery)) {
+                throw new BraidException(
+                        ErrorCode.CURSOR_UNSAFE,
+                        "%s, and may have lost changes after %s that this reader has seen. Check your copy, then read from that time."
+                                .formatted(
+                                        recovery.isRestore()
+                                                ? "The cluster was restored"
+                                                : "Shard " + recovery.shard() + " was recovered by force",
+                                        Stamps.toInstant(recovery.stamp())));
+            }
+        }
+    }
+
+    /** Asks the shards' leaders whether a position lies in their history. A mismatch may only show an unknown move. */
+    CompletableFuture<Void> confirm(View view, Position position, Lineage lineage) {
+        return ask(view, position, lineage)
+                .exceptionallyCompose(
+                        error -> view.followsLayouts() && Futures.isRefusal(error, ErrorCode.CURSOR_UNSAFE)
+                                ? catalog.refresh().thenCompose(fresh -> ask(view, position, lineage))
+                                : CompletableFuture.failedFuture(error));
+    }
+
+    private CompletableFuture<Void> ask(View view, Position position, Lineage lineage) {
+        long stamp = position.stamp();
+        long closed = lineage.hasEpoch() ? stamp : Stamps.NONE;
+        return catalog.requireFeed(view.feed()).thenCompose(feed -> {
+            if (view.followsLayouts() && feed.oldestKept() > 0 && stamp <= feed.horizonOf(view.stream())) {
+                return completedFuture(null); // The layout is gone, with all of its changes.
+            }
+            return Futures.all(view.partitionsAt(feed, stamp).entrySet().stream()
+                            .map(part -> leaders.call(new ReadEpoch(
+                                    part.getKey(),
+                                    stamp,
+                                    part.getValue().isEmpty() ? closed : Math.max(closed, lineage.earliestAt()))))
+                            .toList())
+                    .thenAccept(epochs -> {
+                        int sum =
+                                Lineage.sum(epochs.stream().mapToInt(Epoch::id).toArray());
+                        if (Lineage.conflict(sum, lineage.leaderEpoch())) {
+                            throw Lineages.unsafe(stamp);
+                        }
+                    });
+        });
+    }
+
+    private static boolean mayHaveLost(Feed feed, View view, long stamp, Lineage lineage, Catalog.Recovery recovery) {
+        var present = view.partitionsAt(feed, stamp);
+        if (!lineage.hasEpoch()
+                && present.entrySet().stream()
+                        .anyMatch(each -> !each.getValue().isEmpty() && stamp > recovery.keptIn(each.getKey()))) {
+            return true;
+        }
+        if (!view.followsLayouts()) {
+            return false;
+        }
+        List<Layout> layouts = feed.keptLayouts();
+        for (int i = 1; i < layouts.size() && layouts.get(i).since() < stamp; i++) {
+            long end = layouts.get(i).since();
+            BitSet earlier = new BitSet();
+            if (end > recovery.stamp()) {
+                feed.markShards(layouts.get(i - 1), stream -> stream == view.stream() ? earlier : null);
+            }
+            if (earlier.stream()
+                    .anyMatch(shard ->
+                            !(lineage.hasEpoch() && present.containsKey(shard)) && end > recovery.keptIn(shard))) {
+                return true;
+            }
+        }
+        return recovery.stamp() < feed.horizonOf(view.stream());
+    }
+}

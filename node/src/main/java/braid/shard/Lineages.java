@@ -1,0 +1,78 @@
+package braid.shard;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import braid.catalog.Catalog;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.model.Stamps;
+import braid.protocol.WriteProtocol.Batch;
+import braid.protocol.WriteProtocol.LaneOpened;
+import braid.shard.ShardProtocol.ClosePast;
+import braid.shard.ShardProtocol.Epoch;
+import braid.shard.ShardProtocol.ReadColdStart;
+import braid.shard.ShardProtocol.ReadEpoch;
+import braid.shard.ShardProtocol.ReadLaneStart;
+import braid.shard.ShardProtocol.Stamped;
+import java.util.concurrent.CompletableFuture;
+
+/** How a shard's leader tells writers and readers whether its log is the one that they have known. */
+public final class Lineages {
+    private Lineages() {}
+
+    /** Returns the refusal for a cursor whose history is not the shards'. */
+    public static BraidException unsafe(long stamp) {
+        return new BraidException(
+                ErrorCode.CURSOR_UNSAFE,
+                "Cannot read on from %s: a restore or a forced recovery has given up changes before it, which this reader may have seen. Check your copy, then read from an earlier cursor or time."
+                        .formatted(Stamps.toInstant(stamp)));
+    }
+
+    static void serve(Shards shards, Catalog catalog) {
+        shards.serve(
+                ReadLaneStart.class,
+                (shard, read) -> completedFuture(
+                        new LaneOpened(shard.closedStamp(), catalog.recoveries().size())));
+        shards.serve(
+                ReadColdStart.class,
+                (shard, read) -> completedFuture(new Stamped(shard.marks().coldStartAfter())));
+        shards.serve(
+                ClosePast.class,
+                (shard, close) -> closedUnlessAt(shard, close.stamp() + 1, close.stamp() + 1)
+                        .thenApply(closed -> epochAt(shard, close.stamp())));
+        // A reader's stamp must never become an entry's, so this entry only shows where the log ends now.
+        shards.serve(
+                ReadEpoch.class,
+                (shard, read) -> closedUnlessAt(shard, read.claimed(), Stamps.NONE)
+                        .thenApply(closed -> {
+                            if (closed < read.claimed()) {
+                                throw unsafe(read.stamp());
+                            }
+                            return epochAt(shard, read.stamp());
+                        }));
+    }
+
+    /**
+     * Refuses a batch that was sent before a forced recovery of its shard, or of the shard that sent it. It may be a late copy of one that was
+     * acknowledged and then lost, which would now be saved after newer writes. Only its writer can tell.
+     */
+    static void requireCurrent(Batch batch, Catalog catalog) {
+        boolean ofShard = Batch.isPermanent(batch.lane());
+        int sender = ofShard ? (int) (batch.lane() - Batch.permanentLane(0)) : batch.shard();
+        if (catalog.wasRecoveredSince(batch.recoveries(), batch.shard())
+                || catalog.wasRecoveredSince(batch.recoveries(), sender)) {
+            throw new BraidException(
+                    batch.sparse() && !ofShard ? ErrorCode.WRITER_FORGOTTEN : ErrorCode.FENCED,
+                    "Shard %d was recovered by force since this writer began, and may have lost some of its writes."
+                            .formatted(batch.shard()));
+        }
+    }
+
+    private static CompletableFuture<Long> closedUnlessAt(Shard shard, long enough, long stamp) {
+        return shard.closedStamp() >= enough ? completedFuture(shard.closedStamp()) : shard.close(stamp);
+    }
+
+    private static Epoch epochAt(Shard shard, long stamp) {
+        return new Epoch((int) shard.marks().epochs.at(stamp).value());
+    }
+}

@@ -1,0 +1,67 @@
+package braid.shard;
+
+import braid.model.Stamps;
+import braid.raft.TermStart;
+import braid.shard.Timeline.Step;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a shard's log says about a cursor's {@link braid.model.Lineage}. Replicated state. */
+public final class LogMarks {
+    /** The epoch of all entries before the first that names one. */
+    private static final Step FIRST_EPOCH = new Step(Stamps.NONE - 1, 1);
+
+    /** The state in a checkpoint. */
+    record Saved(List<Step> epochs, List<Step> starts, long coldStartAfter) {}
+
+    /** For each stamp, the id of the term in which it was closed. */
+    final Timeline epochs;
+
+    /** For each stamp, where a reader begins that starts at the earliest change then. */
+    private final Timeline starts;
+
+    private long coldStartAfter;
+
+    LogMarks(@Nullable Saved saved) {
+        epochs = new Timeline(saved == null ? List.of(FIRST_EPOCH) : saved.epochs);
+        starts = new Timeline(saved == null ? List.of() : saved.starts);
+        coldStartAfter = saved == null ? Stamps.NONE : saved.coldStartAfter;
+    }
+
+    /** Returns the stamp through which retention had given up the shard's changes, as far as readers were told by then. */
+    public long startAt(long stamp) {
+        return starts.at(stamp).value();
+    }
+
+    /** Returns the stamp of the entry that last moved the start, or {@link Stamps#NONE}. */
+    public long startMovedAt() {
+        return Math.max(Stamps.NONE, starts.last().after() + 1);
+    }
+
+    /** Returns where the log ended when all its replicas last started from their disks. */
+    long coldStartAfter() {
+        return coldStartAfter;
+    }
+
+    void onTermStart(long lastStamp, TermStart start) {
+        epochs.add(new Step(lastStamp, start.id()));
+        if (start.cold()) {
+            coldStartAfter = lastStamp;
+        }
+    }
+
+    void onStartMoved(long stamp, long through) {
+        if (through > starts.last().value()) {
+            starts.add(new Step(stamp - 1, through));
+        }
+    }
+
+    void onTrimmed(long through) {
+        epochs.forgetThrough(through);
+        starts.forgetThrough(through);
+    }
+
+    Saved toCheckpoint() {
+        return new Saved(epochs.steps(), starts.steps(), coldStartAfter);
+    }
+}

@@ -1,0 +1,9 @@
+package braid.raft;
+
+/**
+ * What the first entry of a term says of it.
+ *
+ * @param id random, and never 0. The term's number would repeat after all disks were restored from older copies.
+ * @param cold whether no voter was trusted, so that only their disks vouch for the log before it
+ */
+public record TermStart(int id, boolean cold) {}
