@@ -61,6 +61,9 @@ final class Faults {
             Kind.OLD_DISK,
             Kind.FLIPPED_BIT);
 
+    private static final Set<Kind> DATA_LOSSES =
+            EnumSet.of(Kind.EMPTY_DISK, Kind.OLD_DISK, Kind.FLIPPED_BIT, Kind.DESTROYED_NODE);
+
     private final SimCluster cluster;
     private final World world;
     private final SimNetwork network;
@@ -75,6 +78,10 @@ final class Faults {
     /** A flipped bit may lie unnoticed for long, so after one no other disk may lose data. */
     private boolean damageMayBeHidden;
 
+    /** Only this node's clock leaps by days. Retention rightly believes two that do. */
+    private final SimNode timeTraveller;
+
+    private boolean suspended;
     private int count;
 
     /** Faults last up to 4 s, or if {@code lengthy} up to 33 s. */
@@ -86,6 +93,7 @@ final class Faults {
         this.clients = clients;
         this.log = log;
         this.unlucky = cluster.pick(cluster.nodes);
+        this.timeTraveller = cluster.pick(cluster.nodes);
         // A run with a few kinds, each many times, reaches states that an even mix of all hardly ever does.
         for (int i = random.nextInt(2, 10); i > 0; i--) {
             kinds.add(cluster.pick(List.of(Kind.values())));
@@ -101,8 +109,25 @@ final class Faults {
         return count;
     }
 
+    /** Leaves all loss of data to a {@link Disaster}. */
+    void spareTheDisks() {
+        kinds.replaceAll(kind -> DATA_LOSSES.contains(kind) ? Kind.CLOCK_STEP : kind);
+    }
+
+    /** Heals, and makes no fault until resumed. An operator who forces a recovery must know which nodes are down. */
+    void suspend() {
+        heal();
+        suspended = true;
+    }
+
+    void resume() {
+        suspended = false;
+    }
+
     void strike() {
-        strike(cluster.pick(kinds));
+        if (!suspended) {
+            strike(cluster.pick(kinds));
+        }
     }
 
     /** Strikes while the cluster is still forming, when no shard could yet make up for a disk that loses data. */
@@ -236,7 +261,8 @@ final class Faults {
     }
 
     private void stepClock(SimNode node) {
-        long reach = cluster.pick(List.of(1L, 2_000L, 600_000L));
+        long reach = cluster.pick(
+                List.of(1L, 2_000L, node == timeTraveller ? Duration.ofDays(9).toMillis() : 600_000L));
         node.setClockOffset(Duration.ofMillis(random.nextLong(-reach, reach)));
     }
 

@@ -158,6 +158,12 @@ final class SimCluster {
                 .toList();
     }
 
+    List<SimNode> votersOf(int shard) {
+        return shardOn(leaderOf(shard).orElseThrow(), shard).replica().members().voters().stream()
+                .map(nodes::get)
+                .toList();
+    }
+
     /** Returns the running node that leads a shard in the highest term. */
     Optional<SimNode> leaderOf(int shard) {
         return replicasOf(shard).stream()
@@ -289,6 +295,12 @@ final class SimCluster {
         return replicasOf(shard).contains(node)
                 && shardOn(node, shard).replica().isTrusted()
                 && shardOn(node, shard).replica().isInTouch();
+    }
+
+    /** Returns what forgets the layouts that are made from now on, for when the catalog goes back to this moment. */
+    Runnable markLayouts() {
+        Map<Integer, Feed> now = new TreeMap<>(feeds);
+        return () -> feeds.putAll(now);
     }
 
     Feed remember(Feed feed) {

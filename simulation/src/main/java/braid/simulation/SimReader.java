@@ -17,6 +17,7 @@ import braid.model.Feed;
 import braid.model.HandOff;
 import braid.model.Position;
 import braid.model.View;
+import braid.simulation.check.Loss;
 import braid.simulation.check.Reading;
 import braid.simulation.check.Write;
 import braid.testing.SimHost;
@@ -81,7 +82,7 @@ final class SimReader {
     }
 
     SimReader after(Cursor cursor) {
-        declareStart = reading -> reading.startsAfter(cursor.position());
+        declareStart = reading -> reading.resumes(cursor);
         options.from(Start.after(Cursor.parse(cursor.toString())));
         return this;
     }
@@ -126,6 +127,7 @@ final class SimReader {
     }
 
     void close() {
+        readings.values().forEach(Reading::onAbandoned);
         closed = true;
         if (reader != null) {
             reader.close();
@@ -201,9 +203,9 @@ final class SimReader {
         Reading reading = readingOf(batch.stream());
         for (Change change : batch) {
             Write write = cluster.identify(change);
-            reading.onChange(write);
+            reading.onChange(write, change.cursor().position());
             changes.add(write);
-            cursors.add(change.cursor());
+            keep(change.cursor());
             if (changes.size() == limit) {
                 close();
                 return;
@@ -219,7 +221,12 @@ final class SimReader {
 
     private void onCursor(Cursor cursor) {
         readingOf(cursor.stream()).onCursor(cursor.position());
+        keep(cursor);
+    }
+
+    private void keep(Cursor cursor) {
         cursors.add(cursor);
+        cluster.history.gave(cursor, readingOf(cursor.stream()));
     }
 
     private void onFailed(BraidException why) {
@@ -228,7 +235,18 @@ final class SimReader {
         }
         failure = why;
         close();
-        if (why.code() != ErrorCode.CURSOR_EXPIRED) {
+        Loss loss = cluster.history.loss();
+        if (why.code() == ErrorCode.CURSOR_UNSAFE && streams.size() == 1) {
+            readingOf(streams.get(0)).onUnsafe();
+        } else if (why.code() == ErrorCode.CURSOR_UNSAFE) {
+            check(loss != null, "A cursor was called unsafe though nothing is ever lost", this);
+        } else if (why.code() == ErrorCode.NOT_FOUND && loss != null) {
+            check(
+                    streams.stream()
+                            .anyMatch(stream -> stream >= feed.layouts().get(0).streams()),
+                    "A stream that no resize made was not found",
+                    this);
+        } else if (why.code() != ErrorCode.CURSOR_EXPIRED) {
             check(why.isRetryable() && reader == null, "A good reader was refused", this, why.code(), why);
         } else if (streams.size() == 1) { // With more, the error does not say for which.
             readingOf(streams.get(0)).onExpired(cluster.trimmableWrites(), cluster.prunedThrough(feed.id()));
@@ -237,7 +255,7 @@ final class SimReader {
         }
     }
 
-    private Reading readingOf(int stream) {
+    Reading readingOf(int stream) {
         return requireNonNull(readings.get(stream));
     }
 }

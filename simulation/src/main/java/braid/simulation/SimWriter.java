@@ -7,6 +7,7 @@ import braid.link.Futures;
 import braid.model.ErrorCode;
 import braid.model.Stamps;
 import braid.model.Table;
+import braid.simulation.check.Loss;
 import braid.simulation.check.Write;
 import braid.testing.SimHost;
 import java.util.function.Consumer;
@@ -49,7 +50,10 @@ final class SimWriter {
                 },
                 refusal -> {
                     unanswered--;
-                    if (!refusal.isRetryable()) {
+                    Loss loss = cluster.history.loss();
+                    if (loss != null && refusal.code() == ErrorCode.WRITER_FORGOTTEN) {
+                        loss.onWriterTold(write);
+                    } else if (!refusal.isRetryable()) {
                         onRefused.accept(refusal.code());
                     }
                 });

@@ -24,6 +24,7 @@ public final class Simulation {
     private static final int WRITES = 1_000;
     private static final int MIN_FAULTS = 3;
     private static final long FOUNDING_MICROS = 400_000;
+    private static final long AFTERMATH_MICROS = 3_000_000;
 
     /**
      * What a run that passed has done.
@@ -86,12 +87,30 @@ public final class Simulation {
         Operator operator = new Operator(cluster, changes, log);
         // It takes many moves before old layouts go while readers still have cursors in them.
         scatter(cluster.plan.trims() ? pick(0, 3, 30, 30) : pick(0, 1, 3, 6), stormMicros, operator::reshape);
-        scatter(pick(0, 0, 0, 1, 2), stormMicros, operator::changeNodes);
-        scatter(pick(0, 1), stormMicros, operator::addFeed);
-        // A team must see every change, so it takes part only where retention removes none.
-        List<Turnover> teams = cluster.plan.trims() ? List.of() : List.of(new Turnover(cluster, changes, clients, log));
+        // Clients can tell a lost change from a trimmed one only where nothing is trimmed.
+        boolean disastrous = !cluster.plan.trims() && random.nextInt(3) == 0;
+        if (!disastrous) {
+            scatter(pick(0, 0, 0, 1, 2), stormMicros, operator::changeNodes);
+            scatter(pick(0, 1), stormMicros, operator::addFeed);
+        }
+        // A team must see every change, so it takes part only where none is trimmed or lost.
+        List<Turnover> teams =
+                cluster.plan.trims() || disastrous ? List.of() : List.of(new Turnover(cluster, changes, clients, log));
         teams.forEach(team -> scatter(pick(0, 3, 10), stormMicros, team::disturb));
-        world.runFor(stormMicros);
+        long stormEnd = world.nowMicros() + stormMicros;
+        if (disastrous) {
+            faults.spareTheDisks();
+            world.runFor(random.nextLong(stormMicros / 2));
+            Disaster disaster = new Disaster(cluster, faults, log);
+            if (random.nextBoolean()) {
+                disaster.restoreAfter(random.nextLong(stormMicros / 2));
+            } else {
+                disaster.loseMajorityAfter(random.nextLong(stormMicros / 2));
+            }
+            traffic.schedule(WRITES / 5, AFTERMATH_MICROS).forEach(burst -> world.schedule(burst, faults::strike));
+            stormEnd = Math.max(stormEnd, world.nowMicros() + AFTERMATH_MICROS);
+        }
+        world.runFor(stormEnd - world.nowMicros());
 
         log.accept("healing");
         faults.heal();
@@ -128,6 +147,9 @@ public final class Simulation {
                 "A new reader failed",
                 audit,
                 String.valueOf(audit.failure()));
+        if (audit.failure() == null) {
+            cluster.history.settle(audit.readingOf(View.WHOLE_FEED), cluster.trimmableWrites());
+        }
         for (SimReader reader : readers) {
             await("a reader to catch up", reader::isCaughtUp, reader::toString);
         }

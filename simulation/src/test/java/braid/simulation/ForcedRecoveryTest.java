@@ -2,11 +2,9 @@ package braid.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import braid.client.Batch;
 import braid.client.BraidClient;
 import braid.client.Change;
 import braid.client.ReadOptions;
-import braid.client.Reader;
 import braid.client.Start;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
@@ -69,19 +67,6 @@ class ForcedRecoveryTest extends Story {
         values.forEach(
                 value -> world.await(client.writer().put("orders", Bytes.utf8(key), Bytes.utf8(value), PADDING)));
         return values;
-    }
-
-    private List<Change> read(ReadOptions options) {
-        List<Change> changes = new ArrayList<>();
-        try (Reader reader = world.await(cluster.operator.openReader(options))) {
-            await(() -> {
-                for (Batch batch = reader.poll(); batch != null; batch = reader.poll()) {
-                    changes.addAll(batch.changes());
-                }
-                return reader.isFinished();
-            });
-        }
-        return changes;
     }
 
     private static Cursor last(List<Change> changes) {

@@ -161,7 +161,7 @@ class MovingTest extends Story {
         }
         world.runUntil(writer::isDone);
         awaitCaughtUp(live);
-        assertThat(live.cursors).allMatch(cursor -> cursor.toString().length() <= 48);
+        assertThat(live.cursors).allMatch(cursor -> cursor.toBytes().length <= 48);
         assertThat(readToEnd(reader(0).after(live.lastCursor())).changes).isEmpty();
     }
 }

@@ -8,6 +8,7 @@ import braid.model.ChangeFormat;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
 import braid.model.Header;
+import braid.model.Lineage;
 import braid.model.Page;
 import braid.model.PageReader;
 import braid.model.Position;
@@ -65,7 +66,8 @@ class ParserFuzzTest {
         ChangeFormat.write(
                 changes, Bytes.utf8("key"), Bytes.utf8("value ".repeat(9)), List.of(new Header("a", Bytes.utf8("b"))));
         ChangeFormat.write(changes, Bytes.utf8("key"), null, List.of());
-        Page page = Page.of(Position.START, Position.passed(9), 0, List.of(new Run(5, 1, 1, 2, changes.view())));
+        Page page =
+                Page.of(Position.START, Position.passed(9), Lineage.NONE, List.of(new Run(5, 1, 1, 2, changes.view())));
         byte[] raw = new byte[page.rawBytes()];
         Compression.expand(page.body(), raw, raw.length);
         int refused = 0;
@@ -73,7 +75,7 @@ class ParserFuzzTest {
             Bytes body = round % 2 == 0
                     ? nonsense.damage(page.body())
                     : Compression.compress(nonsense.damage(Bytes.of(raw)));
-            Page damaged = new Page(page.from(), page.to(), null, 0, 2, raw.length, body, 0);
+            Page damaged = new Page(page.from(), page.to(), null, Lineage.NONE, 2, raw.length, body, 0);
             refused += isRefused(() -> readAll(damaged)) ? 1 : 0;
         }
         assertThat(refused).isBetween(ROUNDS / 10, ROUNDS - 1);

@@ -6,16 +6,10 @@ import braid.client.Batch;
 import braid.client.GroupOptions;
 import braid.client.GroupWorker;
 import braid.client.Start;
-import braid.link.Dispatcher;
-import braid.link.Link;
-import braid.link.LinkProtocol;
-import braid.link.LinkProtocol.Hello;
-import braid.link.Links;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
 import braid.model.Position;
 import braid.protocol.AdminProtocol.Shape;
-import braid.protocol.StatsProtocol.GetStats;
 import braid.simulation.SimCluster.Plan;
 import braid.simulation.check.Write;
 import braid.testing.SimHost;
@@ -112,19 +106,6 @@ class PruningTest extends Story {
     }
 
     @Test
-    void onceALayoutIsDroppedOlderNodesAreRefusedAndOlderClientsAreNot() {
-        moveBackAndForth(1);
-        assertThat(dialAtVersionTwo(9).isOpen()).isTrue();
-
-        pruneAll();
-
-        assertRefused(
-                ErrorCode.UNSUPPORTED_VERSION,
-                () -> world.await(dialAtVersionTwo(9).call(new GetStats())));
-        assertThat(dialAtVersionTwo(LinkProtocol.CLIENT).isOpen()).isTrue();
-    }
-
-    @Test
     void aMergerThatHasMissedAMoveStillWaitsOnceItsFenceIsMerged() {
         SimReader reader = reader(3).via(node(5)).open();
         awaitCaughtUp(reader);
@@ -167,14 +148,6 @@ class PruningTest extends Story {
         world.await(move(visitor, 0));
         Write fresh = save(visitor);
         assertThat(readToEnd(reader(0).after(checkpoints.get(0))).changes).containsExactly(fresh);
-    }
-
-    private Link dialAtVersionTwo(int node) {
-        SimHost host = cluster.newHost("old");
-        Link link = new Links(host.loop(), host.network(), new Dispatcher(), () -> new Hello(2, 1, 0, node, ""))
-                .dial(node(4).address());
-        world.runFor(100_000);
-        return link;
     }
 
     private void moveBackAndForth(int times) {

@@ -3,7 +3,11 @@ package braid.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import braid.client.Batch;
 import braid.client.BraidClient;
+import braid.client.Change;
+import braid.client.ReadOptions;
+import braid.client.Reader;
 import braid.config.NodeConfig.Policy;
 import braid.config.NodeConfig.Tuning;
 import braid.model.BraidException;
@@ -22,6 +26,7 @@ import braid.testing.SimNetwork;
 import braid.testing.World;
 import braid.wire.Bytes;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -160,6 +165,20 @@ abstract class Story {
         unopened.untilNow().open();
         world.runUntil(unopened::isClosed);
         return unopened;
+    }
+
+    /** Reads to the end outside the checked history. */
+    List<Change> read(ReadOptions options) {
+        List<Change> changes = new ArrayList<>();
+        try (Reader reader = world.await(cluster.operator.openReader(options))) {
+            await(() -> {
+                for (Batch batch = reader.poll(); batch != null; batch = reader.poll()) {
+                    changes.addAll(batch.changes());
+                }
+                return reader.isFinished();
+            });
+        }
+        return changes;
     }
 
     void awaitCaughtUp(SimReader... readers) {

@@ -2,14 +2,24 @@ package braid.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.model.ChangeFormat;
 import braid.model.ErrorCode;
+import braid.model.PartitionIds;
+import braid.model.Table;
 import braid.protocol.WriteProtocol;
+import braid.protocol.WriteProtocol.Batch;
 import braid.protocol.WriteProtocol.Written;
+import braid.shard.Command;
 import braid.simulation.check.Write;
+import braid.wire.ByteWriter;
+import braid.wire.Bytes;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The rules on batch numbers, as a user of the client library meets them. */
 class WritersTest extends Story {
@@ -30,8 +40,10 @@ class WritersTest extends Story {
         assertThat(readToEnd(reader(0)).changes).hasSize(3).isEqualTo(cluster.history.writes());
     }
 
-    @Test
-    void aRetryFromAForgottenWriterIsRefusedAndNotSavedAgain() {
+    /** Only the number of other writers makes a shard forget one, whatever the clocks say. */
+    @ParameterizedTest
+    @ValueSource(ints = {300, 10_000})
+    void aRetryFromAForgottenWriterIsRefusedAndNotSavedAgain(int others) {
         start(3, 1, 5, 1);
         List<ErrorCode> answers = new ArrayList<>();
         network.intercept((from, to, envelope, forward) -> {
@@ -46,15 +58,24 @@ class WritersTest extends Story {
         Write unheard = writer.mayBeRefused(answers::add).write(orders, "key", "saved, but its writer never hears");
         pass(1);
         cluster.nodes.forEach(node -> node.setClockOffset(Duration.ofHours(2)));
-        for (int i = 0; i < 300; i++) {
-            SimWriter other = new SimWriter(cluster);
-            other.write(orders, "other", "value");
-            world.runUntil(other::isDone);
-            other.host.kill();
-        }
+        saveFromNewLanes(others);
         network.heal();
         world.runUntil(writer::isDone);
         assertThat(readToEnd(reader(0)).changes).containsOnlyOnce(unheard);
-        assertThat(answers).containsExactly(ErrorCode.WRITER_FORGOTTEN);
+        assertThat(answers).isEqualTo(others < 10_000 ? List.of() : List.of(ErrorCode.WRITER_FORGOTTEN));
+    }
+
+    private void saveFromNewLanes(int count) {
+        Table table = cluster.createTable("others", 1, "");
+        ByteWriter changes = new ByteWriter();
+        changes.writeVarint(PartitionIds.of(table.id(), 0));
+        ChangeFormat.write(changes, Bytes.utf8("other"), Bytes.EMPTY, List.of());
+        SimNode leader = leaderOf(0);
+        long since = SimCluster.shardOn(leader, 0).closedStamp();
+        List<Batch> batches = LongStream.range(0, count)
+                .mapToObj(lane -> new Batch(0, lane, since, 1, 0, changes.view(), false))
+                .toList();
+        leader.host.loop().execute(() -> SimCluster.shardOn(leader, 0).submit(new Command.Append(batches)));
+        pass(1);
     }
 }

@@ -2,6 +2,7 @@ package braid.simulation.check;
 
 import static braid.simulation.check.Promises.require;
 
+import braid.model.Cursor;
 import braid.model.Feed;
 import braid.model.Header;
 import braid.model.PartitionIds;
@@ -32,6 +33,9 @@ public final class History {
     private final List<Write> writes = new ArrayList<>();
     private final List<Reading> readings = new ArrayList<>();
     private final List<TeamLog> teams = new ArrayList<>();
+    private final Map<Cursor, Reading.Origin> origins = new HashMap<>();
+    private @Nullable Loss loss;
+    private boolean settled;
     private long moment;
     private long deliveries;
 
@@ -43,9 +47,64 @@ public final class History {
     }
 
     public void acknowledged(Write write, int partition, long sequence, long stamp) {
+        acknowledged(write);
+        write.hasReceipt = true;
+        place(write, new Position(stamp, PartitionIds.of(write.table().id(), partition), sequence));
+    }
+
+    /** Notes an acknowledgement that names no position. */
+    public void acknowledged(Write write) {
         require(!write.isAcknowledged(), "A write was acknowledged twice", write);
         write.acknowledgedAt = now();
-        place(write, new Position(stamp, PartitionIds.of(write.table().id(), partition), sequence));
+        write.firstKnownAt = Math.min(write.firstKnownAt, write.acknowledgedAt);
+    }
+
+    /** Says that all disks are being copied, and will later be put back. */
+    public Loss expectRestore() {
+        loss = new Loss(this, now());
+        return loss;
+    }
+
+    public Loss expectForcedRecovery() {
+        loss = new Loss(this, Write.NEVER);
+        return loss;
+    }
+
+    public @Nullable Loss loss() {
+        return loss;
+    }
+
+    /**
+     * Takes the reading of everything, made once all has healed, for the truth about what a loss has taken, and about
+     * the writes that were acknowledged without a position.
+     */
+    public void settle(Reading ofEverything, int trimmableWrites) {
+        Map<Write, Position> kept = new HashMap<>();
+        ofEverything
+                .deliveries()
+                .forEach(each ->
+                        require(kept.put(each.write(), each.position()) == null, "A write was saved twice", each));
+        for (Write write : writes) {
+            if (loss != null && loss.mayTake(write)) {
+                write.position = kept.get(write);
+                write.lost = write.position == null;
+            } else {
+                require(
+                        !write.isAcknowledged() || write.position != null || write.id < trimmableWrites,
+                        "An acknowledged write was never delivered",
+                        write);
+            }
+        }
+        settled = true;
+    }
+
+    /** Notes that a reader was given a cursor, so that whoever resumes from it inherits its past. */
+    public void gave(Cursor cursor, Reading reading) {
+        origins.putIfAbsent(cursor, reading.originAt(cursor));
+    }
+
+    public Reading.@Nullable Origin originOf(Cursor cursor) {
+        return origins.get(cursor);
     }
 
     /** Begins the record of one reader of one view. */
@@ -95,10 +154,13 @@ public final class History {
                 .sorted(Comparator.comparing(Write::position))
                 .toList();
         verifyPartitions(saved);
+        if (loss != null) {
+            loss.verifyWritersWereTold(writes);
+        }
         Map<View, List<Write>> views = new HashMap<>();
         for (Reading reading : readings) {
             Feed feed = feeds.apply(reading.view.feed());
-            reading.verify(feed, views.computeIfAbsent(reading.view, view -> select(saved, feed, view)));
+            reading.verify(feed, views.computeIfAbsent(reading.view, view -> select(saved, feed, view)), loss);
         }
         for (Pruning pruning : prunings) {
             Feed feed = feeds.apply(pruning.feed);
@@ -121,8 +183,13 @@ public final class History {
         return ++moment;
     }
 
-    private static void place(Write write, Position position) {
+    private void place(Write write, Position position) {
         require(position.partition() == write.partition, "A write is in the wrong partition", write, position);
+        write.firstKnownAt = Math.min(write.firstKnownAt, now());
+        if (loss != null && loss.mayTake(write)) {
+            write.position = settled || write.position != null ? write.position : position;
+            return;
+        }
         require(
                 write.position == null || write.position.equals(position),
                 "A write has two positions",
@@ -138,7 +205,7 @@ public final class History {
                 .add(write));
         Map<Long, Integer> unknown = new HashMap<>();
         writes.stream()
-                .filter(write -> write.position == null)
+                .filter(write -> write.position == null && !write.lost)
                 .forEach(write -> unknown.merge(write.partition, 1, Integer::sum));
         partitions.forEach((id, log) -> verifyPartition(log, unknown.getOrDefault(id, 0)));
     }
@@ -152,7 +219,7 @@ public final class History {
             Write write = log.get(i);
             require(write.position().sequence() > sequence, "Sequence numbers do not rise", write);
             sequence = write.position().sequence();
-            require(sequence - i - 1 <= unknown, "Sequence numbers have a gap", write);
+            require(sequence - i - 1 <= unknown, "Sequence numbers have a gap", write, log.get(Math.max(0, i - 1)));
             Write earlier = lastOfWriter.put(write.writer, write);
             require(
                     earlier == null || earlier.id < write.id,

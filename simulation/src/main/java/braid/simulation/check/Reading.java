@@ -3,12 +3,15 @@ package braid.simulation.check;
 import static braid.simulation.check.Promises.require;
 import static java.util.Objects.requireNonNullElse;
 
+import braid.model.Cursor;
 import braid.model.Feed;
 import braid.model.HandOff;
 import braid.model.Position;
 import braid.model.View;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,19 +19,28 @@ import org.jspecify.annotations.Nullable;
  * saved changes and hand-offs, in order.
  */
 public final class Reading {
-    private static final long UNKNOWN = Long.MAX_VALUE;
+    /** A change as one reader got it. */
+    record Delivery(Write write, Position position) {}
+
+    /** Who was first given a cursor, and when. */
+    public record Origin(Reading reading, Position position, boolean vouches, long givenAt) {}
 
     final View view;
+
     private final History history;
     private final String reader;
     private final long openedAt;
-    private final List<Write> delivered = new ArrayList<>();
+    private final List<Delivery> delivered = new ArrayList<>();
     private final List<HandOff> handOffs = new ArrayList<>();
+    private final List<Origin> cursors = new ArrayList<>();
+    private @Nullable Origin origin;
     private @Nullable Position from;
     private @Nullable Position reached;
     private int trimmableAtStart = -1;
     private long mayMissSentBefore;
     private boolean endedAtNow;
+    private boolean toldUnsafe;
+    private boolean abandoned;
     private int trimmableAtExpiry = -1;
     private long prunedAtExpiry;
 
@@ -45,6 +57,16 @@ public final class Reading {
         reached = position;
     }
 
+    /** The reader goes on from another's cursor, and so may miss what that one might. */
+    public void resumes(Cursor cursor) {
+        startsAfter(cursor.position());
+        origin = history.originOf(cursor);
+        if (origin != null) {
+            trimmableAtStart = origin.reading.trimmableAtStart;
+            cursors.add(origin);
+        }
+    }
+
     /** The reader asked for the earliest change, and retention can have taken only the run's first so many writes. */
     public void startsAtEarliest(int trimmableWrites) {
         trimmableAtStart = trimmableWrites;
@@ -56,8 +78,12 @@ public final class Reading {
     }
 
     public void onChange(Write write) {
-        advancePast(write.position(), "A change came at or below a cursor already given");
-        delivered.add(write);
+        onChange(write, write.position());
+    }
+
+    public void onChange(Write write, Position position) {
+        advancePast(position, "A change came at or below a cursor already given");
+        delivered.add(new Delivery(write, position));
     }
 
     public void onHandOff(HandOff handOff) {
@@ -78,6 +104,15 @@ public final class Reading {
         endedAtNow = true;
     }
 
+    /** The reader has stopped for a reason that says nothing about this view. */
+    public void onAbandoned() {
+        abandoned = true;
+    }
+
+    public void onUnsafe() {
+        toldUnsafe = true;
+    }
+
     /**
      * The reader was told that its cursor has expired, when retention can have taken only the first so many writes,
      * and the layouts up to a stamp.
@@ -90,7 +125,7 @@ public final class Reading {
     /** Returns whether the reader has come past every acknowledged write of its view. */
     public boolean isCaughtUp(Feed feed) {
         return history.writes().stream()
-                .filter(write -> write.isAcknowledged() && (reached == null || reached.isBefore(write.position())))
+                .filter(write -> write.isPlaced() && (reached == null || reached.isBefore(write.position())))
                 .noneMatch(write -> History.isIn(write, feed, view));
     }
 
@@ -100,34 +135,102 @@ public final class Reading {
                 .formatted(reader, view.stream(), view.feed(), from, reached);
     }
 
-    void verify(Feed feed, List<Write> expected) {
-        int next = 0;
-        long trimmedStamp = highestStampOfFirst(trimmableAtStart);
+    List<Delivery> deliveries() {
+        return delivered;
+    }
 
-        for (Write write : expected) {
-            if (next < delivered.size() && delivered.get(next).id == write.id) {
-                next++;
-            } else if (reached == null || reached.isBefore(write.position())) {
-                require(
-                        !endedAtNow || write.acknowledgedAt > openedAt || isExcused(write, trimmedStamp),
-                        "Reading until now missed a write",
-                        this,
-                        write);
+    Origin originAt(Cursor cursor) {
+        Origin given = new Origin(this, cursor.position(), cursor.lineage().hasEpoch(), history.now());
+        cursors.add(given);
+        return given;
+    }
 
-            } else {
-                require(isBeforeStart(write) && isExcused(write, trimmedStamp), "A change was skipped", this, write);
-            }
-        }
+    void verify(Feed feed, List<Write> expected, @Nullable Loss loss) {
         require(
-                next == delivered.size(),
-                "A change is in the wrong stream",
-                this,
-                delivered.subList(next, delivered.size()));
+                !toldUnsafe || (loss != null && cursors.stream().anyMatch(cursor -> !isSpared(cursor, loss))),
+                "A cursor was called unsafe though nothing before it can have been lost",
+                this);
+        if (loss != null && !followsKeptHistory(feed, expected, reached)) {
+            verifyStoppedByLoss(feed, expected, loss);
+            return;
+        }
+        verifyThrough(feed, expected, reached);
+        for (Write write : expected) {
+            require(
+                    !endedAtNow
+                            || (reached != null && !reached.isBefore(write.position()))
+                            || write.acknowledgedAt > openedAt
+                            || isExcused(write)
+                            || (loss != null && loss.concerns(write) && !loss.hasEndedBefore(openedAt)),
+                    "Reading until now missed a write",
+                    this,
+                    write);
+        }
         require(
                 trimmableAtExpiry < 0 || mayHaveExpired(feed) || wasBeforeADroppedLayout(feed),
                 "A cursor expired though nothing after it was trimmed",
                 this);
-        verifyHandOffs(feed);
+    }
+
+    private boolean followsKeptHistory(Feed feed, List<Write> expected, @Nullable Position through) {
+        try {
+            verifyThrough(feed, expected, through);
+            return origin == null || origin.reading.followsKeptHistory(feed, expected, origin.position);
+        } catch (AssertionError differs) {
+            return false;
+        }
+    }
+
+    /** A reader of the history that was given up is right as far as that was kept, and gets nothing of the new one. */
+    private void verifyStoppedByLoss(Feed feed, List<Write> expected, Loss loss) {
+        require(
+                cursors.stream().anyMatch(cursor -> !isSpared(cursor, loss)),
+                "A reader went wrong before anything was lost",
+                this);
+        cursors.stream()
+                .takeWhile(cursor -> isSpared(cursor, loss))
+                .reduce((earlier, later) -> later)
+                .ifPresent(last -> verifyThrough(feed, expected, last.position));
+        for (Delivery each : delivered) {
+            require(
+                    !loss.concerns(each.write) || !loss.hasEndedBefore(each.write.sentAt),
+                    "A reader went on from lost changes to new ones",
+                    this,
+                    each.write);
+        }
+        require(
+                toldUnsafe || (endedAtNow ? !loss.hasEndedBefore(openedAt) : abandoned),
+                "A reader of lost changes was not told",
+                this);
+    }
+
+    private static boolean isSpared(Origin cursor, Loss loss) {
+        return loss.spares(cursor.position.stamp(), cursor.givenAt) && (cursor.vouches || !loss.isRestore());
+    }
+
+    /** Checks that up to a position the reader got exactly its view's changes and hand-offs. */
+    private void verifyThrough(Feed feed, List<Write> expected, @Nullable Position end) {
+        if (end == null) {
+            return;
+        }
+        int next = 0;
+        BitSet shardsBegun = new BitSet();
+        for (Write write : expected) {
+            if (end.isBefore(write.position())) {
+                break;
+            } else if (next < delivered.size() && delivered.get(next).equals(new Delivery(write, write.position()))) {
+                next++;
+                shardsBegun.set(write.shard());
+            } else {
+                require(isExcused(write) && !shardsBegun.get(write.shard()), "A change was skipped", this, write);
+            }
+        }
+        require(
+                next == delivered.size() || end.isBefore(delivered.get(next).position),
+                "A change is in the wrong stream",
+                this,
+                delivered.subList(next, delivered.size()));
+        verifyHandOffs(feed, end);
     }
 
     /** A stream that owned a partition for a while cannot tell whether a change trimmed from it fell in that while. */
@@ -155,32 +258,26 @@ public final class Reading {
         return from != null && !from.isBefore(write.position());
     }
 
-    private boolean isExcused(Write write, long trimmedStamp) {
+    private boolean isExcused(Write write) {
         if (mayMissSentBefore > 0) {
-            return write.sentAt < mayMissSentBefore;
+            return write.sentAt < mayMissSentBefore && isBeforeStart(write);
         }
-        return trimmableAtStart < 0 ? isBeforeStart(write) : write.position().stamp() <= trimmedStamp;
+        return write.id < trimmableAtStart || (isBeforeStart(write) && (trimmableAtStart < 0 || origin != null));
     }
 
-    /** A write that nobody heard of again may have been saved and trimmed at any stamp. */
-    private long highestStampOfFirst(int writes) {
-        return history.writes().stream()
-                .limit(Math.max(0, writes))
-                .mapToLong(write -> write.position == null ? UNKNOWN : write.position.stamp())
-                .max()
-                .orElse(0);
-    }
-
-    private void verifyHandOffs(Feed feed) {
-        List<HandOff> due = new ArrayList<>();
-        if (view.followsLayouts() && from != null && reached != null) {
-            for (HandOff handOff : feed.handOffsAfter(view.stream(), from)) {
-                if (!reached.isBefore(Position.passed(handOff.stamp()))) {
-                    due.add(handOff);
-                }
-            }
-        }
-        require(handOffs.equals(due), "The hand-offs differ from the feed's layouts", this, handOffs, due);
+    private void verifyHandOffs(Feed feed, Position end) {
+        Predicate<HandOff> isPassed = handOff -> !end.isBefore(Position.passed(handOff.stamp()));
+        List<HandOff> due = view.followsLayouts() && from != null
+                ? feed.handOffsAfter(view.stream(), from).stream()
+                        .filter(isPassed)
+                        .toList()
+                : List.of();
+        require(
+                handOffs.stream().filter(isPassed).toList().equals(due),
+                "The hand-offs differ from the feed's layouts",
+                this,
+                handOffs,
+                due);
     }
 
     private void advancePast(Position position, String otherwise) {

@@ -20,6 +20,15 @@ public final class Write {
     final long sentAt;
     long acknowledgedAt = NEVER;
 
+    /** When it was first acknowledged or read. */
+    long firstKnownAt = NEVER;
+
+    /** Whether its acknowledgement named its position, as Kafka's does not. */
+    boolean hasReceipt;
+
+    /** Whether a {@link Loss} took it. */
+    boolean lost;
+
     /** Set by the acknowledgement or by the first reader, whichever comes first. */
     @Nullable
     Position position;
@@ -67,6 +76,15 @@ public final class Write {
 
     public List<Header> headers() {
         return headers;
+    }
+
+    /** Returns whether it was acknowledged, and is known to stand at a position. */
+    public boolean isPlaced() {
+        return isAcknowledged() && position != null;
+    }
+
+    int shard() {
+        return table.shardOf(PartitionIds.partition(partition));
     }
 
     public boolean isAcknowledged() {

@@ -1,0 +1,90 @@
+package braid.simulation.check;
+
+import static braid.simulation.check.Promises.require;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * A run's one restore, or its forced recoveries of some shards at once: the only events that may take saved changes.
+ * What they take stays lost, and whoever wrote or read it is told.
+ */
+public final class Loss {
+    private record Notice(String writer, int shard, long at) {}
+
+    private final History history;
+    private final long backedUpAt;
+    private final Map<Integer, Long> keptByShard = new TreeMap<>();
+    private final List<Notice> notices = new ArrayList<>();
+    private long endedAt = Write.NEVER;
+
+    Loss(History history, long backedUpAt) {
+        this.history = history;
+        this.backedUpAt = backedUpAt;
+    }
+
+    /** A shard is to be recovered by force, and is said to keep all up to a stamp. */
+    public void ofShard(int shard, long kept) {
+        keptByShard.merge(shard, kept, Math::min);
+    }
+
+    /** The history that is given up has ended, so every write from now on belongs to the new one. */
+    public void onHistoryEnded() {
+        endedAt = history.now();
+    }
+
+    /** A writer has been told that the shard of a write has lost some of its earlier ones. */
+    public void onWriterTold(Write write) {
+        notices.add(new Notice(write.writer, write.shard(), history.now()));
+    }
+
+    boolean isRestore() {
+        return backedUpAt != Write.NEVER;
+    }
+
+    boolean hasEndedBefore(long moment) {
+        return endedAt < moment;
+    }
+
+    boolean concerns(Write write) {
+        return isRestore() || keptByShard.containsKey(write.shard());
+    }
+
+    /** Returns whether a write may be gone, or at another position, after the loss. */
+    boolean mayTake(Write write) {
+        if (!concerns(write) || endedAt < write.sentAt) {
+            return false;
+        }
+        return isRestore()
+                ? write.firstKnownAt > backedUpAt
+                : write.position == null || write.position.stamp() > keptByShard.getOrDefault(write.shard(), 0L);
+    }
+
+    /** Returns whether a cursor, first given at a moment, is sure to lie in the history that is kept. */
+    boolean spares(long stamp, long givenAt) {
+        return isRestore()
+                ? givenAt < backedUpAt
+                : keptByShard.values().stream().allMatch(kept -> stamp <= kept);
+    }
+
+    /** No write of a writer is acknowledged on top of its lost ones without a word. */
+    void verifyWritersWereTold(List<Write> writes) {
+        for (Write lost :
+                writes.stream().filter(write -> write.lost && write.hasReceipt).toList()) {
+            writes.stream()
+                    .filter(next -> next.writer.equals(lost.writer) && next.shard() == lost.shard())
+                    .filter(next -> next.isAcknowledged() && next.sentAt > endedAt)
+                    .findFirst()
+                    .ifPresent(next -> require(
+                            notices.stream()
+                                    .anyMatch(notice -> notice.writer.equals(lost.writer)
+                                            && notice.shard == lost.shard()
+                                            && notice.at < next.acknowledgedAt),
+                            "A writer was not told that its write was lost",
+                            lost,
+                            next));
+        }
+    }
+}

@@ -1,0 +1,244 @@
+package braid.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.client.Batch;
+import braid.client.BraidClient;
+import braid.client.Change;
+import braid.client.GroupOptions;
+import braid.client.GroupWorker;
+import braid.client.ReadOptions;
+import braid.client.Reader;
+import braid.client.Start;
+import braid.model.Cursor;
+import braid.model.ErrorCode;
+import braid.protocol.WriteProtocol;
+import braid.testing.SimDisk;
+import braid.testing.SimHost;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What readers and writers are told when a restore or a forced recovery takes changes that they know of. */
+class LostHistoryTest extends Story {
+    private SimHost host;
+    private BraidClient client;
+    private String key;
+
+    @BeforeEach
+    void startCluster() {
+        start(6, 2, 20, 2);
+        host = cluster.newHost("application");
+        client = cluster.client(host);
+        key = keyIn(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, -600})
+    void aCursorFromAfterTheBackupIsRefusedAndAnOlderOneResumes(int clockSeconds) {
+        put(client, "kept");
+        Cursor older = lastCursor();
+        List<SimDisk.Image> backup = backUp();
+        put(client, "lost");
+        Cursor ofLostSpan = lastCursor();
+
+        restore(backup, Duration.ofSeconds(clockSeconds));
+
+        assertRefused(ErrorCode.CURSOR_UNSAFE, () -> valuesAfter(ofLostSpan));
+        put(newClient(), "new");
+        assertRefused(ErrorCode.CURSOR_UNSAFE, () -> valuesAfter(ofLostSpan));
+        assertThat(valuesAfter(older)).containsExactly("new");
+    }
+
+    @Test
+    void aStartAtLatestFromAfterTheBackupIsRefusedToo() {
+        List<SimDisk.Image> backup = backUp();
+        put(client, "lost");
+        Cursor start;
+        try (Reader reader = world.await(client.openReader(stream().from(Start.latest())))) {
+            start = reader.start().get(0);
+        }
+
+        restore(backup, Duration.ofMinutes(-10));
+        put(newClient(), "new, and stamped before that start");
+
+        assertRefused(ErrorCode.CURSOR_UNSAFE, () -> valuesAfter(start));
+    }
+
+    @Test
+    void aRestartOfAllNodesLosesNothingAndSoRefusesNothing() {
+        put(client, "first");
+        Cursor cursor = lastCursor();
+        for (int restart = 0; restart < 3; restart++) {
+            backUp();
+        }
+        put(client, "second");
+        assertThat(valuesAfter(cursor)).containsExactly("second");
+    }
+
+    @Test
+    void aWorkerWhoseDatabaseIsAheadOfTheBackupIsRefused() {
+        List<SimDisk.Image> backup = backUp();
+        put(client, "lost");
+        Cursor saved = lastCursor();
+        restore(backup, Duration.ZERO);
+
+        GroupWorker worker = world.await(client.joinAsync(GroupOptions.of("copy", "changes")
+                .startingAt(Start.earliest())
+                .ownCursors((stream, epoch) -> stream == 1 ? saved : null)));
+        assertRefused(
+                ErrorCode.CURSOR_UNSAFE,
+                () -> await(() -> {
+                    Batch batch = worker.poll();
+                    return batch != null && batch.stream() == 1;
+                }));
+    }
+
+    @Test
+    void aWriterThatOutlivesARestoreIsTold() {
+        put(client, "kept");
+        List<SimDisk.Image> backup = backUp();
+        put(client, "lost");
+        restore(backup, Duration.ZERO);
+
+        assertRefused(ErrorCode.WRITER_FORGOTTEN, () -> put(client, "refused"));
+        put(client, "new");
+        assertThat(values()).containsExactly("kept", "new");
+    }
+
+    @Test
+    void aDeposedLeadersUncommittedEntriesNeverAppearBehindACursor() {
+        put(client, "kept");
+        Cursor older = lastCursor();
+        SimNode deposed = leaderOf(1);
+        List<SimNode> others = othersThan(deposed);
+        cutFromPeers(deposed);
+        deposed.setClockOffset(Duration.ofMinutes(1)); // Its log ends above all that the others will commit.
+        deposed.host.loop().execute(() -> SimCluster.shardOn(deposed, 1).close(0));
+        pass(3);
+        put(client, "lost");
+        Cursor duringTheCut = lastCursor();
+
+        recoverWithout(others);
+
+        assertRefused(ErrorCode.CURSOR_UNSAFE, () -> valuesAfter(duringTheCut));
+        put(newClient(), "new");
+        assertThat(valuesAfter(older)).containsExactly("new");
+    }
+
+    @Test
+    void aLateCopyOfALostWriteIsNotSavedAfterNewerOnes() {
+        put(client, "kept");
+        SimNode survivor = followerOf(1);
+        List<SimNode> others = othersThan(survivor);
+        pass(1);
+        cutFromPeers(survivor);
+        List<WriteProtocol.Batch> copies = new ArrayList<>();
+        network.intercept((from, to, envelope, forward) -> {
+            if (from.equals(host.name()) && envelope.message() instanceof WriteProtocol.Write write) {
+                copies.addAll(write.batches());
+            }
+            forward.accept(envelope, 0);
+        });
+        put(client, "lost");
+        network.intercept(null);
+
+        recoverWithout(others);
+        put(newClient(), "newer");
+        survivor.host
+                .loop()
+                .execute(() -> survivor.node().context().peers().send(survivor.id(), new WriteProtocol.Write(copies)));
+        pass(1);
+
+        assertThat(values()).containsExactly("kept", "newer");
+        assertRefused(ErrorCode.WRITER_FORGOTTEN, () -> put(client, "refused"));
+    }
+
+    @Test
+    void aWriterThatLostNothingGoesOnThroughARecovery() {
+        put(client, "kept");
+        pass(1);
+        List<SimNode> others = othersThan(followerOf(1));
+        others.forEach(node -> node.host.crash());
+        CompletableFuture<?> waiting = client.writer().put("orders", key, "waited");
+        recoverWithout(others);
+        world.await(waiting);
+        assertThat(values()).containsExactly("kept", "waited");
+    }
+
+    @Test
+    void theOnlyVoterOfARecoveredShardDoesNotTrimByItsOwnClock() {
+        for (int i = 0; i < 200; i++) {
+            put(client, "v".repeat(200));
+        }
+        pass(1);
+        SimNode survivor = followerOf(1);
+        survivor.setClockOffset(Duration.ofDays(9));
+        recoverWithout(othersThan(survivor));
+        pass(20);
+        assertThat(values()).hasSize(200);
+    }
+
+    private List<SimDisk.Image> backUp() {
+        cluster.nodes.forEach(node -> node.host.kill());
+        List<SimDisk.Image> copies =
+                cluster.nodes.stream().map(node -> node.host.disk().copy()).toList();
+        cluster.nodes.forEach(SimNode::restart);
+        awaitHealth();
+        return copies;
+    }
+
+    private void restore(List<SimDisk.Image> copies, Duration clockOffset) {
+        cluster.nodes.forEach(node -> node.host.kill());
+        for (SimNode node : cluster.nodes) {
+            node.host.disk().restore(copies.get(node.id()));
+            node.setClockOffset(clockOffset);
+            node.restart();
+        }
+        awaitHealth();
+    }
+
+    private List<SimNode> othersThan(SimNode survivor) {
+        return cluster.replicasOf(1).stream().filter(node -> node != survivor).toList();
+    }
+
+    private void recoverWithout(List<SimNode> lost) {
+        lost.forEach(node -> node.host.crash());
+        cluster.nodes.forEach(node -> network.blackHoleConnections(node.name()));
+        network.heal();
+        pass(3);
+        world.await(cluster.operator.admin().recover(1));
+    }
+
+    private BraidClient newClient() {
+        return cluster.client(cluster.newHost("other"));
+    }
+
+    private void put(BraidClient by, String value) {
+        world.await(by.writer().put("orders", key, value));
+    }
+
+    private static ReadOptions stream() {
+        return ReadOptions.feed("changes").streams(1).untilNow();
+    }
+
+    private Cursor lastCursor() {
+        List<Change> all = read(stream());
+        return all.get(all.size() - 1).cursor();
+    }
+
+    private List<String> values() {
+        return read(stream()).stream().map(Change::valueText).toList();
+    }
+
+    private List<String> valuesAfter(Cursor cursor) {
+        return read(stream().from(Start.after(Cursor.parse(cursor.toString())))).stream()
+                .map(Change::valueText)
+                .toList();
+    }
+}
