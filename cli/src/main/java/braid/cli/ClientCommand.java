@@ -31,6 +31,7 @@ abstract class ClientCommand extends BraidCommand {
         BraidClient client = BraidClient.builder()
                 .servers(listening(servers()))
                 .credentials(credentials())
+                .failOnFullDisk()
                 .build();
         try {
             run(client);

@@ -53,7 +53,8 @@ public final class BraidClient implements AutoCloseable {
         this.gate = new LoopGate(loop);
         this.nodes = new Nodes(loop, network, builder.servers, builder.token, timeoutMicros);
         this.switchboard = new Switchboard(nodes);
-        this.writer = new Writer(gate, nodes, builder.writeBufferBytes, builder.waitsWhenFull);
+        this.writer =
+                new Writer(gate, nodes, builder.writeBufferBytes, builder.waitsWhenFull, builder.waitsForDiskSpace);
     }
 
     /**
@@ -176,6 +177,7 @@ public final class BraidClient implements AutoCloseable {
         private Duration timeout = Duration.ofSeconds(15);
         private long writeBufferBytes = 64 << 20;
         private boolean waitsWhenFull = true;
+        private boolean waitsForDiskSpace = true;
         private @Nullable Loop loop;
         private @Nullable Network network;
 
@@ -220,6 +222,12 @@ public final class BraidClient implements AutoCloseable {
         /** Makes a write throw {@code OVERLOADED} when the buffer is full, instead of waiting. */
         public Builder refuseWhenFull() {
             waitsWhenFull = false;
+            return this;
+        }
+
+        /** Makes a write fail with {@code DISK_FULL} when its shard has no room, instead of waiting for some. */
+        public Builder failOnFullDisk() {
+            waitsForDiskSpace = false;
             return this;
         }
 

@@ -327,7 +327,7 @@ final class Lane {
 
     private void onRefused(BraidException why) {
         silentStalls = 0;
-        if (why.isRetryable()) {
+        if (outcomes.waitsOut(why)) {
             // The lane may have fled from a sound gateway to the very node that is cut off. That gets no second stall.
             if (stalls > 0 && stalls <= QUICK_MOVES && !progress.isMade()) {
                 leaveGateway();

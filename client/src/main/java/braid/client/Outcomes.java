@@ -1,6 +1,7 @@
 package braid.client;
 
 import braid.model.BraidException;
+import braid.model.ErrorCode;
 import braid.model.PartitionIds;
 import braid.protocol.WriteProtocol.Ack;
 import java.util.ArrayList;
@@ -20,11 +21,18 @@ final class Outcomes {
     }
 
     private final WriteBuffer buffer;
+    private final boolean waitsForDiskSpace;
     private final List<Generation> generations = new ArrayList<>(List.of(new Generation()));
     private long oldest;
 
-    Outcomes(WriteBuffer buffer) {
+    Outcomes(WriteBuffer buffer, boolean waitsForDiskSpace) {
         this.buffer = buffer;
+        this.waitsForDiskSpace = waitsForDiskSpace;
+    }
+
+    /** Returns whether writes that meet this refusal are sent again, without their callers being told. */
+    boolean waitsOut(BraidException refusal) {
+        return refusal.isRetryable() && (waitsForDiskSpace || refusal.code() != ErrorCode.DISK_FULL);
     }
 
     void expect(PendingWrite write) {

@@ -48,12 +48,12 @@ public final class Writer {
     private long routesTickMicros;
     private long routesDue = Long.MAX_VALUE;
 
-    Writer(LoopGate gate, Nodes nodes, long bufferBytes, boolean waitsWhenFull) {
+    Writer(LoopGate gate, Nodes nodes, long bufferBytes, boolean waitsWhenFull, boolean waitsForDiskSpace) {
         this.gate = gate;
         this.nodes = nodes;
         this.waitsWhenFull = waitsWhenFull;
         this.buffer = new WriteBuffer(bufferBytes);
-        this.outcomes = new Outcomes(buffer);
+        this.outcomes = new Outcomes(buffer, waitsForDiskSpace);
         this.beat = new Beat(nodes.loop, () -> nodes.callOnce(new ReadBeat()));
         this.pacer = new Pacer(nodes.loop, beat::micros, this::onTick);
         this.lanes = new Lanes(nodes, outcomes, pacer::request);

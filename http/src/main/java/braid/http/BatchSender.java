@@ -20,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -52,9 +53,16 @@ final class BatchSender {
         this.links = new Links(loop, network, dispatcher, () -> Hello.of(0, LinkProtocol.CLIENT, token));
     }
 
-    /** Sends a batch until it is saved, a refusal is final, or time is up. */
+    /** Sends a batch until it is saved, a refusal is final, the disks are full, or time is up. */
     CompletableFuture<Ack> save(Batch batch, long forMicros) {
-        return Futures.retrying(loop, forMicros, () -> attempt(batch));
+        AtomicBoolean hasRoom = new AtomicBoolean(true);
+        return Futures.retrying(
+                loop,
+                forMicros,
+                hasRoom::get,
+                () -> attempt(batch)
+                        .whenComplete((ack, error) ->
+                                hasRoom.set(error == null || !Futures.isRefusal(error, ErrorCode.DISK_FULL))));
     }
 
     void close() {

@@ -80,6 +80,7 @@ final class Bearers {
                 .servers(context.nodeAddress())
                 .token(token)
                 .timeout(Site.PATIENCE)
+                .failOnFullDisk()
                 .loop(loop, loop.network())
                 .build();
         return new Bearer(client, new BatchSender(loop, loop.network(), context.nodeAddress(), token));

@@ -6,6 +6,7 @@ import braid.link.LinkProtocol.Failure;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Stamps;
+import braid.model.Words;
 import braid.partition.Storage;
 import braid.peer.NodeContext;
 import braid.peer.Outlets;
@@ -91,6 +92,9 @@ public final class Shards {
                 new PeerTransport(context.peers()),
                 this::create,
                 context.config().tuning().windowBytes());
+        // A window takes about half its size on disk.
+        replicas.watchDisk(
+                new DiskSpace(context.host(), storage, context.config().tuning().windowBytes() / 2)::isFull);
         context.counters().add("elections_total", replicas::electionsWon);
         context.peers().onLost(replicas::onPeerLost);
         context.loop().every(RAISE_AGAIN_MICROS, () -> all().forEach(Shard::askToClose));
@@ -143,10 +147,7 @@ public final class Shards {
         for (Batch batch : batches) {
             try {
                 Shard shard = led(batch.shard());
-                if (replicas.isDiskFull()) {
-                    throw new BraidException(
-                            ErrorCode.DISK_FULL, "The disk of node " + context.self() + " is full.", 500);
-                }
+                requireDiskSpace(shard);
                 shard.requireRoom();
                 Lineages.requireCurrent(batch, context.catalog());
                 admission.admit(batch);
@@ -163,6 +164,21 @@ public final class Shards {
 
     void forget(Shard shard) {
         byId.remove(shard.id(), shard);
+    }
+
+    /** A full leader of a shard that can do without it is about to hand over, so its writers need not hear of the disk. */
+    private void requireDiskSpace(Shard shard) {
+        List<Integer> full = replicas.fullDisksStalling(shard.id());
+        if (!full.isEmpty()) {
+            throw new BraidException(
+                    ErrorCode.DISK_FULL,
+                    "Shard %d has no room for writes: the disk is full on %s %s."
+                            .formatted(shard.id(), full.size() == 1 ? "node" : "nodes", Words.ranges(full)),
+                    500);
+        }
+        if (replicas.isDiskFull()) {
+            throw leading.notLeader(shard.id());
+        }
     }
 
     private Shard create(Replica replica, @Nullable Checkpoint checkpoint) {

@@ -62,7 +62,7 @@ public final class Journal {
     private Journal(Host host, int segmentBytes, SegmentHeader header, long length, long floor) {
         this.loop = host.loop();
         this.worker = host.worker("journal");
-        this.spares = new Spares(host, segmentBytes);
+        this.spares = new Spares(host, segmentBytes, FEWEST_KEPT_SEGMENTS);
         this.segmentBytes = segmentBytes;
         this.header = header;
         this.length = length;
@@ -122,9 +122,13 @@ public final class Journal {
         return durable;
     }
 
-    /** Says within how many bytes of later records most are obsolete. A release leaves that much, so few are copied. */
+    /**
+     * Says within how many bytes of later records most are obsolete. A release leaves that much, so few are copied.
+     * As much is kept ready in spare files, so that on a full disk there is room to copy all that is still needed.
+     */
     public void expectObsoleteWithin(long bytes) {
         keptSegments = (int) Math.max(FEWEST_KEPT_SEGMENTS, bytes / segmentBytes);
+        spares.want(keptSegments);
     }
 
     /** Returns the number below which the journal would like its segments released. It never falls. */

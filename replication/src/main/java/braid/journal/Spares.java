@@ -11,8 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps files ready for the next segments, on a worker of its own, so that a commit never waits for one. */
 final class Spares {
-    private static final int WANTED = 2;
-    private static final int MOST = 12;
+    /** Files that come back beyond those that are wanted are kept up to this many, for the next segments. */
+    private static final int MOST_EXTRA = 10;
+
     private static final long RETRY_MICROS = 250_000;
 
     private final Host host;
@@ -21,15 +22,25 @@ final class Spares {
     private final int segmentBytes;
     private final ArrayDeque<SegmentFile> ready = new ArrayDeque<>();
     private final ArrayDeque<SegmentFile> returned = new ArrayDeque<>();
+    private int wanted;
     private boolean preparing;
     private boolean retryScheduled;
     private boolean full;
 
-    Spares(Host host, int segmentBytes) {
+    Spares(Host host, int segmentBytes, int wanted) {
+        this.wanted = wanted;
         this.host = host;
         this.disk = host.disk();
         this.worker = host.worker("journal-spares");
         this.segmentBytes = segmentBytes;
+    }
+
+    void want(int files) {
+        if (files != wanted) {
+            wanted = files;
+            full &= ready.size() < wanted;
+            replenish();
+        }
     }
 
     @Nullable
@@ -51,12 +62,12 @@ final class Spares {
     }
 
     private void replenish() {
-        if (preparing || (returned.isEmpty() && ready.size() >= WANTED)) {
+        if (preparing || (returned.isEmpty() && ready.size() >= wanted)) {
             return;
         }
         preparing = true;
         SegmentFile used = returned.poll();
-        boolean surplus = used != null && ready.size() >= MOST;
+        boolean surplus = used != null && ready.size() >= wanted + MOST_EXTRA;
         Futures.whenDone(
                 host.loop(),
                 worker.submit(() -> surplus ? discard(used) : prepare(used)),
@@ -68,7 +79,7 @@ final class Spares {
         if (file != null) {
             ready.add(file);
         }
-        full = ready.size() < WANTED && (full || (file == null && !surplus));
+        full = ready.size() < wanted && (full || (file == null && !surplus));
         preparing = false;
         if (file != null || !returned.isEmpty()) {
             replenish();

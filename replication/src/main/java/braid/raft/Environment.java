@@ -31,6 +31,9 @@ public interface Environment {
     /** Returns whether the disk is full, or has not finished a sync for a long time. */
     boolean isDiskStuck();
 
+    /** Returns whether another node has said that its disk is full. */
+    boolean isDiskFull(int node);
+
     /** Starts to copy what a checkpoint refers to. {@link Raft#onFetched} or {@link Raft#onFetchFailed} follows. */
     void fetch(Checkpoint checkpoint, int fromNode);
 

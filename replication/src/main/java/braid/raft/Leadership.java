@@ -252,7 +252,7 @@ final class Leadership {
 
     private void transferToBestOf(List<Integer> nodes) {
         nodes.stream()
-                .filter(node -> node != self.node && isUsable(node))
+                .filter(node -> node != self.node && isUsable(node) && !self.environment.isDiskFull(node))
                 .max(Comparator.comparingLong(this::counted))
                 .ifPresent(this::transferTo);
     }

@@ -44,6 +44,7 @@ final class Contact {
     private long sent;
     private long token;
     private boolean wanted;
+    private boolean ownDiskFull;
     private boolean messageDue;
     private long ledAt = Long.MIN_VALUE / 2;
     private long leisureBegan = Long.MIN_VALUE / 2;
@@ -55,6 +56,7 @@ final class Contact {
     private long echo;
     private boolean wantsUs;
     private boolean reachable;
+    private boolean diskFull;
     private int ticksSinceHeard;
 
     Contact(int node, long ownIncarnation, Transport transport, Listener listener) {
@@ -67,6 +69,15 @@ final class Contact {
 
     boolean isReachable() {
         return reachable;
+    }
+
+    boolean isDiskFull() {
+        return reachable && diskFull;
+    }
+
+    void setOwnDiskFull(boolean full) {
+        messageDue |= reachable && full != ownDiskFull;
+        ownDiskFull = full;
     }
 
     /** Says whether a replica here needs to know if this node is reachable. */
@@ -111,6 +122,7 @@ final class Contact {
         received = message.sequence();
         echo = message.token();
         wantsUs = message.wanted();
+        diskFull = message.diskFull();
         reachable = message.echo() == token;
         ticksSinceHeard = 0;
 
@@ -157,7 +169,7 @@ final class Contact {
 
     void flush() {
         if (messageDue) {
-            PeerMessage message = new PeerMessage(ownIncarnation, ++sent, token, echo, wanted, outbox);
+            PeerMessage message = new PeerMessage(ownIncarnation, ++sent, token, echo, wanted, outbox, ownDiskFull);
             outbox = new ArrayList<>();
             outboxBytes = 0;
             messageDue = false;

@@ -38,6 +38,11 @@ final class Contacts {
         return contact != null && contact.isReachable();
     }
 
+    boolean isDiskFull(int node) {
+        Contact contact = byNode.get(node);
+        return contact != null && contact.isDiskFull();
+    }
+
     boolean isWritable(int node) {
         return transport.isWritable(node);
     }
@@ -84,7 +89,10 @@ final class Contacts {
         all.forEach(Contact::hurry);
     }
 
-    void flush() {
-        all.forEach(Contact::flush);
+    void flush(boolean ownDiskFull) {
+        for (Contact contact : all) {
+            contact.setOwnDiskFull(ownDiskFull);
+            contact.flush();
+        }
     }
 }

@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Writes every replica's records to the journal, and syncs them together, one sync at a time. */
@@ -34,6 +35,7 @@ final class GroupCommit {
     private final Queue<Runnable> copies = new ArrayDeque<>();
     private List<Runnable> waiters = new ArrayList<>();
     private Loop.@Nullable Timer lingering;
+    private BooleanSupplier isDiskFull = () -> false;
     private boolean written;
     private boolean syncing;
     private int ticksSyncing;
@@ -71,7 +73,11 @@ final class GroupCommit {
     }
 
     boolean isFull() {
-        return journal.isFull();
+        return journal.isFull() || isDiskFull.getAsBoolean();
+    }
+
+    void watchDisk(BooleanSupplier isFull) {
+        isDiskFull = isFull;
     }
 
     boolean isStuck() {

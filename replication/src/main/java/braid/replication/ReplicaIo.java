@@ -91,6 +91,11 @@ final class ReplicaIo implements Environment {
     }
 
     @Override
+    public boolean isDiskFull(int other) {
+        return node.contacts().isDiskFull(other);
+    }
+
+    @Override
     public void fetch(Checkpoint checkpoint, int fromNode) {
         fetcher.accept(checkpoint, fromNode);
     }

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -146,13 +147,30 @@ public final class Replicas {
         return electionsWon;
     }
 
+    /** Adds a test for a full disk to the journal's own, for the state machines' files. */
+    public void watchDisk(BooleanSupplier isFull) {
+        commits.watchDisk(isFull);
+    }
+
+    /** Returns whether this node's disk is full. It then passes its leaderships on, and tells its peers. */
     public boolean isDiskFull() {
         return commits.isFull();
     }
 
-    /** Tries for a moment to pass leadership on. It does nothing unless this node leads and that one is a sound voter. */
+    /** Returns the voters whose disks are full, unless the reachable others are a majority. */
+    public List<Integer> fullDisksStalling(int shard) {
+        HostedReplica replica = byShard.get(shard);
+        if (replica == null || replica.members().hasMajority(this::canSave)) {
+            return List.of();
+        }
+        return replica.members().voters().stream().filter(this::isDiskFull).toList();
+    }
+
+    /** Tries for a moment to pass leadership on. It does nothing unless this node leads and that one is a sound voter with room. */
     public void transferLeadership(int shard, int node) {
-        command(shard, raft -> raft.transferLeadership(node));
+        if (!isDiskFull(node)) {
+            command(shard, raft -> raft.transferLeadership(node));
+        }
     }
 
     /**
@@ -190,6 +208,14 @@ public final class Replicas {
                     ErrorCode.INVALID_ARGUMENT,
                     "A shard needs at least one voter, each named once, not " + voters + ".");
         }
+    }
+
+    private boolean canSave(int node) {
+        return !isDiskFull(node) && (node == surroundings.self() || contacts.isReachable(node));
+    }
+
+    private boolean isDiskFull(int node) {
+        return node == surroundings.self() ? isDiskFull() : contacts.isDiskFull(node);
     }
 
     private void command(int shard, Consumer<Raft> command) {
@@ -257,7 +283,7 @@ public final class Replicas {
     private void flush() {
         flushDue = false;
         all.forEach(HostedReplica::flushLog);
-        contacts.flush();
+        contacts.flush(isDiskFull());
         commits.flush();
         all.forEach(HostedReplica::flushMachine);
         boolean hedged = contacts.isHolding() && awaitsCommit();

@@ -20,10 +20,17 @@ public final class ReplicationProtocol implements Vocabulary.Protocol {
      * @param token changes each time the sender loses the receiver
      * @param echo the receiver's token, or 0 if the sender does not hear it
      * @param wanted whether the sender needs heartbeats in return
+     * @param diskFull whether the sender's disk is full
      */
     @Tag(80)
     public record PeerMessage(
-            long incarnation, long sequence, long token, long echo, boolean wanted, List<Parcel> parcels)
+            long incarnation,
+            long sequence,
+            long token,
+            long echo,
+            boolean wanted,
+            List<Parcel> parcels,
+            boolean diskFull)
             implements Message {
         static final Fields<PeerMessage> FIELDS = new Fields<>() {
             @Override
@@ -34,6 +41,7 @@ public final class ReplicationProtocol implements Vocabulary.Protocol {
                 out.writeSigned(message.echo());
                 out.writeByte(message.wanted() ? 1 : 0);
                 Records.writeList(out, Parcel.class, message.parcels());
+                out.writeByte(message.diskFull() ? 1 : 0);
             }
 
             @Override
@@ -44,7 +52,8 @@ public final class ReplicationProtocol implements Vocabulary.Protocol {
                         in.readSigned(),
                         in.readSigned(),
                         in.readByte() != 0,
-                        Records.readList(in, Parcel.class));
+                        Records.readList(in, Parcel.class),
+                        in.readByte() != 0);
             }
         };
     }

@@ -86,7 +86,10 @@ final class Wires {
     void slipIn(int from, int to, Parcel parcel) {
         PeerMessage last = lastSent.get(new Direction(from, to));
         long sequence = last.sequence() + 1;
-        send(from, to, new PeerMessage(last.incarnation(), sequence, last.token(), last.echo(), true, List.of(parcel)));
+        send(
+                from,
+                to,
+                new PeerMessage(last.incarnation(), sequence, last.token(), last.echo(), true, List.of(parcel), false));
     }
 
     long incarnation(int from, int to) {
@@ -100,7 +103,13 @@ final class Wires {
                 .filter(parcel -> !unwanted.test(parcel.body()))
                 .toList();
         PeerMessage message = new PeerMessage(
-                whole.incarnation(), whole.sequence(), whole.token(), whole.echo(), whole.wanted(), kept);
+                whole.incarnation(),
+                whole.sequence(),
+                whole.token(),
+                whole.echo(),
+                whole.wanted(),
+                kept,
+                whole.diskFull());
         messages++;
         parcels += message.parcels().size();
         Bytes encoded = Records.encode(PeerMessage.class, message);

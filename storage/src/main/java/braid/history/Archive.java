@@ -10,7 +10,9 @@ import braid.link.Futures;
 import braid.model.ErrorCode;
 import braid.readiness.Visits;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
@@ -30,6 +32,7 @@ public final class Archive {
     private final LongAdder bytesRead = new LongAdder();
     private final List<HistoryReader> readers = new ArrayList<>();
     private final List<History> histories = new ArrayList<>();
+    private final Set<Sealer> waitingForRoom = new HashSet<>();
     private int waitingReads;
     private long editions;
 
@@ -56,6 +59,19 @@ public final class Archive {
 
     public long bytesStored() {
         return histories.stream().mapToLong(History::bytesStored).sum();
+    }
+
+    /** Returns whether some shard's window has found no room on the disk, and is waiting for it. */
+    public boolean isWaitingForRoom() {
+        return !waitingForRoom.isEmpty();
+    }
+
+    void setWaitingForRoom(Sealer sealer, boolean waiting) {
+        if (waiting) {
+            waitingForRoom.add(sealer);
+        } else {
+            waitingForRoom.remove(sealer);
+        }
     }
 
     Loop loop() {

@@ -77,7 +77,7 @@ final class Sealer {
         Seal seal = queue.peek();
         if (seal == null) {
             busy = false;
-            diskFull = false;
+            setDiskFull(false);
             return;
         }
         CompletableFuture<Runnable> outcome = archive.writer(shard)
@@ -88,7 +88,7 @@ final class Sealer {
 
     private void onWritten(Seal seal, @Nullable StoredFile file, @Nullable Throwable error) {
         Throwable cause = error == null ? null : Futures.cause(error);
-        diskFull = cause instanceof Disk.FullException;
+        setDiskFull(cause instanceof Disk.FullException);
         if (cause != null && !diskFull && !(cause instanceof DamageException)) {
             archive.loop().fail(cause);
         } else if (queue.isEmpty() || queue.element().done() != seal.done()) {
@@ -105,6 +105,11 @@ final class Sealer {
             }
             archive.loop().schedule(RETRY_MICROS, this::next);
         }
+    }
+
+    private void setDiskFull(boolean full) {
+        diskFull = full;
+        archive.setWaitingForRoom(this, full);
     }
 
     /** Passes over the seals of files that a later entry has trimmed already: neither room nor a repair may come. */

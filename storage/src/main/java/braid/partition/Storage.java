@@ -39,6 +39,11 @@ public final class Storage {
         return archive.bytesRead();
     }
 
+    /** Returns whether a window has found no room on the disk, and is waiting for it. */
+    public boolean isWaitingForRoom() {
+        return archive.isWaitingForRoom();
+    }
+
     /** Returns the size of the history files. */
     public long bytesStored() {
         return archive.bytesStored();
