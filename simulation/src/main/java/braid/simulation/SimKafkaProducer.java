@@ -172,6 +172,7 @@ final class SimKafkaProducer {
             unanswered -= batch.writes.size();
             if (refusal == null || refusal.code() == ErrorCode.ALREADY_EXISTS) {
                 saved.addAll(batch.writes);
+                batch.writes.forEach(cluster.history::acknowledged);
             } else {
                 failed.addAll(batch.writes);
                 onRefused.accept(refusal.code());

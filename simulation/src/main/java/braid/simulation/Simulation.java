@@ -133,10 +133,7 @@ public final class Simulation {
         await("every replica to catch up", cluster::isHealthy, cluster::toString);
         traffic.schedule(1, 1);
         world.runFor(1);
-        await(
-                "every write to be answered",
-                () -> traffic.writers().stream().allMatch(SimWriter::isDone),
-                traffic.writers()::toString);
+        await("every write to be answered", traffic::isDone, traffic::toString);
         SimReader audit = read(changes, List.of(View.WHOLE_FEED))
                 .via(cluster.pick(cluster.members()))
                 .untilNow()

@@ -1,12 +1,15 @@
 package braid.simulation;
 
+import static braid.model.Invariants.check;
+
+import braid.model.ErrorCode;
 import braid.model.Table;
 import braid.testing.SimHost;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
-/** Writers that send bursts of puts and deletes to a few hot keys and many cold ones. Now and then one crashes. */
+/** Writers and Kafka producers that send bursts of puts and deletes to a few hot keys and many cold ones. Now and then one crashes. */
 final class Traffic {
     private static final int WRITERS = 2;
 
@@ -15,6 +18,7 @@ final class Traffic {
     private final List<Table> tables;
     private final List<SimHost> clients;
     private final List<SimWriter> writers = new ArrayList<>();
+    private final List<SimKafkaProducer> producers = new ArrayList<>();
     private final int keys;
     private int sent;
 
@@ -27,6 +31,15 @@ final class Traffic {
         this.keys = cluster.pick(List.of(3, 40, 5_000));
         for (int i = 0; i < WRITERS; i++) {
             addWriter();
+        }
+        for (int i = random.nextInt(3); i > 0; i--) {
+            SimKafkaProducer producer = new SimKafkaProducer(cluster)
+                    .mayBeRefused(code -> check(
+                            cluster.history.loss() != null && code == ErrorCode.WRITER_FORGOTTEN,
+                            "A good batch was refused for good",
+                            code));
+            producers.add(producer);
+            clients.add(producer.host);
         }
     }
 
@@ -48,17 +61,29 @@ final class Traffic {
         return sent;
     }
 
-    List<SimWriter> writers() {
-        return writers;
+    boolean isDone() {
+        return writers.stream().allMatch(SimWriter::isDone)
+                && producers.stream().allMatch(SimKafkaProducer::isDone);
+    }
+
+    @Override
+    public String toString() {
+        return writers + " " + producers;
     }
 
     private void burst(int size) {
         SimWriter writer = cluster.pick(writers);
+        SimKafkaProducer producer = !producers.isEmpty() && random.nextInt(3) == 0 ? cluster.pick(producers) : null;
         for (int i = 0; i < size; i++) {
             int key = random.nextInt(1 + random.nextInt(keys));
             String filler =
                     random.nextInt(10) == 0 ? null : "v".repeat(random.nextInt(random.nextInt(100) == 0 ? 5_000 : 60));
-            writer.write(cluster.pick(tables), "wh" + key % 7 + "/" + key, filler);
+            String name = "wh" + key % 7 + "/" + key;
+            if (producer == null) {
+                writer.write(cluster.pick(tables), name, filler);
+            } else {
+                producer.write(cluster.pick(tables), name, filler);
+            }
             sent++;
         }
         if (random.nextInt(200) == 0) {

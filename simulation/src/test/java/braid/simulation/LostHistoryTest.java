@@ -119,7 +119,9 @@ class LostHistoryTest extends Story {
         List<SimNode> others = othersThan(deposed);
         cutFromPeers(deposed);
         deposed.setClockOffset(Duration.ofMinutes(1)); // Its log ends above all that the others will commit.
-        deposed.host.loop().execute(() -> SimCluster.shardOn(deposed, 1).close(0));
+        deposed.host.loop().execute(() -> {
+            var unused = SimCluster.shardOn(deposed, 1).close(0);
+        });
         pass(3);
         put(client, "lost");
         Cursor duringTheCut = lastCursor();

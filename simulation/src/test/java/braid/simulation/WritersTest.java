@@ -75,7 +75,9 @@ class WritersTest extends Story {
         List<Batch> batches = LongStream.range(0, count)
                 .mapToObj(lane -> new Batch(0, lane, since, 1, 0, changes.view(), false))
                 .toList();
-        leader.host.loop().execute(() -> SimCluster.shardOn(leader, 0).submit(new Command.Append(batches)));
+        leader.host.loop().execute(() -> {
+            var unused = SimCluster.shardOn(leader, 0).submit(new Command.Append(batches));
+        });
         pass(1);
     }
 }
