@@ -45,6 +45,9 @@ final class Flows {
     /** Subscribers with no flow, longest waiting first. */
     private final Set<Subscriber> queued = new LinkedHashSet<>();
 
+    /** The flows that trail another of their topic. Each sweep finds them anew. */
+    private final Set<Flow> trailing = new LinkedHashSet<>();
+
     private int topicsWithFlows;
     /** How many subscribers are behind and want to read. Each sweep counts them anew. */
     private int laggards;
@@ -73,7 +76,7 @@ final class Flows {
             board(subscriber, covering);
         } else if (!convoy.isPast(position)) {
             start(subscriber, convoy);
-        } else if (all.size() - topicsWithFlows < MAX_TRAILING && !waitsForConvoy(subscriber)) {
+        } else if (hasPlaceFor(subscriber.topic) && !waitsForConvoy(subscriber)) {
             start(isCrowded(convoy) ? convoy.hindmostFrom(subscriber) : subscriber, convoy);
         }
     }
@@ -86,16 +89,17 @@ final class Flows {
     }
 
     void onPage(Flow flow) {
-        boolean trailing = flow.isTrailing();
-        if (trailing) {
+        boolean trails = flow.isTrailing();
+        if (trails) {
             flow.convoy.reachedBy(flow).forEach(subscriber -> board(subscriber, flow));
         }
         flow.convoy.join(flow);
-        courier.onPage(flow, trailing);
+        courier.onPage(flow, trails);
     }
 
     void forget(Flow flow) {
         all.remove(flow);
+        trailing.remove(flow);
         if (flow.convoy.flows.remove(flow) && flow.convoy.flows.isEmpty()) {
             topicsWithFlows--;
         }
@@ -122,9 +126,9 @@ final class Flows {
     }
 
     /** Returns a ring's share of the budget. Readers who are behind take none of it from those who are live. */
-    long ringBytes(boolean trailing) {
+    long ringBytes(boolean trails) {
         long share = context.config().tuning().ringBytes() / Math.max(1, topicsWithFlows);
-        return Math.min(trailing ? MAX_TRAILING_RING_BYTES : MAX_RING_BYTES, share);
+        return Math.min(trails ? MAX_TRAILING_RING_BYTES : MAX_RING_BYTES, share);
     }
 
     /** Returns how long so many bytes of history would take if everyone who is behind read alone. */
@@ -176,6 +180,19 @@ final class Flows {
         return laggards > MAX_TRAILING || convoy.flows.size() > 2;
     }
 
+    /**
+     * A relayed flow waits for a merger's flow, which may be on this very node. If it could take that one's place, both
+     * would wait for ever.
+     */
+    private boolean hasPlaceFor(Topic topic) {
+        return trailing.size() < MAX_TRAILING
+                || (!topic.relayed()
+                        && trailing.stream()
+                                        .filter(flow -> !flow.topic.relayed())
+                                        .count()
+                                < MAX_TRAILING);
+    }
+
     private boolean waitsForConvoy(Subscriber subscriber) {
         Convoy convoy = convoyOf(subscriber.topic);
         return isCrowded(convoy) && convoy.isComingTo(subscriber.position());
@@ -192,6 +209,9 @@ final class Flows {
         all.add(flow);
         topicsWithFlows += convoy.flows.isEmpty() ? 1 : 0;
         convoy.flows.add(flow);
+        if (flow.isTrailing()) {
+            trailing.add(flow);
+        }
         board(first, flow);
         flow.open();
     }
@@ -209,12 +229,14 @@ final class Flows {
     private void sweep() {
         unattended().stream().filter(Flow::isAbandoned).forEach(Flow::close);
         laggards = 0;
-        for (Flow flow : all) {
-            laggards += flow.isTrailing() ? flow.subscribers().size() : 0;
+        trailing.clear();
+        all.stream().filter(Flow::isTrailing).forEach(trailing::add);
+        for (Flow flow : trailing) {
+            laggards += flow.subscribers().size();
         }
         List<Subscriber> ready = queued.stream().filter(Subscriber::isReady).toList();
         laggards += ready.size();
-        long placesWanted = placesWantedBy(ready) - (MAX_TRAILING - (all.size() - topicsWithFlows));
+        long placesWanted = placesWantedBy(ready) - (MAX_TRAILING - trailing.size());
         long turnBegan = now() - TURN_MICROS;
         for (Flow flow : List.copyOf(all)) {
             flow.convoy.join(flow); // On a quiet stream no next page will do it, and each flow holds a place.
