@@ -1,5 +1,6 @@
 package braid.cli;
 
+import braid.host.real.Address;
 import static java.util.Objects.requireNonNullElse;
 
 import braid.link.Futures;
@@ -99,6 +100,7 @@ public final class Braid {
     }
 
     public static void main(String[] arguments) {
+        Address.lookUpAfresh();
         System.exit(run(Terminal.ofProcess(), arguments));
     }
 
