@@ -1,8 +1,8 @@
 package braid.cli;
 
-import braid.host.real.Address;
 import static java.util.Objects.requireNonNullElse;
 
+import braid.host.real.Address;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;

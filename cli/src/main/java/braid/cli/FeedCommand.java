@@ -139,7 +139,7 @@ final class FeedCommand {
     @Command(
             name = "drop",
             description = {
-                "Drop a feed. Its tables keep their changes.",
+                "Drop a feed and its groups. Its tables keep their changes.",
                 "Its readers get an error, and its cursors never work again, even if a new feed takes its name."
             },
             footer = "  braid feed drop warehouse7")

@@ -19,10 +19,15 @@ import braid.wire.Records;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** The tokens in the catalog. A revoked one stays, so that no late repeat of a request brings it back or hits another. */
+/**
+ * The tokens in the catalog. A revoked one stays for some minutes, far longer than a client repeats a request, so that no
+ * late repeat brings it back or hits another of its name.
+ */
 final class Tokens {
     /** By hash. */
     private static final Kind<Token> TOKEN = new Kind<>("token/", Token.class);
@@ -33,8 +38,12 @@ final class Tokens {
     private static final int MAX_RIGHTS = 256;
     private static final int MAX_BYTES = 512 << 10;
 
+    private static final long FORGETTING_MICROS = 300_000_000;
+
     private final Catalog catalog;
     private final Security security;
+
+    private Set<String> revokedLastRound = Set.of();
 
     Tokens(Catalog catalog, Security security) {
         this.catalog = catalog;
@@ -45,6 +54,21 @@ final class Tokens {
         editor.serve(CreateToken.class, request -> editor.edit(draft -> create(draft, request.token())));
         editor.serve(RevokeToken.class, request -> editor.edit(draft -> revoke(draft, request.name())));
         editor.serve(ListTokens.class, request -> editor.decide(draft -> new TokenList(all())));
+        editor.whileLeading(FORGETTING_MICROS, () -> forgetRevoked(editor));
+    }
+
+    /** A first token is in the nodes' own files, so only its record here keeps it revoked. */
+    private CompletableFuture<?> forgetRevoked(Editor editor) {
+        List<String> revoked = catalog.all(TOKEN, "").stream()
+                .filter(token ->
+                        token.revoked() && !token.name().equals(security.first().name()))
+                .map(Token::hash)
+                .toList();
+        List<String> due = revoked.stream().filter(revokedLastRound::contains).toList();
+        revokedLastRound = Set.copyOf(revoked);
+        return due.isEmpty()
+                ? CompletableFuture.completedFuture(null)
+                : editor.edit(draft -> due.forEach(hash -> draft.remove(TOKEN, hash)));
     }
 
     /** Returns the token with a hash, as this node's copy of the catalog has it. */
@@ -83,7 +107,12 @@ final class Tokens {
                     "There is or was a token '%s'. Choose another name, and give the same --owner to keep its groups."
                             .formatted(token.name()));
         }
-        if (all.stream().mapToInt(Tokens::bytesOf).sum() + bytesOf(token) > MAX_BYTES) {
+        if (all.stream()
+                                .filter(other -> !other.revoked())
+                                .mapToInt(Tokens::bytesOf)
+                                .sum()
+                        + bytesOf(token)
+                > MAX_BYTES) {
             throw new BraidException(
                     ErrorCode.TOO_LARGE,
                     "The tokens take %d KiB, their limit. Let the processes of one service share a token."

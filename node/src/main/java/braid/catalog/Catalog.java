@@ -66,6 +66,12 @@ public interface Catalog {
     @Nullable
     Feed feed(String name);
 
+    /** Returns every table and feed, by name. */
+    List<Feed> feeds();
+
+    /** Returns a count that rises whenever this copy learns that a feed may have been dropped. */
+    long drops();
+
     /** Returns every forced recovery, oldest first. */
     List<Recovery> recoveries();
 

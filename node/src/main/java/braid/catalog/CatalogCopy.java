@@ -7,6 +7,8 @@ import braid.catalog.Schema.Duty;
 import braid.catalog.Schema.Forced;
 import braid.catalog.Schema.Holding;
 import braid.catalog.Schema.Member;
+import braid.catalog.Schema.Purged;
+import braid.catalog.Schema.Retired;
 import braid.config.NodeConfig;
 import braid.host.Host;
 import braid.link.Futures;
@@ -60,6 +62,7 @@ public final class CatalogCopy implements Catalog {
             () -> Futures.refused(ErrorCode.UNAVAILABLE, "The node is starting.");
     private long version = Stamps.NONE;
     private long bytes;
+    private long drops;
     private boolean hasBeenCurrent;
 
     /** Reads the disk, and refuses one that belongs to another node. */
@@ -173,7 +176,23 @@ public final class CatalogCopy implements Catalog {
         return Collections.unmodifiableCollection(holdings.values());
     }
 
-    /** Returns every table and feed, by name. */
+    /** Returns the ids of the nodes that were removed. */
+    public List<Integer> retired() {
+        Retired retired = get(Schema.RETIRED, "");
+        return retired == null ? List.of() : retired.nodes();
+    }
+
+    public boolean wasRemoved(int node) {
+        Member stored = get(Schema.MEMBER, node);
+        return stored == null ? retired().contains(node) : stored.duty() == Duty.REMOVED;
+    }
+
+    @Override
+    public long drops() {
+        return drops;
+    }
+
+    @Override
     public List<Feed> feeds() {
         return List.copyOf(feedsByName.values());
     }
@@ -205,18 +224,35 @@ public final class CatalogCopy implements Catalog {
         return bytes;
     }
 
-    /** Returns what a copy at an older version lacks. */
+    /** Returns what a copy at an older version lacks. That is everything, if it has missed a tombstone that is gone. */
     public List<Fact> factsAfter(long older) {
-        return older >= version
-                ? List.of()
-                : facts.values().stream().filter(fact -> fact.stamp() > older).toList();
+        if (older >= version) {
+            return List.of();
+        }
+        long after = older < purgedThrough() ? Stamps.NONE : older;
+        return facts.values().stream().filter(fact -> fact.stamp() > after).toList();
     }
 
-    /** Takes in what another copy of this cluster has after this one's version, or after any earlier one. */
+    public List<Fact> tombstonesThrough(long stamp) {
+        return facts.values().stream()
+                .filter(fact -> fact.isRemoved() && fact.stamp() <= stamp)
+                .toList();
+    }
+
+    /** Takes in another copy's {@link #factsAfter} this one's version, or after any earlier one. */
     public void absorb(List<Fact> delta) {
         List<Fact> news = delta.stream().filter(fact -> fact.stamp() > version).toList();
         if (!news.isEmpty()) {
-            apply(news);
+            long purged = purgedThroughIn(news);
+            if (purged > version) {
+                clear();
+                apply(delta);
+            } else {
+                apply(news);
+            }
+            if (purged != Stamps.NONE) {
+                tombstonesThrough(purged).forEach(this::forget);
+            }
             var unused = file.save();
             List.copyOf(listeners).forEach(Runnable::run);
         }
@@ -256,26 +292,47 @@ public final class CatalogCopy implements Catalog {
 
     private void adopt(Charter next) {
         if (next.epoch() != charter.epoch()) { // A new epoch states every fact anew.
-            List.of(facts, members, holdings, feedsById, feedsByName).forEach(Map::clear);
-            recoveries = List.of();
-            bytes = 0;
+            clear();
         }
         charter = next;
     }
 
+    private void clear() {
+        List.of(facts, members, holdings, feedsById, feedsByName).forEach(Map::clear);
+        recoveries = List.of();
+        bytes = 0;
+        drops++;
+    }
+
+    private void forget(Fact fact) {
+        facts.remove(fact.key());
+        bytes -= fact.key().length() + fact.value().length();
+    }
+
+    private long purgedThrough() {
+        return purgedThroughIn(under(Schema.PURGED.prefix()).toList());
+    }
+
+    private static long purgedThroughIn(List<Fact> some) {
+        return some.stream()
+                .filter(fact -> fact.key().startsWith(Schema.PURGED.prefix()) && !fact.isRemoved())
+                .mapToLong(fact -> Records.decode(Purged.class, fact.value()).through())
+                .max()
+                .orElse(Stamps.NONE);
+    }
+
     private void index(Fact fact) {
         String key = fact.key();
-        if (fact.isRemoved() && !key.startsWith(Schema.FEED.prefix())) {
-            return;
-        }
         if (key.startsWith(Schema.MEMBER.prefix())) {
-            Member member = Records.decode(Member.class, fact.value());
-            members.compute(member.node(), (node, old) -> member.duty() == Duty.REMOVED ? null : member);
-            heard.remove(member.node());
-        } else if (key.startsWith(Schema.HOLDING.prefix())) {
+            int node = Integer.parseInt(key.substring(Schema.MEMBER.prefix().length()));
+            Member member = get(Schema.MEMBER, node);
+            members.compute(node, (same, old) -> member == null || member.duty() == Duty.REMOVED ? null : member);
+            heard.remove(node);
+        } else if (key.startsWith(Schema.HOLDING.prefix()) && !fact.isRemoved()) {
             Holding holding = Records.decode(Holding.class, fact.value());
             holdings.put(holding.shard(), holding);
         } else if (key.startsWith(Schema.FEED.prefix())) {
+            drops += fact.isRemoved() ? 1 : 0;
             indexFeed(Integer.parseInt(key.substring(Schema.FEED.prefix().length())));
         } else if (key.startsWith(Schema.RECOVERY.prefix())) {
             recoveries = all(Schema.RECOVERY, "").stream()
@@ -309,8 +366,7 @@ public final class CatalogCopy implements Catalog {
         String prefix = Schema.LAYOUT.key(Committed.under(feed.id()));
         for (Fact fact : under(prefix).toList()) {
             if (feed.hasDropped(Long.parseLong(fact.key().substring(prefix.length())))) {
-                facts.remove(fact.key());
-                bytes -= fact.key().length() + fact.value().length();
+                forget(fact);
             }
         }
     }

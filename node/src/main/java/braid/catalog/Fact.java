@@ -3,8 +3,8 @@ package braid.catalog;
 import braid.wire.Bytes;
 
 /**
- * One record of the catalog, as it is stored and sent. A removed record stays as an empty value, so what a copy lacks
- * is always just the facts above its version.
+ * One record of the catalog, as it is stored and sent. A removed record stays for a while as a tombstone, an empty
+ * value, so what a recent copy lacks is just the facts above its version.
  *
  * @param stamp of the entry that last set it
  */

@@ -31,7 +31,19 @@ public final class Schema {
     /** By number, from 0. */
     public static final Kind<Forced> RECOVERY = new Kind<>("recovery/", Forced.class);
 
+    /** There is one, named by the empty string, once a node has been removed. */
+    public static final Kind<Retired> RETIRED = new Kind<>("retired/", Retired.class);
+
+    /** There is one, named by the empty string, once a tombstone has been erased. */
+    public static final Kind<Purged> PURGED = new Kind<>("purged/", Purged.class);
+
     private Schema() {}
+
+    /** The ids of the removed nodes, which are never reused. */
+    public record Retired(List<Integer> nodes) {}
+
+    /** The tombstones up to this stamp are erased. A copy that is older may still have the records that they removed. */
+    public record Purged(long through) {}
 
     /**
      * The cluster itself.
@@ -78,7 +90,7 @@ public final class Schema {
     public enum Duty {
         SERVING,
         DRAINING,
-        /** Kept so that its id is never reused. */
+        /** Only in what earlier releases stored. See {@link Retired}. */
         REMOVED
     }
 

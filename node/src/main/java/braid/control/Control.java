@@ -36,6 +36,7 @@ public final class Control {
         new Definitions(context, catalog, editor).start();
         new Mover(context, catalog, editor).start();
         new Pruner(context, catalog, editor, surveyor).start();
+        new Purger(catalog, editor).start();
         new Duties(catalog, editor, surveyor).start(shards);
         new Steward(context, catalog, editor, surveyor).start(shards);
         health.start();

@@ -29,7 +29,11 @@ public final class Draft {
 
     /** Removes a record without leaving an empty value. Copies must learn of that from another record of this change. */
     void erase(Kind<?> kind, Object name) {
-        puts.put(kind.key(name), new Registers.Put(kind.key(name), Registers.Put.ANY, null));
+        erase(kind.key(name));
+    }
+
+    void erase(String key) {
+        puts.put(key, new Registers.Put(key, Registers.Put.ANY, null));
     }
 
     void put(Holding holding) {

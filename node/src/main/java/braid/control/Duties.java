@@ -12,6 +12,7 @@ import braid.protocol.AdminProtocol.DrainNode;
 import braid.protocol.AdminProtocol.RemoveNode;
 import braid.shard.Shards;
 import java.util.List;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -75,14 +76,23 @@ final class Duties {
 
     /** Returns how many replicas the node still holds. */
     private long remove(Draft draft, int node) {
-        Member member = catalog.get(Schema.MEMBER, node);
         long held = heldBy(node);
-        if (member != null && held == 0) {
-            draft.put(new Member(member.card(), Duty.REMOVED, member.lost()));
-        } else {
+        if (catalog.member(node) != null && held == 0) {
+            retire(draft, catalog, List.of(node));
+        } else if (!catalog.wasRemoved(node)) {
             setDraining(draft, node, true);
         }
         return held;
+    }
+
+    /** Keeps nothing of nodes but their ids. */
+    static void retire(Draft draft, CatalogCopy catalog, List<Integer> nodes) {
+        nodes.forEach(node -> draft.remove(Schema.MEMBER, node));
+        draft.put(
+                Schema.RETIRED,
+                "",
+                new Schema.Retired(Stream.concat(catalog.retired().stream(), nodes.stream())
+                        .toList()));
     }
 
     private static Done requireEmpty(int node, long held) {

@@ -118,7 +118,7 @@ public final class Editor {
     }
 
     /** Runs a job again and again while this node leads, with a pause after each run. A refusal waits for the next. */
-    void whileLeading(long pauseMicros, Supplier<CompletableFuture<?>> job) {
+    public void whileLeading(long pauseMicros, Supplier<CompletableFuture<?>> job) {
         Runnable again = () -> context.loop().schedule(pauseMicros, () -> whileLeading(pauseMicros, job));
         if (isLeading()) {
             Futures.whenDone(context.loop(), job.get(), done -> again.run(), refusal -> again.run());
@@ -197,7 +197,6 @@ public final class Editor {
     private void copyFrom(Shard shard) {
         if (shard.id() == Catalog.SHARD) {
             catalog.absorb(shard.registers().under("").stream()
-                    .filter(register -> register.stamp() > catalog.version())
                     .map(register -> new Fact(register.key(), register.stamp(), requireNonNull(register.value())))
                     .toList());
         }

@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
-import braid.catalog.Schema;
 import braid.catalog.Schema.Card;
 import braid.catalog.Schema.Member;
 import braid.control.ControlProtocol.Join;
@@ -72,7 +71,7 @@ final class Joiner {
 
     /** Returns whether the catalog, as far as is known, means this process when it names this node. */
     boolean isKnownHere() {
-        if (catalog.get(Schema.MEMBER, card.node()) == null) {
+        if (catalog.member(card.node()) == null && !catalog.wasRemoved(card.node())) {
             // After an early power cut every copy may lack this founder's record, and reading it takes its vote.
             return context.config().founders().indexOf(card.address()) == card.node();
         }

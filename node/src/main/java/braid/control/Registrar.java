@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
-import braid.catalog.Schema;
 import braid.catalog.Schema.Card;
 import braid.catalog.Schema.Charter;
 import braid.catalog.Schema.Duty;
@@ -65,8 +64,8 @@ final class Registrar {
     }
 
     private CompletableFuture<?> checkUnique(Card card) {
-        Member known = catalog.get(Schema.MEMBER, card.node());
-        if (known != null && known.duty() == Duty.REMOVED) {
+        Member known = catalog.member(card.node());
+        if (catalog.wasRemoved(card.node())) {
             return Futures.refused(
                     ErrorCode.CONFLICT,
                     "Node %d was removed, and ids are never reused. Give a new id and an empty data folder."
@@ -101,8 +100,10 @@ final class Registrar {
 
     private void admitAll(Draft draft) {
         for (Card card : applicants.values()) {
-            Member known = catalog.get(Schema.MEMBER, card.node());
-            draft.put(new Member(card, known == null ? Duty.SERVING : known.duty(), false));
+            Member known = catalog.member(card.node());
+            if (!catalog.wasRemoved(card.node())) {
+                draft.put(new Member(card, known == null ? Duty.SERVING : known.duty(), false));
+            }
         }
         applicants.clear();
         admission = null;

@@ -21,6 +21,7 @@ import braid.protocol.GroupProtocol.ShowGroup;
 import braid.protocol.GroupProtocol.Sync;
 import braid.protocol.GroupProtocol.ToGroup;
 import braid.protocol.GroupProtocol.WriteKafkaGroup;
+import braid.shard.DropSweeper;
 import braid.shard.Shards;
 import braid.wire.Bytes;
 import braid.wire.Message;
@@ -44,6 +45,7 @@ public final class Groups {
         Coordinators coordinators = new Coordinators(context, shards);
         coordinators.start();
         new Requests(context, shards, coordinators).start();
+        DropSweeper.start(context, shards, new Orphans(context, shards, coordinators)::sweep);
         Groups groups = new Groups(context, owners);
         groups.pass(Join.class);
         groups.pass(Sync.class);

@@ -28,6 +28,8 @@ import braid.peer.Outlets;
 import braid.peer.Peers;
 import braid.protocol.StatsProtocol.GetStats;
 import braid.protocol.StatsProtocol.Stats;
+import braid.shard.DropSweeper;
+import braid.shard.Fences;
 import braid.shard.Shards;
 import braid.topic.TopicService;
 import braid.upkeep.Upkeep;
@@ -70,6 +72,7 @@ public final class Node {
         new Subscriptions(context, outlets, inlets, new Mergers(context, inlets)).start();
         Usher.start(context, districts);
         upkeep.start(shards);
+        DropSweeper.start(context, shards, shard -> Fences.sweep(shard, catalog));
         access = Access.start(context, security);
         Groups.start(context, shards, access::ownerFor);
         control = Control.start(context, shards, catalog, storage::bytesStored);

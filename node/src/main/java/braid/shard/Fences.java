@@ -1,10 +1,10 @@
 package braid.shard;
 
-import static java.util.Objects.requireNonNull;
-
+import braid.catalog.Catalog;
 import braid.model.Stamps;
 import braid.peer.Leaders;
 import braid.shard.ShardProtocol.Fence;
+import braid.shard.ShardProtocol.Fencing;
 import braid.shard.ShardProtocol.ReadRegisters;
 import braid.shard.ShardProtocol.Stamped;
 import braid.shard.ShardProtocol.UpdateRegisters;
@@ -20,12 +20,15 @@ import java.util.concurrent.CompletableFuture;
  * A fence is a register in a stream's home shard, and stands at the stamp of the entry that set it. So the first for a
  * proposal stands, and it outlives retention.
  *
- * <p>When old layouts are dropped, a stream's fences for them are merged into the last, which then stands at the very
- * beginning. So a merger that has missed any of them still waits.
+ * <p>When a stream gets a new fence, and when old layouts are dropped, its earlier fences are merged into the last, which
+ * then stands at the very beginning. So a merger that has missed any of them still waits. A dropped feed's fences are
+ * removed, and {@link DroppedFeeds} stands for them.
  */
 public final class Fences {
     public static final long NO_LIMIT = Long.MAX_VALUE;
 
+    private static final String PREFIX = "fence/";
+    private static final int MAX_REMOVED_AT_ONCE = 8192;
     private static final Bytes MERGED = Bytes.of(new byte[] {1});
 
     private Fences() {}
@@ -33,6 +36,13 @@ public final class Fences {
     /** Returns what the keys of a stream's fences start with. */
     public static String prefix(int feed, int stream) {
         return prefix(feed) + stream + "/";
+    }
+
+    /** Returns how far a stream's merger may go. */
+    static long limit(Registers registers, Fencing fencing) {
+        return DroppedFeeds.in(registers).contains(fencing.feed())
+                ? Stamps.NONE
+                : limit(registers.under(prefix(fencing.feed(), fencing.stream())), fencing.settled());
     }
 
     /** Returns how far a merger may go that knows the outcome of proposals up to {@code settled}. */
@@ -48,37 +58,75 @@ public final class Fences {
 
     /** Merges, for each stream of a feed with this home, the fences up to a proposal that has been decided. */
     public static CompletableFuture<Stamped> mergeThrough(Leaders leaders, int home, int feed, long proposal) {
-        return leaders.call(new ReadRegisters(home, prefix(feed))).thenCompose(read -> {
-            List<Registers.Register> newestFirst = read.registers().stream()
-                    .filter(fence -> proposalOf(fence) <= proposal)
-                    .sorted(Comparator.comparingLong(Fences::proposalOf).reversed())
+        return leaders.call(new ReadRegisters(home, prefix(feed)))
+                .thenCompose(read -> leaders.call(new UpdateRegisters(home, merging(read.registers(), proposal))));
+    }
+
+    /** Removes the fences of dropped feeds. They are listed before the catalog is asked, so a new feed's are safe. */
+    public static CompletableFuture<?> sweep(Shard shard, Catalog catalog) {
+        List<String> suspects = shard.registers().under(PREFIX).stream()
+                .map(Registers.Register::key)
+                .filter(key -> catalog.feed(feedOf(key)) == null)
+                .limit(MAX_REMOVED_AT_ONCE)
+                .toList();
+        if (suspects.isEmpty()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return catalog.refresh().thenCompose(fresh -> {
+            List<String> dropped = suspects.stream()
+                    .filter(key -> catalog.feed(feedOf(key)) == null)
                     .toList();
-            Set<String> streams = new HashSet<>();
             List<Registers.Put> puts = new ArrayList<>();
-            for (Registers.Register fence : newestFirst) {
-                boolean isLast =
-                        streams.add(fence.key().substring(0, fence.key().lastIndexOf('/')));
-                puts.add(new Registers.Put(fence.key(), fence.stamp(), isLast ? MERGED : null));
-            }
-            return leaders.call(new UpdateRegisters(home, puts));
+            dropped.forEach(key -> puts.add(new Registers.Put(key, Registers.Put.ANY, null)));
+            dropped.stream()
+                    .mapToInt(Fences::feedOf)
+                    .max()
+                    .ifPresent(
+                            feed -> puts.add(DroppedFeeds.in(shard.registers()).adding(feed, catalog)));
+            return shard.update(puts)
+                    .thenCompose(removed -> sweep(shard, catalog).thenAccept(swept -> {}));
         });
     }
 
+    /** A feed has one open proposal at most, so all before this one are decided. */
     static CompletableFuture<Stamped> place(Shard home, Fence fence) {
-        List<Registers.Put> puts = fence.streams().stream()
-                .map(stream -> new Registers.Put(
-                        prefix(fence.feed(), stream) + fence.proposal(), Registers.Put.KEEP_FIRST, Bytes.EMPTY))
-                .toList();
+        List<Registers.Put> placed = new ArrayList<>();
+        List<Registers.Put> puts = new ArrayList<>();
+        for (int stream : fence.streams()) {
+            String prefix = prefix(fence.feed(), stream);
+            puts.addAll(merging(home.registers().under(prefix), fence.proposal() - 1));
+            placed.add(new Registers.Put(prefix + fence.proposal(), Registers.Put.KEEP_FIRST, Bytes.EMPTY));
+        }
+        puts.addAll(placed);
         return home.update(puts)
-                .thenApply(stamp -> new Stamped(puts.stream()
-                        .mapToLong(put ->
-                                requireNonNull(home.registers().get(put.key())).stamp())
+                .thenApply(stamp -> new Stamped(placed.stream()
+                        .map(put -> home.registers().get(put.key()))
+                        .mapToLong(register -> register == null ? stamp : register.stamp())
                         .max()
                         .orElse(stamp)));
     }
 
+    /** Returns the puts that merge each stream's fences up to a decided proposal. They are safe to repeat, also late. */
+    private static List<Registers.Put> merging(List<Registers.Register> fences, long proposal) {
+        List<Registers.Register> newestFirst = fences.stream()
+                .filter(fence -> proposalOf(fence) <= proposal)
+                .sorted(Comparator.comparingLong(Fences::proposalOf).reversed())
+                .toList();
+        Set<String> streams = new HashSet<>();
+        List<Registers.Put> puts = new ArrayList<>();
+        for (Registers.Register fence : newestFirst) {
+            boolean isLast = streams.add(fence.key().substring(0, fence.key().lastIndexOf('/')));
+            puts.add(new Registers.Put(fence.key(), Registers.Put.ANY, isLast ? MERGED : null));
+        }
+        return puts;
+    }
+
     private static String prefix(int feed) {
-        return "fence/" + feed + "/";
+        return PREFIX + feed + "/";
+    }
+
+    private static int feedOf(String key) {
+        return Integer.parseInt(key, PREFIX.length(), key.indexOf('/', PREFIX.length()), 10);
     }
 
     private static long proposalOf(Registers.Register fence) {

@@ -1,0 +1,49 @@
+package braid.shard;
+
+import braid.catalog.Catalog;
+import braid.model.Feed;
+import braid.model.Limits;
+import braid.wire.Bytes;
+import braid.wire.Records;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The feeds whose fences a shard has removed. A merger that has not heard of such a drop may not have heard of a move
+ * either, and must still wait. Ids are never reused, so this takes one run for each gap between the live feeds.
+ */
+record DroppedFeeds(List<Run> runs) {
+    private static final String KEY = "dropped";
+
+    /** The ids from {@code first} to {@code last}, both included. */
+    record Run(int first, int last) {}
+
+    static DroppedFeeds in(Registers registers) {
+        Registers.Register register = registers.get(KEY);
+        Bytes value = register == null ? null : register.value();
+        return value == null ? new DroppedFeeds(List.of()) : Records.decode(DroppedFeeds.class, value);
+    }
+
+    boolean contains(int feed) {
+        return runs.stream().anyMatch(run -> run.first <= feed && feed <= run.last);
+    }
+
+    /** Returns the put that adds a dropped feed, and all below it that a current copy of the catalog lacks. */
+    Registers.Put adding(int feed, Catalog catalog) {
+        int highest = runs.isEmpty() ? feed : Math.max(feed, runs.get(runs.size() - 1).last);
+        List<Run> gaps = new ArrayList<>();
+        int first = Limits.TABLES + 1;
+        for (int live : catalog.feeds().stream()
+                .mapToInt(Feed::id)
+                .filter(id -> id < highest)
+                .sorted()
+                .toArray()) {
+            if (live > first) {
+                gaps.add(new Run(first, live - 1));
+            }
+            first = Math.max(first, live + 1);
+        }
+        gaps.add(new Run(first, highest));
+        return new Registers.Put(KEY, Registers.Put.ANY, Records.encode(DroppedFeeds.class, new DroppedFeeds(gaps)));
+    }
+}
