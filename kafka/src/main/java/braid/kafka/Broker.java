@@ -1,7 +1,6 @@
 package braid.kafka;
 
 import braid.client.BraidClient;
-import braid.host.Loop;
 import braid.host.real.MemoryBudget;
 import braid.host.real.NettyLoop;
 import braid.link.Futures;
@@ -24,7 +23,7 @@ final class Broker {
     /** Longer than a failover, and shorter than a Kafka client waits for an answer. */
     static final Duration CALL_TIMEOUT = Duration.ofSeconds(8);
 
-    final Loop loop;
+    final NettyLoop loop;
     final long startedAt;
     final Apis apis;
     final Decoder decoder = new Decoder();
@@ -65,6 +64,11 @@ final class Broker {
         if (connections.size() > maxConnections) {
             connection.drop("the door has " + maxConnections + " connections already");
         }
+    }
+
+    /** Returns a share of the budget for state that the loop owns. Its eviction is a task of its own. */
+    MemoryBudget.Share newShare(Runnable onEvicted) {
+        return budget.newShare(loop.eventLoop(), () -> loop.execute(onEvicted));
     }
 
     void forget(Connection connection) {

@@ -4,7 +4,10 @@ import braid.catalog.Catalog;
 import braid.link.Futures;
 import braid.link.Link;
 import braid.link.LinkProtocol;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
 import braid.model.Feed;
+import braid.model.Limits;
 import braid.model.View;
 import braid.peer.NodeContext;
 import braid.protocol.ReadProtocol.FindRelays;
@@ -44,6 +47,12 @@ public final class Usher {
     }
 
     private CompletableFuture<Relays> find(Link asker, FindRelays request) {
+        if (request.streams().size() > Limits.STREAMS) {
+            throw new BraidException(
+                    ErrorCode.TOO_LARGE,
+                    "A reader may ask for %d streams or partitions at once, not %d."
+                            .formatted(Limits.STREAMS, request.streams().size()));
+        }
         return context.catalog()
                 .requireFeed(request.feed())
                 .thenCompose(feed -> Futures.all(byDistrict(feed, request.streams()).stream()

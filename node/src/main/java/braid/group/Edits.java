@@ -9,6 +9,7 @@ import braid.model.BraidException;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
 import braid.model.Feed;
+import braid.model.Limits;
 import braid.protocol.GroupProtocol;
 import braid.protocol.GroupProtocol.Advance;
 import braid.protocol.GroupProtocol.Join;
@@ -48,6 +49,10 @@ final class Edits {
                         && member.sessionMillis() >= GroupProtocol.MIN_SESSION_MILLIS
                         && member.sessionMillis() <= GroupProtocol.MAX_SESSION_MILLIS,
                 "The worker's id, kind or session timeout is not valid.");
+        require(
+                member.choice().streams().size() <= Limits.STREAMS,
+                "A worker chooses at most %d streams.",
+                Limits.STREAMS);
         GroupRecord group = present != null ? present : create(join.group(), join.kind(), join.start(), feed, caller);
         checkOwner(group, join.group(), caller);
         checkKind(group, join.group(), join.kind());
@@ -131,7 +136,12 @@ final class Edits {
     }
 
     static void checkReports(GroupRecord group, Sync sync) {
+        require(sync.reports().size() <= Limits.STREAMS, "A worker reports on at most %d streams.", Limits.STREAMS);
         for (Report report : sync.reports()) {
+            require(
+                    report.waitingAt() == null || report.waitingAt().givers().size() <= Limits.STREAMS,
+                    "A hand-off has at most %d givers.",
+                    Limits.STREAMS);
             Cursor done = report.done();
             require(
                     report.stream() >= 0

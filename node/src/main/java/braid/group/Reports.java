@@ -28,6 +28,8 @@ final class Reports {
     private record Heard(long member, long revision, Report report) {}
 
     private final Map<Integer, Heard> byStream = new TreeMap<>();
+    private List<Seat> searchedSeats = List.of();
+    private long lastGrant;
 
     /** Takes a worker's reports on the streams that it holds. */
     void hear(GroupRecord group, Sync sync) {
@@ -69,9 +71,12 @@ final class Reports {
 
     /** Returns the givers that have not arrived at a hand-off, judged by the durable record. */
     List<Integer> missingAt(GroupRecord stored, HandOff handOff) {
-        long lastGrant = lastGrant(stored);
+        return missingAt(stored, handOff, lastGrant(stored));
+    }
+
+    private List<Integer> missingAt(GroupRecord group, HandOff handOff, long lastGrant) {
         return handOff.givers().stream()
-                .filter(giver -> !hasArrived(stored, giver, Position.endOf(handOff.stamp()), lastGrant))
+                .filter(giver -> !hasArrived(group, giver, Position.endOf(handOff.stamp()), lastGrant))
                 .toList();
     }
 
@@ -84,12 +89,13 @@ final class Reports {
     /** Returns whether a release, or a stream that waits, needs the reports to be made durable now. */
     boolean areUrgent(GroupRecord stored) {
         GroupRecord reported = applyTo(stored);
+        long lastReportedGrant = lastGrant(reported);
         for (int stream = 0; stream < stored.seats().size(); stream++) {
             HandOff handOff = waitingAt(stored, stream);
             if (reported.seats().get(stream).holder()
                             != stored.seats().get(stream).holder()
                     || (handOff != null
-                            && missingAt(reported, handOff).isEmpty()
+                            && missingAt(reported, handOff, lastReportedGrant).isEmpty()
                             && !missingAt(stored, handOff).isEmpty())) {
                 return true;
             }
@@ -140,8 +146,14 @@ final class Reports {
         return feed.layoutAt(seat.position().completeStamp() + 1).version();
     }
 
-    private static long lastGrant(GroupRecord group) {
-        return group.seats().stream().mapToLong(Seat::epoch).max().orElse(0);
+    /** Asked for each waiting stream, so it is worked out once for each record. */
+    @SuppressWarnings("ReferenceEquality") // Comparing the seats would cost as much as searching them.
+    private long lastGrant(GroupRecord group) {
+        if (group.seats() != searchedSeats) {
+            searchedSeats = group.seats();
+            lastGrant = searchedSeats.stream().mapToLong(Seat::epoch).max().orElse(0);
+        }
+        return lastGrant;
     }
 
     /** Requests take different ways, so they can overtake each other. */

@@ -11,10 +11,12 @@ import braid.protocol.GroupProtocol.Synced;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,10 +87,12 @@ final class Sessions {
 
     /** Counts a tick. An answer makes a worker ask again, so answering the quiet ones is the heartbeat. */
     void tick(GroupRecord group) {
+        Set<Long> contested = group.seats().stream()
+                .filter(seat -> isContested(group, seat))
+                .map(Seat::holder)
+                .collect(Collectors.toSet());
         byMember.forEach((member, session) -> {
-            boolean contested =
-                    group.seats().stream().anyMatch(seat -> seat.holder() == member && isContested(group, seat));
-            session.contestedTicks = contested ? session.contestedTicks + 1 : 0;
+            session.contestedTicks = contested.contains(member) ? session.contestedTicks + 1 : 0;
             if (++session.silentTicks >= Math.min(MAX_PARKED_TICKS, session.allowedTicks / 4)) {
                 session.answer();
             }

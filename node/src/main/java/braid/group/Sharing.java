@@ -4,11 +4,13 @@ import static braid.group.GroupRecord.NOBODY;
 
 import braid.group.GroupRecord.Seat;
 import braid.model.Feed;
+import braid.protocol.GroupProtocol.Choice;
 import braid.protocol.GroupProtocol.Member;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * Decides which member should have which stream. A chosen stream goes to the last member that chose it. The others are
@@ -33,12 +35,10 @@ final class Sharing {
         long[] heirs = new long[before.length];
         List<Integer> live = new ArrayList<>();
         List<Integer> retired = new ArrayList<>();
+        for (Member member : members) {
+            chosenBy(member.choice(), heirs.length).forEach(stream -> heirs[stream] = member.id());
+        }
         for (int stream = 0; stream < heirs.length; stream++) {
-            for (Member member : members) {
-                if (member.choice().includes(stream)) {
-                    heirs[stream] = member.id();
-                }
-            }
             if (heirs[stream] == NOBODY) {
                 (stream < active ? live : retired).add(stream);
             }
@@ -50,6 +50,14 @@ final class Sharing {
             spread(retired, automatic, before, heirs);
         }
         return heirs;
+    }
+
+    private static IntStream chosenBy(Choice choice, int streams) {
+        return choice.of() > 0
+                ? IntStream.range(0, streams).filter(choice::includes)
+                : choice.streams().stream()
+                        .mapToInt(Integer::intValue)
+                        .filter(stream -> stream >= 0 && stream < streams);
     }
 
     private static void spread(List<Integer> streams, List<Member> members, long[] before, long[] heirs) {

@@ -40,6 +40,7 @@ final class BridgedConnection implements Connection {
     /** Offers the connection to its owner. Called on the socket thread. */
     void start(Function<Connection, Listener> acceptor) {
         socket.setListener(new Events());
+        socket.setNextTurn(thread::afterOwner);
         thread.back.post(() -> listener = acceptor.apply(this));
     }
 
@@ -112,11 +113,11 @@ final class BridgedConnection implements Connection {
             thread.onPassed(socket.messageBytes());
             if (!paused && read - consumed > READ_AHEAD_BYTES) {
                 paused = true;
-                socket.setReading(false);
-                thread.back.post(() -> thread.there.post(() -> {
+                socket.pause();
+                thread.afterOwner(() -> {
                     paused = false;
-                    socket.setReading(true);
-                }));
+                    socket.resume();
+                });
             }
         }
 

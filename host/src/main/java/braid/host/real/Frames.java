@@ -23,8 +23,8 @@ final class Frames {
 
     private static final int MAGIC_BYTES = 6;
 
-    /** Room for 65,536 elements in the lists of one message. */
-    private static final int CLIENT_DECODED_BYTES = 4 << 20;
+    /** Room for the lists of the largest record of a group. */
+    private static final int CLIENT_DECODED_BYTES = 8 << 20;
 
     private Frames() {}
 
@@ -39,6 +39,18 @@ final class Frames {
             Vocabulary.write(out, envelope);
             out.setFixed(0, FrameReader.checkLength(out.size() - LENGTH_BYTES, Limits.FRAME_BYTES), LENGTH_BYTES);
             return out.view();
+        }
+    }
+
+    /** A whole frame that would take too much memory. The frames after it can still be read. */
+    static final class TooLarge extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        final long call;
+
+        private TooLarge(byte[] frame, MalformedException cause) {
+            super(cause.getMessage(), cause);
+            call = Bytes.of(frame).reader().readSigned();
         }
     }
 
@@ -73,7 +85,12 @@ final class Frames {
             }
             ByteReader reader = new ByteReader(frame, 0, frame.length);
             reader.limitDecoded(decodedLimit);
-            Envelope envelope = Vocabulary.read(reader);
+            Envelope envelope;
+            try {
+                envelope = Vocabulary.read(reader);
+            } catch (MalformedException bad) {
+                throw reader.decodedBytes() > decodedLimit ? new TooLarge(frame, bad) : bad;
+            }
             if (envelope.message() instanceof Hello) {
                 FrameReader.checkLength(frame.length, Doorstep.FRAME_BYTES); // It is kept as long as its connection.
             }

@@ -8,12 +8,14 @@ import braid.link.LinkProtocol;
 import braid.link.LinkProtocol.Failure;
 import braid.link.LinkProtocol.Hello;
 import braid.model.BraidException;
+import braid.model.ErrorCode;
 import braid.model.Limits;
 import braid.wire.Bytes;
 import braid.wire.Envelope;
 import braid.wire.MalformedException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -23,6 +25,7 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -41,6 +44,10 @@ final class NettyConnection implements Connection {
     /** Messages of unknown size that may wait uncopied, and so uncounted, for the end of the turn. */
     private static final int MOST_UNWEIGHED = 4;
 
+    /** One read can hold 50,000 requests, and the loop has others to serve. */
+    private static final int MESSAGES_A_TURN = 64;
+
+    private static final String CLOSED_BY_OTHER = "closed by the other side";
     private static final long LINGER_MICROS = 2_000_000;
 
     private enum State {
@@ -55,6 +62,7 @@ final class NettyConnection implements Connection {
     private final LentBuffer buffer;
     private final Frames.Decoder decoder;
     private final MemoryBudget.Share unfinished;
+    private final MemoryBudget.Share paced;
     private final MemoryBudget.Share unanswered;
     private final MemoryBudget.Share unsent;
     private final OpenRequests requests;
@@ -66,6 +74,12 @@ final class NettyConnection implements Connection {
     private @Nullable Listener listener;
     private State state = State.OPEN;
     private Runnable onFirstInput = () -> {};
+    private Executor nextTurn;
+    /** A client's input that waits for the next turn. */
+    private @Nullable ByteBuf heldBack;
+
+    private int pauses;
+    private boolean inputEnded;
     private boolean toNode;
     private long backlogBytes;
     /** The memory of the chunks that hold the backlog. */
@@ -89,8 +103,10 @@ final class NettyConnection implements Connection {
         this.encoder = encoder;
         this.buffer = buffer;
         this.flushLater = flushLater;
+        this.nextTurn = task -> loop.schedule(0, task);
         Runnable evict = () -> abort("the other side had stalled, and others needed the memory");
         this.unfinished = budget.newShare(loop.eventLoop(), evict);
+        this.paced = budget.newShare(loop.eventLoop(), evict);
         this.unanswered = budget.newShare(loop.eventLoop(), evict);
         this.unsent = budget.newShare(loop.eventLoop(), evict);
         this.decoder = new Frames.Decoder(unfinished);
@@ -188,11 +204,19 @@ final class NettyConnection implements Connection {
         return state == State.CLOSED;
     }
 
-    /** Holds back the other side, or lets it go on. */
-    void setReading(boolean reading) {
-        if (channel != null) {
-            channel.config().setAutoRead(reading);
-        }
+    /** Holds back the other side, until {@link #resume} has been called as often. */
+    void pause() {
+        pauses++;
+        requireNonNull(channel).config().setAutoRead(false);
+    }
+
+    void resume() {
+        requireNonNull(channel).config().setAutoRead(--pauses == 0);
+    }
+
+    /** Says what runs a task on this thread once the listener's loop has had a turn. */
+    void setNextTurn(Executor executor) {
+        nextTurn = executor;
     }
 
     void flush() {
@@ -233,7 +257,8 @@ final class NettyConnection implements Connection {
         chunks.clear();
         uncopied.clear();
         decoder.frames.discard();
-        List.of(unfinished, unanswered, unsent).forEach(MemoryBudget.Share::close);
+        heldBack = null;
+        List.of(unfinished, paced, unanswered, unsent).forEach(MemoryBudget.Share::close);
         if (channel != null) {
             Sockets.closeNow(channel);
         }
@@ -345,21 +370,67 @@ final class NettyConnection implements Connection {
     }
 
     private void receive(ByteBuf in) {
-        while (state == State.OPEN && listener != null && !deaf && loop.isRunning()) {
+        if (heldBack != null) {
+            heldBack.writeBytes(in);
+            paced.set(heldBack.capacity());
+        } else if (deliver(in)) {
+            ByteBuf rest = Unpooled.buffer(in.readableBytes()).writeBytes(in);
+            heldBack = rest;
+            pause();
+            nextTurn.execute(this::deliverHeldBack);
+            paced.set(rest.capacity());
+        }
+    }
+
+    private void deliverHeldBack() {
+        ByteBuf in = heldBack;
+        if (in != null && deliver(in)) {
+            paced.onProgress();
+            nextTurn.execute(this::deliverHeldBack);
+            return;
+        }
+        heldBack = null;
+        paced.set(0);
+        resume();
+        if (inputEnded) {
+            abort(CLOSED_BY_OTHER);
+        }
+    }
+
+    /** Delivers messages, and returns whether some input must wait for the next turn. */
+    private boolean deliver(ByteBuf in) {
+        for (int count = 0; state == State.OPEN && listener != null && !deaf && loop.isRunning(); count++) {
+            if (count == MESSAGES_A_TURN && !toNode) {
+                return in.isReadable();
+            }
             Envelope envelope;
             try {
                 envelope = decoder.next(in);
                 if (envelope != null && envelope.call() > 0 && !toNode) {
                     requests.open(envelope.call(), decoder.lastBytes());
                 }
+            } catch (Frames.TooLarge large) {
+                refuse(large.call, new BraidException(ErrorCode.TOO_LARGE, large.getMessage() + "."));
+                continue;
             } catch (MalformedException garbage) {
                 abort(String.valueOf(garbage.getMessage()));
-                return;
+                break;
             }
             if (envelope == null || (envelope.message() instanceof Hello hello && !believes(hello))) {
-                return;
+                break;
             }
             listener.onMessage(envelope);
+        }
+        return false;
+    }
+
+    /** Refuses a request, or if the call is none, the whole connection. */
+    private void refuse(long call, BraidException why) {
+        Envelope refusal = new Envelope(call > 0 ? -call : 0, Failure.of(why));
+        send(refusal);
+        if (call <= 0) {
+            ignoreInput();
+            tellLater(heard -> heard.onMessage(refusal));
         }
     }
 
@@ -372,10 +443,7 @@ final class NettyConnection implements Connection {
             }
             return true;
         } catch (BraidException impostor) {
-            Envelope refusal = new Envelope(0, Failure.of(impostor));
-            ignoreInput();
-            send(refusal);
-            tellLater(heard -> heard.onMessage(refusal));
+            refuse(0, impostor);
             return false;
         }
     }
@@ -411,7 +479,10 @@ final class NettyConnection implements Connection {
 
         @Override
         public void channelInactive(ChannelHandlerContext context) {
-            abort("closed by the other side");
+            inputEnded = true;
+            if (heldBack == null) {
+                abort(CLOSED_BY_OTHER);
+            }
         }
 
         @Override

@@ -32,6 +32,11 @@ final class SocketThread {
         back = new Mailbox(loop, owner);
     }
 
+    /** Runs a task on this thread, once the owner has come to all that was posted to it so far. */
+    void afterOwner(Runnable task) {
+        back.post(() -> there.post(task));
+    }
+
     /**
      * Counts a message that was posted to the owner, and waits if the owner is far behind. Holding back one connection
      * bounds nothing when thousands each have a message ready. The owner never waits for this thread.
