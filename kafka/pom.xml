@@ -21,6 +21,19 @@
             <artifactId>kafka-clients</artifactId>
             <version>4.4.0</version>
         </dependency>
+        <!-- Decompresses snappy and zstd without native code. -->
+        <dependency>
+            <groupId>io.airlift</groupId>
+            <artifactId>aircompressor</artifactId>
+            <version>2.0.3</version>
+        </dependency>
+        <!-- Nodes never load it. The Kafka clients of the tests and benchmarks do, and bring an older version. -->
+        <dependency>
+            <groupId>org.xerial.snappy</groupId>
+            <artifactId>snappy-java</artifactId>
+            <version>1.1.10.12</version>
+            <scope>runtime</scope>
+        </dependency>
         <dependency>
             <groupId>braid</groupId>
             <artifactId>braid-local</artifactId>

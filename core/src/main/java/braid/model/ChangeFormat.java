@@ -32,6 +32,9 @@ public final class ChangeFormat {
     private static final int NULL_HEADERS = 8;
     private static final int TIMESTAMP = 16;
 
+    /** The most that the flags and the sizes of a key, a value and headers take. */
+    private static final int FRAMING_BYTES = 10;
+
     private byte[] array = Bytes.EMPTY.array();
     private int start;
     private int end;
@@ -52,10 +55,12 @@ public final class ChangeFormat {
         if (key.length() == 0) {
             throw new BraidException(ErrorCode.INVALID_ARGUMENT, "The key is empty. Every change needs a key.");
         }
+        checkHeaderCount(headers.size());
         Bytes encodedHeaders = encode(headers);
         checkLimit("key", key.length(), Limits.KEY_BYTES);
         checkLimit("value", value == null ? 0 : value.length(), Limits.VALUE_BYTES);
-        checkLimit("list of headers", encodedHeaders.length(), Limits.HEADER_BYTES);
+        int size = FRAMING_BYTES + key.length() + (value == null ? 0 : value.length()) + encodedHeaders.length();
+        checkLimit("change", size, Limits.CHANGE_BYTES);
         write(out, 0, key, value, encodedHeaders);
     }
 
@@ -115,8 +120,8 @@ public final class ChangeFormat {
     }
 
     /**
-     * Throws unless every reader will be able to take this change. Kafka limits only a record's whole size, so the key
-     * and the headers may have the room that the value leaves.
+     * Throws unless every reader will be able to take this change. Kafka limits only a record's whole size, so a key may
+     * be longer than {@link #write} allows.
      */
     public void validate() {
         checkLimit("value", valueLength, Limits.VALUE_BYTES);
@@ -124,12 +129,7 @@ public final class ChangeFormat {
         if (!hasKey() && keyLength > 0) {
             throw new MalformedException("A change has a key, and says that it has none");
         }
-        int headers = 0;
-        for (ByteReader in = new ByteReader(array, headersOffset, headersLength); in.hasRemaining(); headers++) {
-            in.skip(in.readLength());
-            in.skip(in.readLength());
-        }
-        checkHeaderCount(headers);
+        checkHeaderCount(headerCount());
         for (ByteReader in = nullHeaders().reader(); in.hasRemaining(); ) {
             long unused = in.readVarint();
         }
@@ -200,6 +200,15 @@ public final class ChangeFormat {
 
     public int headersLength() {
         return headersLength;
+    }
+
+    public int headerCount() {
+        int count = 0;
+        for (ByteReader in = new ByteReader(array, headersOffset, headersLength); in.hasRemaining(); count++) {
+            in.skip(in.readLength());
+            in.skip(in.readLength());
+        }
+        return count;
     }
 
     public Bytes key() {

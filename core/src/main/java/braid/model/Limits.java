@@ -4,10 +4,8 @@ package braid.model;
 public final class Limits {
     public static final int KEY_BYTES = 16 << 10;
     public static final int VALUE_BYTES = 1 << 20;
-    public static final int HEADER_BYTES = 64 << 10;
-    /** The headers of one change: as many empty ones as fit in {@link #HEADER_BYTES}. */
-    public static final int HEADERS = HEADER_BYTES / 2;
-    /** A whole change, as it is stored. */
+    public static final int HEADERS = 32_768;
+    /** A whole change, as it is stored. Its headers may have the room that its key and value leave. */
     public static final int CHANGE_BYTES = VALUE_BYTES + (96 << 10);
     /** One writer's batch for one shard; room for the largest change. */
     public static final int BATCH_BYTES = VALUE_BYTES + (128 << 10);

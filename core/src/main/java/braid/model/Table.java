@@ -51,7 +51,7 @@ public record Table(int id, String name, int partitions, String delimiter, int s
     }
 
     public int partitionOf(Bytes key) {
-        long hash = Integer.toUnsignedLong(HASH.hash(key.array(), key.offset(), hashedLength(key), 0));
+        long hash = hashOf(key.slice(0, hashedLength(key)));
         if (ranges == 0) {
             return (int) ((hash * partitions) >>> Integer.SIZE);
         }
@@ -75,10 +75,21 @@ public record Table(int id, String name, int partitions, String delimiter, int s
 
     /** Returns the partitions in a range of slots that lies within one shard. */
     public PartitionSet partitionsIn(long fromSlot, long toSlot) {
-        long from = ranges == 0 ? Math.floorMod(fromSlot - turn(), slots()) : fromSlot;
+        long from = distanceTo(fromSlot);
         return PartitionSet.range(
                 PartitionIds.of(id, partitionsBefore(from)),
                 PartitionIds.of(id, partitionsBefore(from + toSlot - fromSlot)));
+    }
+
+    /**
+     * Returns the one partition that takes a stream's changes without a key, or if the stream has none, the next. The
+     * choice differs between tables, to spread them. It must never change, or such changes would lose their order.
+     */
+    public int partitionWithoutKey(Layout first, int stream) {
+        long from = distanceTo(first.starts()[stream]);
+        int lowest = partitionsBefore(from);
+        int count = partitionsBefore(from + first.endOf(stream, shards) - first.starts()[stream]) - lowest;
+        return (int) ((lowest + ((hashOf(Bytes.utf8(name)) * count) >>> Integer.SIZE)) % partitions);
     }
 
     /** Returns whether a first layout of so many streams gives each key the stream that its hash points at. */
@@ -117,6 +128,14 @@ public record Table(int id, String name, int partitions, String delimiter, int s
         Range range = rangeAt(slot);
         long distance = (slot - range.firstSlot) * range.partitions - shift(range);
         return (int) (range.firstPartition + (distance + range.slots - 1) / range.slots);
+    }
+
+    private long distanceTo(long slot) {
+        return ranges == 0 ? Math.floorMod(slot - turn(), slots()) : slot;
+    }
+
+    private static long hashOf(Bytes bytes) {
+        return Integer.toUnsignedLong(HASH.hash(bytes.array(), bytes.offset(), bytes.length(), 0));
     }
 
     private long slots() {

@@ -59,6 +59,20 @@ class TableTest {
         }
     }
 
+    @Test
+    void changesWithoutAKeyStayInTheirStream() {
+        for (int round = 0; round < 500; round++) {
+            int shards = random.nextInt(1, 30);
+            int streams = random.nextInt(1, 70);
+            Layout layout = Layout.first(streams, shards);
+            Table earlier = new Table(round, "t" + round, random.nextInt(200, 900), "", shards);
+            for (Table table : List.of(earlier, tableOf(shards, streams + random.nextInt(40), streams))) {
+                assertThat(IntStream.range(0, streams))
+                        .allMatch(s -> layout.streamOf(table.slotOf(table.partitionWithoutKey(layout, s))) == s);
+            }
+        }
+    }
+
     @ParameterizedTest
     @CsvSource({"1, 1", "2, 1", "2, 2", "3, 3", "4, 4", "6, 4"})
     void smallTablesSpreadOverAllShards(int partitions, int streams) {

@@ -1,84 +1,167 @@
 package braid.kafka;
 
+import static org.apache.kafka.common.record.internal.DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
+
 import braid.model.BraidException;
 import braid.model.ChangeFormat;
 import braid.model.ErrorCode;
-import braid.model.Header;
+import braid.model.Feed;
 import braid.protocol.KafkaProtocol;
 import braid.protocol.KafkaProtocol.ProducerBatch;
+import braid.wire.ByteReader;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
+import braid.wire.MalformedException;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.Iterator;
-import java.util.List;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.BaseRecords;
+import org.apache.kafka.common.record.internal.CompressionType;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.MutableRecordBatch;
-import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
-import org.apache.kafka.common.utils.internals.BufferSupplier;
+import org.apache.kafka.common.record.internal.Records;
 import org.jspecify.annotations.Nullable;
 
-/** Turns a producer's record batch into changes. It checks the whole batch, so that one is refused whole or not at all. */
+/**
+ * Turns a producer's record batch into changes. It checks the whole batch, so that one is refused whole or not at all.
+ * It reads the records in place, because Kafka's reader allocates whatever sizes and counts they declare.
+ */
 final class Decoder {
     /** A record batch as {@code count} changes in {@link ChangeFormat}. */
     record Decoded(RecordBatch batch, int count, Bytes changes) {}
 
-    private final BufferSupplier buffers = BufferSupplier.create();
+    private final Decompressor decompressor = new Decompressor(KafkaProtocol.PRODUCE_BYTES);
+    private final ChangeFormat change = new ChangeFormat();
+    private final ByteWriter headers = new ByteWriter();
+    private final ByteWriter nullHeaders = new ByteWriter();
 
     Decoded decode(@Nullable BaseRecords records) {
+        return decode(records, 0);
+    }
+
+    /** Decodes what a producer sent for a partition of a table's topic. */
+    Decoded decode(@Nullable BaseRecords records, Feed table, int partition) {
+        return decode(
+                records,
+                table.tables().get(0).partitionWithoutKey(table.layouts().get(0), partition));
+    }
+
+    Decoded decode(@Nullable BaseRecords records, int partitionWithoutKey) {
+        if (!(records instanceof MemoryRecords memory)) {
+            throw notOneBatch();
+        }
         try {
-            RecordBatch batch = onlyBatchOf(records);
-            batch.ensureValid();
-            ByteWriter changes = new ByteWriter(batch.sizeInBytes());
+            DefaultRecordBatch batch = onlyBatchOf(memory);
+            Bytes body = decompressor.decompress(codecOf(batch), bodyOf(memory));
+            ByteWriter changes =
+                    new ByteWriter(Math.min(body.length() + body.length() / 8, KafkaProtocol.PRODUCE_BYTES));
             int count = 0;
-            try (var each = batch.streamingIterator(buffers, KafkaProtocol.PRODUCE_BYTES)) {
-                for (; each.hasNext(); count++) {
-                    add(each.next(), changes);
-                    if (ProducerBatch.weightOf(count + 1, changes.size()) > KafkaProtocol.PRODUCE_BYTES) {
-                        throw new BraidException(
-                                ErrorCode.TOO_LARGE, "A batch may hold 1.5 MiB before compression. Lower batch.size.");
-                    }
+            for (ByteReader in = body.reader(); in.hasRemaining(); count++) {
+                add(present(field(in)).reader(), batch.baseTimestamp(), partitionWithoutKey, changes);
+                if (ProducerBatch.weightOf(count + 1, changes.size()) > KafkaProtocol.PRODUCE_BYTES) {
+                    throw new BraidException(
+                            ErrorCode.TOO_LARGE, "A batch may hold 1.5 MiB before compression. Lower batch.size.");
                 }
             }
-            if (count == 0 || count != batch.lastOffset() - batch.baseOffset() + 1) {
+            if (count == 0 || count != batch.countOrNull() || count != batch.lastOffset() - batch.baseOffset() + 1) {
                 throw invalid("The batch does not hold the records that it announces.");
             }
             return new Decoded(batch, count, changes.view());
-        } catch (KafkaException damaged) {
+        } catch (KafkaException | MalformedException damaged) {
             throw invalid("The batch is damaged: " + damaged.getMessage());
         }
     }
 
-    private static RecordBatch onlyBatchOf(@Nullable BaseRecords records) {
-        if (records instanceof MemoryRecords memory) {
-            Iterator<MutableRecordBatch> batches = memory.batches().iterator();
-            RecordBatch batch = batches.hasNext() ? batches.next() : null;
-            if (batch != null && batch.sizeInBytes() == memory.sizeInBytes()) {
-                if (batch.magic() != RecordBatch.MAGIC_VALUE_V2 || batch.isTransactional() || batch.isControlBatch()) {
-                    throw invalid("Braid takes record format 2, without transactions.");
-                }
-                return batch;
+    private static DefaultRecordBatch onlyBatchOf(MemoryRecords records) {
+        ByteBuffer buffer = records.buffer();
+        if (buffer.remaining() < Records.HEADER_SIZE_UP_TO_MAGIC
+                || buffer.getInt(buffer.position() + Records.SIZE_OFFSET)
+                        != buffer.remaining() - Records.LOG_OVERHEAD) {
+            throw notOneBatch();
+        }
+        if (!(records.batches().iterator().next() instanceof DefaultRecordBatch batch)) {
+            throw invalid("Braid takes only record format 2.");
+        }
+        batch.ensureValid();
+        if (batch.isTransactional() || batch.isControlBatch()) {
+            throw invalid("Braid has no transactions.");
+        }
+        if (batch.timestampType() != TimestampType.CREATE_TIME) {
+            throw invalid("A producer's timestamps must be of the type CreateTime.");
+        }
+        return batch;
+    }
+
+    private static CompressionType codecOf(RecordBatch batch) {
+        try {
+            return batch.compressionType();
+        } catch (IllegalArgumentException unknown) {
+            throw invalid("Braid takes batches that are compressed with gzip, snappy, lz4 or zstd, or not at all.");
+        }
+    }
+
+    private static Bytes bodyOf(MemoryRecords batch) {
+        ByteBuffer buffer = batch.buffer();
+        int start = buffer.arrayOffset() + buffer.position();
+        return new Bytes(buffer.array(), start + RECORD_BATCH_OVERHEAD, buffer.remaining() - RECORD_BATCH_OVERHEAD);
+    }
+
+    private void add(ByteReader record, long baseTimestamp, int partitionWithoutKey, ByteWriter changes) {
+        record.skip(1); // Attributes, of which there are none yet.
+        long timestamp = baseTimestamp + record.readSigned();
+        long unusedOffset = record.readSigned();
+        Bytes key = field(record);
+        Bytes value = field(record);
+        readHeaders(record);
+        if (record.hasRemaining()) {
+            throw new MalformedException("A record is longer than its fields");
+        }
+        int start = changes.size();
+        ChangeFormat.writeRecord(
+                changes, key, partitionWithoutKey, value, headers.view(), nullHeaders.view(), timestamp);
+        change.read(new ByteReader(changes.view().array(), start, changes.size() - start));
+        change.validate();
+    }
+
+    private void readHeaders(ByteReader record) {
+        headers.clear();
+        nullHeaders.clear();
+        int count = checkedLength(record.readSigned(), record);
+        ChangeFormat.checkHeaderCount(count);
+        for (int i = 0; i < count; i++) {
+            headers.writeSized(present(field(record)));
+            Bytes value = field(record);
+            headers.writeSized(value == null ? Bytes.EMPTY : value);
+            if (value == null) {
+                nullHeaders.writeVarint(i);
             }
         }
-        throw invalid("Each partition of a request must have exactly one batch.");
     }
 
-    private static void add(Record record, ByteWriter changes) {
-        if (record.keySize() <= 0) {
-            throw invalid("A record has no key. Braid orders changes by key, so give every record one.");
-        }
-        List<Header> headers = new ArrayList<>(record.headers().length);
-        for (var header : record.headers()) {
-            headers.add(new Header(header.key(), header.value() == null ? Bytes.EMPTY : Bytes.of(header.value())));
-        }
-        ChangeFormat.write(changes, bytesOf(record.key()), record.hasValue() ? bytesOf(record.value()) : null, headers);
+    /** A length of -1 is a null. */
+    private static @Nullable Bytes field(ByteReader in) {
+        long length = in.readSigned();
+        return length == -1 ? null : in.readRaw(checkedLength(length, in));
     }
 
-    private static Bytes bytesOf(ByteBuffer buffer) {
-        return new Bytes(buffer.array(), buffer.arrayOffset() + buffer.position(), buffer.remaining());
+    private static int checkedLength(long length, ByteReader in) {
+        if (length < 0 || length > in.remaining()) {
+            throw new MalformedException(
+                    "It declares " + length + " bytes or headers where " + in.remaining() + " bytes are left");
+        }
+        return (int) length;
+    }
+
+    private static Bytes present(@Nullable Bytes field) {
+        if (field == null) {
+            throw new MalformedException("A record or a header's name is null");
+        }
+        return field;
+    }
+
+    private static BraidException notOneBatch() {
+        return invalid("Each partition of a request must have exactly one batch.");
     }
 
     private static BraidException invalid(String why) {

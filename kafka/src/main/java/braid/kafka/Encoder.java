@@ -4,14 +4,13 @@ import static org.apache.kafka.common.record.internal.DefaultRecordBatch.RECORD_
 
 import braid.client.Scan;
 import braid.model.ChangeFormat;
-import braid.model.Header;
 import braid.model.Stamps;
+import braid.wire.ByteReader;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.nio.ByteBuffer;
-import java.util.List;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
@@ -22,6 +21,9 @@ import org.apache.kafka.common.record.internal.RecordBatch;
  * for each, and collecting those pauses the whole node. Kafka's varints are those of {@link ByteWriter#writeSigned}.
  */
 final class Encoder {
+    /** The length of a field that is null. */
+    private static final int NULL = -1;
+
     private static final Bytes TABLE = Bytes.utf8("braid.table");
     private static final Bytes PARTITION = Bytes.utf8("braid.partition");
     private static final Bytes SEQUENCE = Bytes.utf8("braid.sequence");
@@ -34,8 +36,13 @@ final class Encoder {
     private Bytes tableName = Bytes.EMPTY;
     private long firstOffset;
     private long firstMillis;
-    private long lastMillis;
+    private long latestMillis;
     private int count;
+
+    /** Returns the time that a record's producer gave it, or for any other change the time when it was saved. */
+    static long timestampOf(Scan scan) {
+        return scan.bytes().hasTimestamp() ? scan.bytes().timestamp() : Stamps.toMillis(scan.stamp());
+    }
 
     void begin(long offset) {
         firstOffset = offset;
@@ -46,13 +53,14 @@ final class Encoder {
 
     void add(Scan scan) {
         ChangeFormat change = scan.bytes();
-        lastMillis = Stamps.toMillis(scan.stamp());
-        firstMillis = count == 0 ? lastMillis : firstMillis;
+        long millis = timestampOf(scan);
+        firstMillis = count == 0 ? millis : firstMillis;
+        latestMillis = count == 0 ? millis : Math.max(latestMillis, millis);
         record.clear();
         record.writeByte(0); // No attributes.
-        record.writeSigned(lastMillis - firstMillis);
+        record.writeSigned(millis - firstMillis);
         record.writeSigned(count++);
-        writeField(change.array(), change.keyOffset(), change.keyLength());
+        writeField(change.array(), change.keyOffset(), change.hasKey() ? change.keyLength() : NULL);
         writeField(change.array(), change.valueOffset(), change.valueLength());
         writeHeaders(scan);
         batch.writeSigned(record.size());
@@ -75,7 +83,7 @@ final class Encoder {
                 CompressionType.NONE,
                 TimestampType.CREATE_TIME,
                 firstMillis,
-                lastMillis,
+                latestMillis,
                 RecordBatch.NO_PRODUCER_ID,
                 RecordBatch.NO_PRODUCER_EPOCH,
                 RecordBatch.NO_SEQUENCE,
@@ -89,11 +97,10 @@ final class Encoder {
 
     /** Braid's headers come last, so that {@code lastHeader} finds them even if the change has some of their names. */
     private void writeHeaders(Scan scan) {
-        List<Header> own = scan.bytes().headers();
-        record.writeSigned(own.size() + 3L);
-        for (int i = 0; i < own.size(); i++) {
-            writeField(Bytes.utf8(own.get(i).name()));
-            writeField(own.get(i).value());
+        int own = scan.bytes().headerCount();
+        record.writeSigned(own + 3L);
+        if (own > 0) {
+            writeOwnHeaders(scan.bytes());
         }
         if (scan.table().id() != table) {
             table = scan.table().id();
@@ -105,6 +112,20 @@ final class Encoder {
         writeDecimal(scan.partition());
         writeField(SEQUENCE);
         writeDecimal(scan.sequence());
+    }
+
+    private void writeOwnHeaders(ChangeFormat change) {
+        ByteReader in = new ByteReader(change.array(), change.headersOffset(), change.headersLength());
+        ByteReader nulls = change.nullHeaders().reader();
+        long nextNull = nulls.hasRemaining() ? nulls.readVarint() : -1;
+        for (int i = 0; in.hasRemaining(); i++) {
+            writeField(in.readSized());
+            Bytes value = in.readSized();
+            writeField(value.array(), value.offset(), i == nextNull ? NULL : value.length());
+            if (i == nextNull && nulls.hasRemaining()) {
+                nextNull = nulls.readVarint();
+            }
+        }
     }
 
     private void writeDecimal(long number) {
@@ -121,7 +142,6 @@ final class Encoder {
         writeField(bytes.array(), bytes.offset(), bytes.length());
     }
 
-    /** A length of -1 is a null. */
     private void writeField(byte[] array, int offset, int length) {
         record.writeSigned(length);
         if (length > 0) {

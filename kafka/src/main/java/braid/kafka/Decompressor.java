@@ -1,0 +1,128 @@
+package braid.kafka;
+
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.wire.ByteReader;
+import braid.wire.Bytes;
+import braid.wire.MalformedException;
+import io.airlift.compress.MalformedInputException;
+import io.airlift.compress.snappy.SnappyDecompressor;
+import io.airlift.compress.zstd.ZstdDecompressor;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.util.zip.GZIPInputStream;
+import org.apache.kafka.common.compress.Lz4BlockInputStream;
+import org.apache.kafka.common.record.internal.CompressionType;
+import org.apache.kafka.common.utils.internals.BufferSupplier;
+
+/**
+ * Decompresses the records of a batch into one buffer of a fixed size, so no length that a batch declares is ever
+ * allocated. Kafka's own snappy and zstd streams do allocate such lengths, and need native code from the temporary
+ * folder, which many hosts forbid to run.
+ */
+final class Decompressor {
+    /** The Java client sends snappy as blocks after this and two version numbers. librdkafka sends one bare block. */
+    private static final Bytes SNAPPY_MAGIC = Bytes.of(new byte[] {(byte) 0x82, 'S', 'N', 'A', 'P', 'P', 'Y', 0});
+
+    /** A zstd frame has four bytes of magic, its flags, and without this flag the size of its window (RFC 8878). */
+    private static final int ZSTD_SINGLE_SEGMENT = 0x20;
+
+    private static final int ZSTD_FLAGS_AT = 4;
+    private static final int ZSTD_WINDOW_AT = 5;
+    private static final int ZSTD_WINDOW_OF_8_MIB = 13 << 3;
+
+    private final byte[] buffer;
+    private final BufferSupplier lz4Buffers = BufferSupplier.create(); // LZ4 has four sizes of block, up to 4 MiB.
+    private final SnappyDecompressor snappy = new SnappyDecompressor();
+    private ZstdDecompressor zstd = new ZstdDecompressor();
+
+    Decompressor(int maxBytes) {
+        buffer = new byte[maxBytes];
+    }
+
+    /** Returns bytes that last until the next call. Throws {@link MalformedException} or {@code TOO_LARGE}. */
+    Bytes decompress(CompressionType codec, Bytes in) {
+        try {
+            return switch (codec) {
+                case NONE -> in;
+                case GZIP -> drain(new GZIPInputStream(new ByteArrayInputStream(in.array(), in.offset(), in.length())));
+                case LZ4 -> drain(new Lz4BlockInputStream(wrap(in), lz4Buffers, false));
+                case SNAPPY -> snappy(in);
+                case ZSTD -> zstd(in);
+            };
+        } catch (BraidException tooLarge) {
+            throw tooLarge;
+        } catch (IOException | RuntimeException e) { // The libraries throw many kinds for bad input.
+            throw new MalformedException("It is not valid " + codec.name + ": " + e.getMessage(), e);
+        }
+    }
+
+    private Bytes drain(InputStream stream) throws IOException {
+        try (stream) {
+            int length = stream.readNBytes(buffer, 0, buffer.length);
+            if (stream.read() >= 0) {
+                throw tooLarge();
+            }
+            return new Bytes(buffer, 0, length);
+        }
+    }
+
+    private Bytes snappy(Bytes in) {
+        if (!in.startsWith(SNAPPY_MAGIC)) {
+            return new Bytes(buffer, 0, snappyBlock(in, 0));
+        }
+        ByteReader blocks = in.reader();
+        blocks.skip(SNAPPY_MAGIC.length() + 2 * Integer.BYTES);
+        int length = 0;
+        while (blocks.hasRemaining()) {
+            length += snappyBlock(blocks.readRaw((int) blocks.readFixed(Integer.BYTES)), length);
+        }
+        return new Bytes(buffer, 0, length);
+    }
+
+    private int snappyBlock(Bytes block, int at) {
+        if (block.reader().readVarint() > buffer.length - at) {
+            throw tooLarge();
+        }
+        return snappy.decompress(block.array(), block.offset(), block.length(), buffer, at, buffer.length - at);
+    }
+
+    private Bytes zstd(Bytes in) {
+        Bytes frame = withSmallWindow(in);
+        try {
+            return new Bytes(
+                    buffer,
+                    0,
+                    zstd.decompress(frame.array(), frame.offset(), frame.length(), buffer, 0, buffer.length));
+        } catch (RuntimeException e) {
+            zstd = new ZstdDecompressor(); // A table that was read in part must not serve the next batch.
+            throw e instanceof MalformedInputException && e.toString().contains("Output buffer too small")
+                    ? tooLarge()
+                    : e;
+        }
+    }
+
+    /** The highest levels declare a window that the library refuses. It needs none, as all output is in one buffer. */
+    private static Bytes withSmallWindow(Bytes frame) {
+        ByteReader header = frame.reader();
+        header.skip(ZSTD_FLAGS_AT);
+        if ((header.readByte() & ZSTD_SINGLE_SEGMENT) != 0 || header.readByte() <= ZSTD_WINDOW_OF_8_MIB) {
+            return frame;
+        }
+        byte[] copy = frame.copy();
+        copy[ZSTD_WINDOW_AT] = ZSTD_WINDOW_OF_8_MIB;
+        return Bytes.of(copy);
+    }
+
+    private static ByteBuffer wrap(Bytes bytes) {
+        return ByteBuffer.wrap(bytes.array(), bytes.offset(), bytes.length());
+    }
+
+    private BraidException tooLarge() {
+        return new BraidException(
+                ErrorCode.TOO_LARGE,
+                "A batch may hold " + buffer.length + " bytes before compression. Lower batch.size.");
+    }
+}

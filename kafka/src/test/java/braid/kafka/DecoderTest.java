@@ -1,0 +1,113 @@
+package braid.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import braid.kafka.Decoder.Decoded;
+import braid.model.BraidException;
+import braid.model.ChangeFormat;
+import braid.model.ErrorCode;
+import braid.wire.Bytes;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Random;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.CompressionType;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.xerial.snappy.Snappy;
+
+class DecoderTest {
+    private final Decoder decoder = new Decoder();
+
+    static Stream<Compression> codecs() {
+        return Stream.of(
+                Compression.gzip().build(),
+                Compression.snappy().build(),
+                Compression.lz4().build(),
+                Compression.lz4().level(17).build(),
+                Compression.zstd().build(),
+                Compression.zstd().level(-5).build(),
+                Compression.zstd().level(20).build());
+    }
+
+    @ParameterizedTest
+    @MethodSource("codecs")
+    void compressedBatchGivesTheSameChanges(Compression codec) {
+        for (int count : new int[] {1, 3, 10_000}) {
+            SimpleRecord[] records = Batches.randomRecords(new Random(count), count);
+            Decoded plain = decoder.decode(MemoryRecords.withRecords(Compression.NONE, records), 0);
+            assertThat(plain.count()).isEqualTo(count);
+            assertThat(decoder.decode(MemoryRecords.withRecords(codec, records), 0)
+                            .changes())
+                    .isEqualTo(plain.changes());
+        }
+    }
+
+    @Test
+    void bareSnappyBlockOfLibrdkafkaIsTaken() throws Exception {
+        byte[] body = Batches.randomBody(new Random(1), 5);
+        MemoryRecords plain = Batches.of(CompressionType.NONE, 5, body);
+        MemoryRecords bare = Batches.of(CompressionType.SNAPPY, 5, Snappy.compress(body));
+        assertThat(decoder.decode(bare, 0).changes())
+                .isEqualTo(decoder.decode(plain, 0).changes());
+    }
+
+    /** On this refusal, and on no other, the Java client splits its batch and tries again. */
+    @ParameterizedTest
+    @MethodSource("codecs")
+    void batchThatSwellsIsRefusedAsTooLarge(Compression codec) {
+        SimpleRecord[] records = new SimpleRecord[20];
+        Arrays.fill(records, new SimpleRecord(new byte[1], new byte[100_000]));
+        MemoryRecords batch = MemoryRecords.withRecords(codec, records);
+        assertThatThrownBy(() -> decoder.decode(batch, 0))
+                .isInstanceOfSatisfying(
+                        BraidException.class, why -> assertThat(why.code()).isEqualTo(ErrorCode.TOO_LARGE));
+    }
+
+    @Test
+    void retryWithNewTimestampsHasTheSameChecksum() {
+        assertThat(checksumOf(1, "value"))
+                .isEqualTo(checksumOf(1L << 40, "value"))
+                .isNotEqualTo(checksumOf(1, "other"));
+    }
+
+    @Test
+    void damagedBatchesAreDecodedOrRefusedInASmallHeap(@TempDir Path folder) throws Exception {
+        Path output = folder.resolve("output");
+        Process fuzz = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-Xmx48m",
+                        "-XX:+ExitOnOutOfMemoryError",
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        DecoderFuzz.class.getName(),
+                        "1",
+                        "100000")
+                .redirectErrorStream(true)
+                .redirectOutput(output.toFile())
+                .start();
+        try {
+            assertThat(fuzz.waitFor(TestCluster.PATIENCE.toSeconds(), TimeUnit.SECONDS))
+                    .isTrue();
+            assertThat(fuzz.exitValue()).as(Files.readString(output)).isZero();
+        } finally {
+            fuzz.destroyForcibly();
+        }
+    }
+
+    private int checksumOf(long timestamp, String value) {
+        SimpleRecord record =
+                new SimpleRecord(timestamp, new byte[1], Bytes.utf8(value).array());
+        return ChangeFormat.checksumWithoutTimestamps(
+                decoder.decode(MemoryRecords.withRecords(Compression.NONE, record, record), 0)
+                        .changes());
+    }
+}
