@@ -4,26 +4,33 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.client.Admin;
 import braid.link.Futures;
+import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Limits;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopicConfig;
 import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicResult;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
 import org.apache.kafka.common.message.DescribeConfigsResponseData;
+import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResourceResult;
 import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResult;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.DescribeConfigsResponse.ConfigSource;
 
 /** What {@code kafka-topics} and Kafka Connect need. Creating a topic creates a table. */
 final class TopicAdmin {
     /** The table's own partitions, which Kafka clients never see. Idle ones cost nothing. */
     private static final int TABLE_PARTITIONS = 4096;
+
+    private static final int COPIES = 3;
 
     private TopicAdmin() {}
 
@@ -39,7 +46,6 @@ final class TopicAdmin {
                 });
     }
 
-    /** A topic has no settings of its own. */
     static CompletableFuture<DescribeConfigsResponseData> describeConfigs(Call<DescribeConfigsRequestData> call) {
         call.requireFew(call.request().resources());
         return Futures.all(call.request().resources().stream()
@@ -54,28 +60,46 @@ final class TopicAdmin {
                 .setName(topic.name())
                 .setErrorMessage(null)
                 .setConfigs(List.of());
-        if (!topic.configs().isEmpty() || !topic.assignments().isEmpty()) {
-            return completedFuture(result.setErrorCode(Errors.INVALID_CONFIG.code())
-                    .setErrorMessage("Braid places replicas itself, and its topics have no settings. Leave them out."));
+        try {
+            Feed.checkName(topic.name());
+        } catch (BraidException why) {
+            return completedFuture(refusal(result, why));
+        }
+        if (!topic.assignments().isEmpty()) {
+            return completedFuture(result.setErrorCode(Errors.INVALID_REPLICA_ASSIGNMENT.code())
+                    .setErrorMessage("Braid places replicas itself. Give a number of partitions instead."));
+        }
+        if (topic.replicationFactor() > COPIES || topic.replicationFactor() == 0 || topic.replicationFactor() < -1) {
+            return completedFuture(result.setErrorCode(Errors.INVALID_REPLICATION_FACTOR.code())
+                    .setErrorMessage("Braid keeps " + COPIES + " copies. Ask for at most so many, or -1."));
+        }
+        for (CreatableTopicConfig setting : topic.configs()) {
+            Optional<String> refusal = TopicSettings.refusalOf(topic.name(), setting.name(), setting.value());
+            if (refusal.isPresent()) {
+                return completedFuture(
+                        result.setErrorCode(Errors.INVALID_CONFIG.code()).setErrorMessage(refusal.get()));
+            }
         }
         if ((topic.numPartitions() < 1 && topic.numPartitions() != -1) || topic.numPartitions() > Limits.STREAMS) {
             return completedFuture(result.setErrorCode(Errors.INVALID_PARTITIONS.code())
                     .setErrorMessage("A topic has 1 to " + Limits.STREAMS + " partitions."));
         }
         int streams = topic.numPartitions() == -1 ? Admin.DEFAULT_STREAMS : topic.numPartitions();
+        // Users choose one partition for one order over all keys, which only one partition of a table has.
+        int partitions = streams == 1 ? 1 : TABLE_PARTITIONS;
         CompletableFuture<CreatableTopicResult> created = call.request().validateOnly()
-                ? completedFuture(topic.name())
-                        .thenAccept(Feed::checkName)
-                        .thenCompose(valid -> checkAbsent(call.caller(), result))
+                ? checkAbsent(call.caller(), result)
                 : call.caller()
                         .client
                         .admin()
-                        .createTable(topic.name(), TABLE_PARTITIONS, "", streams)
+                        .createTable(topic.name(), partitions, "", streams)
                         .thenApply(feed -> result.setNumPartitions(Topics.partitionsOf(feed))
                                 .setReplicationFactor((short) 1));
-        return Refusals.orElse(
-                created,
-                why -> result.setErrorCode(Refusals.ofTopic(why).code()).setErrorMessage(why.getMessage()));
+        return Refusals.orElse(created, why -> refusal(result, why));
+    }
+
+    private static CreatableTopicResult refusal(CreatableTopicResult result, BraidException why) {
+        return result.setErrorCode(Refusals.ofTopic(why).code()).setErrorMessage(why.getMessage());
     }
 
     private static CompletableFuture<CreatableTopicResult> checkAbsent(Caller caller, CreatableTopicResult result) {
@@ -83,9 +107,7 @@ final class TopicAdmin {
                 caller.client
                         .describe(result.name())
                         .thenApply(feed -> result.setErrorCode(Errors.TOPIC_ALREADY_EXISTS.code())),
-                why -> why.code() == ErrorCode.NOT_FOUND
-                        ? result
-                        : result.setErrorCode(Refusals.ofTopic(why).code()));
+                why -> why.code() == ErrorCode.NOT_FOUND ? result : refusal(result, why));
     }
 
     private static CompletableFuture<DescribeConfigsResult> describe(Caller caller, DescribeConfigsResource resource) {
@@ -96,7 +118,20 @@ final class TopicAdmin {
             return completedFuture(result);
         }
         return Refusals.orElse(
-                caller.topic(resource.resourceName()).thenApply(feed -> result),
+                caller.topic(resource.resourceName()).thenApply(feed -> result.setConfigs(settingsOf(resource))),
                 why -> result.setErrorCode(Refusals.ofTopic(why).code()).setErrorMessage(why.getMessage()));
+    }
+
+    /** They are all marked as defaults, so that MirrorMaker does not impose them on its copy. */
+    private static List<DescribeConfigsResourceResult> settingsOf(DescribeConfigsResource topic) {
+        List<String> asked = topic.configurationKeys();
+        return TopicSettings.of(topic.resourceName()).entrySet().stream()
+                .filter(setting -> asked == null || asked.isEmpty() || asked.contains(setting.getKey()))
+                .map(setting -> new DescribeConfigsResourceResult()
+                        .setName(setting.getKey())
+                        .setValue(setting.getValue())
+                        .setReadOnly(true)
+                        .setConfigSource(ConfigSource.DEFAULT_CONFIG.id()))
+                .toList();
     }
 }

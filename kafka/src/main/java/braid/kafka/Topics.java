@@ -1,7 +1,5 @@
 package braid.kafka;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import braid.host.real.Address;
 import braid.link.Futures;
 import braid.model.Feed;
@@ -78,28 +76,18 @@ final class Topics {
 
     private static CompletableFuture<MetadataResponseTopic> topic(
             Caller caller, String name, IntUnaryOperator leaderOfSection) {
-        if (Production.isHeartbeat(name)) {
-            return completedFuture(describe(name, 1, leaderOfSection));
-        }
         return Refusals.orElse(
-                caller.topic(name).thenApply(feed -> describe(feed, leaderOfSection)),
+                caller.currentTopic(name).thenApply(feed -> describe(feed, leaderOfSection)),
                 why -> new MetadataResponseTopic()
                         .setName(name)
                         .setErrorCode(Refusals.ofTopic(why).code()));
     }
 
-    private static MetadataResponseTopic describe(Feed feed, IntUnaryOperator leaderOfSection) {
-        return describe(
-                feed.name(),
-                partitionsOf(feed),
-                stream -> leaderOfSection.applyAsInt(Directory.sectionOf(feed, stream)));
-    }
-
     /** No leader epoch is given: offsets are never taken back, so clients have no truncation to look for. */
-    private static MetadataResponseTopic describe(String name, int partitions, IntUnaryOperator leaderOf) {
-        MetadataResponseTopic topic = new MetadataResponseTopic().setName(name);
-        for (int partition = 0; partition < partitions; partition++) {
-            int leader = leaderOf.applyAsInt(partition);
+    private static MetadataResponseTopic describe(Feed feed, IntUnaryOperator leaderOfSection) {
+        MetadataResponseTopic topic = new MetadataResponseTopic().setName(feed.name());
+        for (int partition = 0; partition < partitionsOf(feed); partition++) {
+            int leader = leaderOfSection.applyAsInt(Directory.sectionOf(feed, partition));
             topic.partitions()
                     .add(new MetadataResponsePartition()
                             .setPartitionIndex(partition)
