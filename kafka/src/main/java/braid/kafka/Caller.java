@@ -9,9 +9,12 @@ import braid.protocol.KafkaProtocol.FindOffset;
 import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.KafkaProtocol.Offset;
 import braid.protocol.ReadProtocol.Describe;
+import braid.protocol.ReadProtocol.Described;
 import braid.server.Callers;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** One identity's way into the cluster. Whatever a connection asks for, it asks through its caller. */
@@ -23,18 +26,22 @@ final class Caller implements Callers.Caller {
 
     final BraidClient client;
     final Outbox outbox;
+    final WriteQueue writes;
     final String owner;
 
     private final Loop loop;
     private final Map<String, Known> topics = new HashMap<>();
 
     /** A token's rights never change, so a right that was granted is kept. */
-    private final Map<String, CompletableFuture<?>> rightsToWrite = new HashMap<>();
+    private final Set<String> writable = new HashSet<>();
+
+    private final Map<Describe, CompletableFuture<Feed>> describing = new HashMap<>();
 
     Caller(Loop loop, BraidClient client, String owner) {
         this.owner = owner;
         this.loop = loop;
         this.client = client;
+        this.writes = new WriteQueue(loop, client.writer());
         this.outbox = new Outbox(loop, client);
     }
 
@@ -50,7 +57,7 @@ final class Caller implements Callers.Caller {
             return CompletableFuture.completedFuture(known.feed);
         }
         topics.remove(name);
-        return client.describe(name).thenApply(feed -> {
+        return describe(new Describe(name)).thenApply(feed -> {
             if (!Topics.isTopic(feed)) {
                 throw new BraidException(
                         ErrorCode.INVALID_ARGUMENT, "'" + name + "' is a prefix feed, which has no Kafka topic.");
@@ -58,6 +65,12 @@ final class Caller implements Callers.Caller {
             topics.put(name, new Known(feed, loop.nowMicros()));
             return feed;
         });
+    }
+
+    /** Finds the feed behind a topic afresh, for answers that a client keeps. */
+    CompletableFuture<Feed> currentTopic(String name) {
+        topics.computeIfPresent(name, (same, known) -> known.feed.isTable() ? known : null);
+        return topic(name);
     }
 
     /** Finds the feed behind a topic that has this partition. */
@@ -72,20 +85,30 @@ final class Caller implements Callers.Caller {
 
     /** Finds the feed behind a topic that has this partition, or refuses a caller that may not write it. */
     CompletableFuture<Feed> topicToWrite(String name, int partition) {
-        CompletableFuture<?> right = rightsToWrite.get(name);
-        if (right == null) {
-            CompletableFuture<?> asked = client.call(new Describe(name, true, 0));
-            rightsToWrite.put(name, asked);
-            var unused = asked.exceptionally(refused -> {
-                rightsToWrite.remove(name, asked);
-                return null;
-            });
-            right = asked;
+        if (writable.contains(name)) {
+            return topic(name, partition);
         }
-        return right.thenCompose(granted -> topic(name, partition));
+        return describe(new Describe(name, true, 0)).thenCompose(granted -> {
+            writable.add(name);
+            return topic(name, partition);
+        });
     }
 
     CompletableFuture<Offset> offset(Feed feed, int partition, Goal goal, long given) {
         return client.call(new FindOffset(feed.id(), partition, goal, given));
+    }
+
+    /** All the partitions of a request share one call. */
+    private CompletableFuture<Feed> describe(Describe request) {
+        CompletableFuture<Feed> answer = describing.get(request);
+        if (answer == null) {
+            answer = client.call(request)
+                    .thenApply(Described::feed)
+                    .whenComplete((feed, why) -> describing.remove(request));
+            if (!answer.isDone()) {
+                describing.put(request, answer);
+            }
+        }
+        return answer;
     }
 }
