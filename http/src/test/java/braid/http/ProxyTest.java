@@ -1,6 +1,7 @@
 package braid.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Timeout.ThreadMode.SEPARATE_THREAD;
 
 import braid.local.ClusterPlan;
 import java.util.ArrayList;
@@ -10,10 +11,14 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every request goes through nginx with its defaults: it asks in HTTP/1.0, and gathers what it is sent. */
+@Timeout(
+        value = 120,
+        threadMode = SEPARATE_THREAD) // Java's HTTP client ignores an interrupt while it waits for a line.
 class ProxyTest extends DoorFixture {
     private final List<Script> scripts = new ArrayList<>();
     private Nginx nginx;

@@ -106,6 +106,7 @@ final class RequestsTest extends DoorFixture {
     void aReadThatIsRefusedOrOnlyLooksMakesNoGroup() {
         String read = changes + "?from=latest&group=unmade&stream=";
         curl.get(read + 9).isRefusal(404, NOT_FOUND, "0 to 3");
+        assertThat(groups()).doesNotContain("unmade");
         assertThat(curl.send("HEAD", read + 2, "").status()).isEqualTo(200);
         assertThat(groups()).doesNotContain("unmade");
     }
