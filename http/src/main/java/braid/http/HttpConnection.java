@@ -1,13 +1,17 @@
 package braid.http;
 
 import braid.host.Loop;
+import braid.host.real.InputBuffer;
+import braid.host.real.MemoryBudget;
+import braid.host.real.Sockets;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
-import braid.wire.ByteWriter;
+import braid.wire.Bytes;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
@@ -29,6 +33,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     static final int BODY_BYTES = 16 << 20;
 
     private static final int PIPELINED = 16;
+    /** More than the decoder takes of one head. */
+    private static final int MOST_HEAD_BYTES = 48 << 10;
     /** How long a connection may go without a whole request. */
     private static final long IDLE_MICROS = 120_000_000;
     /** How long a refused upload may go on, so that its sender comes to read the refusal rather than a reset. */
@@ -39,8 +45,15 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private final SocketChannel channel;
     private final Site site;
     private final Queue<Exchange> exchanges = new ArrayDeque<>();
+    private final MemoryBudget.Share unfinished;
+    private final InputBuffer body;
+
+    /** The decoder's buffers, which keep the size of the largest head, and the requests that have no answer yet. */
+    private final MemoryBudget.Share unanswered;
+
+    private long headBytes;
+    private long largestHeadBytes;
     private @Nullable HttpRequest head;
-    private ByteWriter body = new ByteWriter();
     private @Nullable BraidException unwelcome;
     private boolean counted;
     private boolean refused;
@@ -49,10 +62,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private HttpConnection(SocketChannel channel, Site site) {
         this.channel = channel;
         this.site = site;
+        this.unfinished = site.budget.newShare(channel.eventLoop(), this::onBodyEvicted);
+        this.unanswered = site.budget.newShare(channel.eventLoop(), () -> Sockets.closeNow(channel));
+        this.body = new InputBuffer(unfinished);
     }
 
     static void serve(SocketChannel channel, Site site) {
-        channel.pipeline().addLast(RequestHead.newCodec(), new HttpConnection(channel, site));
+        HttpConnection connection = new HttpConnection(channel, site);
+        channel.pipeline().addLast(connection.new HeadMeter(), RequestHead.newCodec(), connection);
     }
 
     @Override
@@ -84,7 +101,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             if (part instanceof HttpContent content) {
                 onContent(content.content());
             }
-            if (part instanceof LastHttpContent && head != null) {
+            if (part instanceof LastHttpContent && head != null && !refused) {
                 onComplete(head);
             }
         } catch (BraidException refusal) {
@@ -102,10 +119,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     @Override
     public void channelInactive(ChannelHandlerContext context) {
         deadline.cancel();
-        dropBody();
+        body.clear();
+        unfinished.close();
+        unanswered.close();
         site.connections.giveBack(counted ? 1 : 0);
         for (Exchange exchange = exchanges.poll(); exchange != null; exchange = exchanges.poll()) {
-            site.bodyBytes.giveBack(exchange.body().length());
             exchange.release();
         }
     }
@@ -117,6 +135,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     private void onHead(HttpRequest request) {
         head = request;
+        headBytes = 0;
         if (unwelcome != null) {
             throw unwelcome;
         }
@@ -150,15 +169,15 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     private void onContent(ByteBuf content) {
         checkSize((long) body.size() + content.readableBytes());
-        site.bodyBytes.take(content.readableBytes());
-        body.writeRaw(ByteBufUtil.getBytes(content), 0, content.readableBytes());
+        body.append(content);
     }
 
     private void onComplete(HttpRequest request) {
         deadline.cancel();
-        exchanges.add(new Exchange(site, channel, request, body.view(), this::onAnswered));
+        Bytes whole = Bytes.of(body.finish(Unpooled.EMPTY_BUFFER, 0));
+        exchanges.add(new Exchange(site, channel, request, whole, this::onAnswered));
         head = null;
-        body = new ByteWriter();
+        account();
         if (exchanges.size() == 1) {
             site.reception.receive(exchanges.element());
         }
@@ -169,7 +188,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         if (done == null) {
             return;
         }
-        site.bodyBytes.giveBack(done.body().length());
+        account();
         if (!exchanges.isEmpty()) {
             site.reception.receive(exchanges.element());
         } else if (refused) {
@@ -192,21 +211,44 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     /** Refuses before a request is whole. If earlier ones are waiting, their answers are the last instead. */
     private void closeWith(FullHttpResponse refusal) {
         refused = true;
-        dropBody();
+        body.clear();
         if (exchanges.isEmpty()) {
             channel.writeAndFlush(refusal).addListener(written -> channel.shutdownOutput());
             closeAfter(LINGER_MICROS);
         }
     }
 
-    private void dropBody() {
-        site.bodyBytes.giveBack(body.size());
-        body = new ByteWriter();
+    private void onBodyEvicted() {
+        if (!refused) {
+            refuseAndClose(new BraidException(
+                    ErrorCode.OVERLOADED,
+                    "This node is short of memory, and this request was the slowest to arrive. Send it again.",
+                    1000));
+        }
+    }
+
+    private void account() {
+        long bytes = (exchanges.size() + 2) * largestHeadBytes;
+        for (Exchange exchange : exchanges) {
+            bytes += exchange.body().length();
+        }
+        unanswered.set(bytes);
     }
 
     private void closeAfter(long micros) {
         deadline.cancel();
         deadline = site.loop.schedule(micros, channel::close);
+    }
+
+    /** Counts what the decoder keeps of a head that has not ended. */
+    private final class HeadMeter extends ChannelInboundHandlerAdapter {
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object input) {
+            headBytes += head == null ? ((ByteBuf) input).readableBytes() : 0;
+            largestHeadBytes = Math.max(largestHeadBytes, Math.min(headBytes, MOST_HEAD_BYTES));
+            context.fireChannelRead(input);
+            account();
+        }
     }
 
     private static void checkSize(long bytes) {

@@ -4,12 +4,12 @@ import braid.client.Batch;
 import braid.client.Reader;
 import braid.client.Scan;
 import braid.host.Loop;
+import braid.host.real.MemoryBudget;
 import braid.json.StreamFinder;
 import braid.model.BraidException;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
 import braid.model.HandOff;
-import braid.server.Room;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +26,9 @@ final class Readout {
     private static final long HEARTBEAT_MICROS = 15_000_000;
     private static final long HELD_MICROS = 200_000;
     private static final int RESUME_AFTER_MILLIS = 1_000;
+
+    private static final int PAGE_BYTES = 4 << 20;
+    private static final int CROWDED_PAGE_BYTES = 256 << 10;
 
     /** A stream is sent in parts of this size, since the JSON of one batch can take many MiB. */
     private static final int PART_BYTES = 128 << 10;
@@ -48,9 +51,8 @@ final class Readout {
     private final Exchange exchange;
     private final Query query;
     private final Answer answer;
-    private final PageRoom.Share room;
-    private final Room streamRoom;
-    private final Room.Share held;
+    private final MemoryBudget budget;
+    private final MemoryBudget.Share held;
     private @Nullable Open open;
     private @Nullable Taking unfinished;
     private @Nullable Place place;
@@ -62,13 +64,12 @@ final class Readout {
         this.exchange = exchange;
         this.query = query;
         this.answer = Answer.in(query, exchange);
-        this.room = site.pageRoom.newShare();
-        this.streamRoom = site.streamRoom;
-        this.held = streamRoom.newShare(() -> exchange.attempt(this::onEvicted));
+        this.budget = site.budget;
+        // In a later task, since the eviction may come from inside a write of this same answer.
+        this.held = budget.newShare(site.loop.eventLoop(), () -> loop.execute(() -> exchange.attempt(this::onEvicted)));
         site.readers.take(1);
         exchange.onEnd(held::close);
         exchange.onGone(() -> site.readers.giveBack(1));
-        exchange.onGone(room::giveBack);
     }
 
     /** Goes on when a result comes. A refusal is sent in the form of this answer. */
@@ -136,7 +137,7 @@ final class Readout {
         unfinished = null;
         if (query.format() != Query.Format.PAGE) {
             held.set(Math.max(held.bytes(), COPIES_OF_A_BATCH * batch.page().rawBytes()));
-            streamRoom.makeWay();
+            held.onProgress();
         }
         for (Scan change = taking.change; change.next(); ) {
             if (isFull()) {
@@ -147,13 +148,14 @@ final class Readout {
             answer.change(change, from.streams.streamOf(batch, change), cursor);
             place = Place.at(cursor);
             count++;
-            if (query.format() == Query.Format.PAGE) {
-                room.growTo(answer.bytes());
-            } else if (answer.bytes() >= PART_BYTES) {
+            if (query.format() != Query.Format.PAGE && answer.bytes() >= PART_BYTES) {
                 answer.send(query.format());
                 unfinished = taking;
                 return;
             }
+        }
+        if (query.format() == Query.Format.PAGE) {
+            held.set(2L * answer.bytes()); // Its buffer doubles as it grows.
         }
         HandOff handOff = batch.handOff();
         if (handOff != null) {
@@ -202,7 +204,7 @@ final class Readout {
     private void onEvicted() throws IOException {
         answer.fail(new BraidException(
                 ErrorCode.OVERLOADED,
-                "This node is short of memory for HTTP streams, and this one had waited longest. Resume from your last cursor.",
+                "This node is short of memory for its readers, and this one had waited longest. Resume from your last cursor.",
                 RESUME_AFTER_MILLIS));
     }
 
@@ -213,7 +215,8 @@ final class Readout {
     }
 
     private boolean isFull() {
-        return count >= query.limit() || room.isFull();
+        int bytes = query.format() == Query.Format.PAGE ? answer.bytes() : 0;
+        return count >= query.limit() || bytes >= PAGE_BYTES || (bytes >= CROWDED_PAGE_BYTES && budget.isCrowded());
     }
 
     private void beat() throws IOException {

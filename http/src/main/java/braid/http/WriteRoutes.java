@@ -21,6 +21,9 @@ import java.util.concurrent.CompletableFuture;
 /** Writing to a table. A body is checked whole before any of it is saved. */
 final class WriteRoutes {
     private static final int MAX_CHANGES = 100_000;
+    /** A change's objects, future and receipt. */
+    private static final int CHANGE_OVERHEAD_BYTES = 400;
+
     private static final long PATIENCE_MICROS = Site.PATIENCE.toMillis() * 1000;
 
     private record Written(int saved, List<Receipt> changes) {}
@@ -48,6 +51,10 @@ final class WriteRoutes {
             throw Exchange.invalid(
                     "Idempotency-Key would have no effect. For safe retries, give a writer and a number.");
         }
+        if (!site.budget.admits(exchange.body().length())) {
+            throw new BraidException(
+                    ErrorCode.OVERLOADED, "This node has too many unsaved writes. Try later, or another node.", 1000);
+        }
         List<ChangeInput> changes = ChangeLines.readAll(exchange.body(), MAX_CHANGES);
         if (changes.isEmpty()) {
             throw Exchange.invalid(
@@ -56,6 +63,12 @@ final class WriteRoutes {
         CompletableFuture<List<Saved>> saved = writer.isPresent()
                 ? writeOnce(exchange, writer.get(), number.orElseThrow() + 1, changes)
                 : writePlainly(exchange, changes);
+        // Stored, the changes can be far larger than the body, which gives a header's name once for all its values.
+        long bytes = changes.stream()
+                .mapToLong(change -> 2L * change.bytes() + CHANGE_OVERHEAD_BYTES)
+                .sum();
+        site.budget.addWork(bytes);
+        var unused = saved.whenComplete((all, failure) -> site.budget.addWork(-bytes));
         exchange.reply(
                 HttpResponseStatus.OK,
                 saved.thenApply(all -> new Written(

@@ -36,12 +36,16 @@ abstract class DoorFixture {
     }
 
     ClusterPlan plan() {
-        return ClusterPlan.of(3).withSettings(settings());
+        return ClusterPlan.of(3).withSettings(settings()).withJavaOptions(javaOptions());
     }
 
     /** Returns where the tests send their requests. */
     Curl entrance() throws Exception {
         return node(0);
+    }
+
+    List<String> javaOptions() {
+        return List.of();
     }
 
     @BeforeAll
