@@ -5,6 +5,7 @@ import braid.host.Loop;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.model.Words;
 import braid.wire.Message;
 import java.util.HashMap;
 import java.util.List;
@@ -59,7 +60,9 @@ public final class Leaders {
 
     /** Sends a request to a shard's leader, trying for a few seconds. The request must be safe to repeat. */
     public <R extends Message> CompletableFuture<R> call(ToShard<R> request) {
-        return Futures.retrying(loop, CALL_MICROS, () -> !peers.isCutOff(), () -> callOnce(request));
+        return Futures.retrying(loop, CALL_MICROS, () -> !peers.isCutOff(), () -> callOnce(request))
+                .exceptionallyCompose(error -> CompletableFuture.failedFuture(
+                        Futures.isRefusal(error, ErrorCode.NOT_LEADER) ? leaderless(request.shard()) : error));
     }
 
     /** Sends a request to the most likely leader. */
@@ -82,5 +85,13 @@ public final class Leaders {
         return new BraidException(
                 ErrorCode.UNAVAILABLE,
                 "No replica of shard " + shard + " is reachable; it is on nodes " + catalog.replicasOf(shard) + ".");
+    }
+
+    /** The last replica's "not me" says nothing to a client, which never chose that node. */
+    private BraidException leaderless(int shard) {
+        return new BraidException(
+                ErrorCode.UNAVAILABLE,
+                "There is no leader for %s, on nodes %s. Electing one takes a majority of them; see 'braid cluster status'."
+                        .formatted(Words.shards(List.of(shard)), catalog.replicasOf(shard)));
     }
 }
