@@ -7,10 +7,12 @@ import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.server.Spelling;
+import braid.server.Values;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -117,6 +119,7 @@ public final class Braid {
         commandsFor(arguments).forEach(line::addSubcommand);
         line.setExpandAtFiles(false) // A key or a value may start with @.
                 .setPosixClusteredShortOptionsAllowed(false) // Or a key such as -h7 would only show the help.
+                .registerConverter(Path.class, Values::path)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setOut(new PrintWriter(terminal.out(), true, StandardCharsets.UTF_8))
                 .setErr(new PrintWriter(terminal.err(), true, StandardCharsets.UTF_8))

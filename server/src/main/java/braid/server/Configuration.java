@@ -12,6 +12,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * A configuration file: lines of {@code name = value}, and comments that start with {@code #}. Every line is checked
@@ -23,6 +25,9 @@ public final class Configuration {
     private static final String NO_BREAK_SPACE = "\u00A0";
     /** What decoding leaves for a byte of another encoding. */
     private static final String UNDECODABLE = "\uFFFD";
+
+    /** A name with its equals sign, a quote, the value, and perhaps a comment. */
+    private static final Pattern QUOTED = Pattern.compile("([^#=]*=)\\s*([\"'])((?:(?!\\2).)*+)\\2\\s*(?:#.*)?");
 
     private record Line(int number, String value) {}
 
@@ -73,10 +78,12 @@ public final class Configuration {
     }
 
     private void add(int number, String text) {
-        String line = text.replace(BYTE_ORDER_MARK, "")
-                .replace(NO_BREAK_SPACE, " ")
-                .replaceFirst("(^|\\s)#.*", "")
-                .strip();
+        String whole =
+                text.replace(BYTE_ORDER_MARK, "").replace(NO_BREAK_SPACE, " ").strip();
+        Matcher quoted = QUOTED.matcher(whole);
+        String line = quoted.matches()
+                ? quoted.group(1) + quoted.group(3)
+                : whole.replaceFirst("(^|\\s)#.*", "").strip();
         if (line.isEmpty()) {
             return;
         }
@@ -88,7 +95,9 @@ public final class Configuration {
             throw Values.invalid("Expected 'name = value', or a comment that starts with #.");
         }
         Setting<?> setting = named(line.substring(0, equals).strip());
-        String value = line.substring(equals + 1).strip().replaceFirst("^([\"'])(.*)\\1$", "$2");
+        String value = quoted.matches()
+                ? quoted.group(3)
+                : checkedBare(line.substring(equals + 1).strip());
         if (value.isEmpty()) {
             throw Values.invalid(setting.name() + " has no value. Give one, or remove the line.");
         }
@@ -97,6 +106,21 @@ public final class Configuration {
         if (earlier != null) {
             throw Values.invalid(setting.name() + " is also set on line " + earlier.number + ". Keep one of the two.");
         }
+    }
+
+    /** Refuses the syntax of other formats, which would silently become part of a path or a zone. */
+    private static String checkedBare(String value) {
+        String remedy = " If it belongs to the value, put the value in quotes.";
+        if (value.matches("[\"'`“”„‘’«»].*|.*[\"'`“”‘’«»]")) {
+            throw Values.invalid("The quotes in " + value + " are not a pair of plain ones around the whole value.");
+        } else if (value.matches("[=>].*")) {
+            throw Values.invalid("Expected one '=' between the name and the value.");
+        } else if (value.matches(".*(;\\s|\\s;|\\s//|#\\s|\\s--\\s).*")) {
+            throw Values.invalid("'" + value + "' seems to hold a comment, but a comment starts with ' #'." + remedy);
+        } else if (value.matches(".*[;,\\\\]")) {
+            throw Values.invalid("'" + value + "' ends with '" + value.charAt(value.length() - 1) + "'." + remedy);
+        }
+        return value;
     }
 
     private static Setting<?> named(String name) {

@@ -17,6 +17,7 @@ public final class Settings {
     private static final List<Setting<?>> DEFINED = new ArrayList<>();
     private static final int MAX_NODES = 10_000;
     private static final int MAX_FOUNDERS = 3;
+    private static final int MAX_TICK_MILLIS = 200;
     private static final Address DEFAULT_LISTEN = new Address("127.0.0.1", 7400);
 
     public static final List<Setting<?>> ALL = Collections.unmodifiableList(DEFINED);
@@ -33,13 +34,13 @@ public final class Settings {
     public static final Setting<Long> RETENTION_SIZE = define("retention.size", Values::sizeLimit);
     public static final Setting<Duration> REPLACE_AFTER = define("replace.after", Values::positiveDuration);
     public static final DoorSettings HTTP = defineDoor("http", 1);
-    public static final Setting<List<String>> HTTP_HOSTS = define("http.hosts", Values::list);
+    public static final Setting<List<String>> HTTP_HOSTS = define("http.hosts", Values::hosts);
     public static final Setting<List<String>> HTTP_ORIGINS = define("http.origins", Values::origins);
     public static final DoorSettings KAFKA = defineDoor("kafka", 2);
     public static final Setting<Integer> MAX_CONNECTIONS = define("max.connections", Values.between(16, 1_000_000));
     public static final Setting<Path> SECURITY = define("security", Values::path);
     public static final Setting<Boolean> INSECURE = define("insecure", Values::flag);
-    public static final Setting<Duration> TICK = define("tuning.tick", Values::positiveDuration);
+    public static final Setting<Duration> TICK = define("tuning.tick", Settings::tick);
     public static final Setting<Long> RING = define("tuning.ring", Values::bytes);
     public static final Setting<Boolean> FAULT_SWITCH = define("testing.fault.switch", Values::flag);
 
@@ -106,6 +107,15 @@ public final class Settings {
     /** Returns how many of a new cluster's nodes are its founders. */
     public static int foundersOf(int size) {
         return Math.min(size, MAX_FOUNDERS);
+    }
+
+    /** Other nodes and writers take up one node's tick, and every write waits for it. */
+    private static Duration tick(String text) {
+        Duration tick = Values.positiveDuration(text);
+        if (tick.toMillis() > MAX_TICK_MILLIS) {
+            throw Values.invalid("A tick is at most " + MAX_TICK_MILLIS + "ms, since every write waits for it.");
+        }
+        return tick;
     }
 
     private static void checkFounders(Configuration file, int id, Address own, List<Address> founders, int size) {

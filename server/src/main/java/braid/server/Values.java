@@ -9,35 +9,21 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Reads values as people write them in files and on command lines. A bad one throws {@code INVALID_ARGUMENT}. */
 public final class Values {
-    private static final Pattern QUANTITY = Pattern.compile("(\\d{1,18}) ?([a-z]*)");
-    private static final Map<String, Long> MILLIS =
-            Map.of("ms", 1L, "s", 1000L, "m", 60_000L, "h", 3_600_000L, "d", 86_400_000L);
-    private static final Map<String, Long> BYTES = Map.of(
-            "b", 1L,
-            "kb", 1000L,
-            "mb", 1_000_000L,
-            "gb", 1_000_000_000L,
-            "tb", 1_000_000_000_000L,
-            "kib", 1L << 10,
-            "mib", 1L << 20,
-            "gib", 1L << 30,
-            "tib", 1L << 40);
+    /** What a shell would replace: a leading {@code ~}, or a variable where a folder's name begins. */
+    private static final Pattern UNEXPANDED = Pattern.compile("^~|(^|/)\\$[A-Za-z_]|\\$\\{");
 
     private Values() {}
 
     public static Function<String, Integer> between(int least, int most) {
         String expected = "a whole number from " + least + " to " + most;
         return text -> {
-            long number = quantity(text, Map.of("", 1L), expected);
+            long number = text.matches("\\d{1,18}") ? Long.parseLong(text) : Long.MIN_VALUE;
             if (number < least || number > most) {
                 throw not(text, expected);
             }
@@ -46,7 +32,7 @@ public final class Values {
     }
 
     public static Duration duration(String text) {
-        return Duration.ofMillis(quantity(text, MILLIS, "a duration, such as 500ms, 90s, 15m, 24h or 7d"));
+        return Duration.ofMillis(Quantities.millis(text));
     }
 
     public static Duration positiveDuration(String text) {
@@ -58,7 +44,7 @@ public final class Values {
     }
 
     public static long bytes(String text) {
-        return quantity(text, BYTES, "a size, such as 512MiB or 100GB");
+        return Quantities.bytes(text);
     }
 
     public static long sizeLimit(String text) {
@@ -72,7 +58,13 @@ public final class Values {
         return Boolean.parseBoolean(text);
     }
 
+    /** Refuses what only a shell would expand. Expanding it here could move a node away from the data that it has. */
     public static Path path(String text) {
+        if (UNEXPANDED.matcher(text).find()) {
+            throw invalid(
+                    "'" + text
+                            + "' would be taken letter by letter, since no shell expands ~ or $ here. Write the whole path out.");
+        }
         try {
             return Path.of(text);
         } catch (InvalidPathException e) {
@@ -82,6 +74,13 @@ public final class Values {
 
     public static List<String> list(String text) {
         return Arrays.stream(text.split(",", -1)).map(String::strip).toList();
+    }
+
+    static List<String> hosts(String text) {
+        if (!list(text).stream().allMatch(host -> host.matches("[^\\s;/]+"))) {
+            throw not(text, "a list of host names, separated by commas");
+        }
+        return list(text);
     }
 
     public static List<Address> addresses(String text) {
@@ -103,15 +102,6 @@ public final class Values {
 
     static BraidException invalid(String message) {
         return new BraidException(ErrorCode.INVALID_ARGUMENT, message);
-    }
-
-    private static long quantity(String text, Map<String, Long> units, String expected) {
-        Matcher parts = QUANTITY.matcher(text.toLowerCase(Locale.ROOT));
-        Long unit = parts.matches() ? units.get(parts.group(2)) : null;
-        if (unit == null || Long.parseLong(parts.group(1)) > Long.MAX_VALUE / 1000 / unit) {
-            throw not(text, expected);
-        }
-        return Long.parseLong(parts.group(1)) * unit;
     }
 
     private static BraidException not(String text, String expected) {
