@@ -66,7 +66,11 @@ final class ChangePrinter {
         Bytes value = change.bytes().value();
         append(writer.timeOf(change.stamp()).getValue() + "  " + change.table().name());
         append(value == null ? "  delete  " : "  put  ");
-        show(change.bytes().key());
+        if (change.bytes().hasKey()) {
+            show(change.bytes().key());
+        } else {
+            append("(no key)");
+        }
         if (value != null) {
             append("  ");
             show(value);

@@ -110,7 +110,7 @@ public final class MonitorProtocol implements Vocabulary.Protocol {
         /** Writes or reads have stopped, or changes are about to be missed. */
         CRITICAL,
         WARNING,
-        /** It does no harm, or should pass by itself. */
+        /** It should pass by itself, or matters only to some uses. */
         NOTE
     }
 
@@ -130,6 +130,7 @@ public final class MonitorProtocol implements Vocabulary.Protocol {
         GROUP_NEAR_EXPIRY,
         HAND_OFF_HELD,
         GROUP_BEHIND,
-        LAG_UNKNOWN
+        LAG_UNKNOWN,
+        KEYS_PLACED_APART
     }
 }

@@ -136,9 +136,10 @@ final class Definitions {
             throw new BraidException(ErrorCode.TOO_LARGE, "A cluster can have " + Limits.TABLES + " tables.");
         }
         draft.put(LAST_IDS, "", new LastIds(last.table + 1, last.feed));
-        Table table =
-                new Table(last.table + 1, request.name(), request.partitions(), request.delimiter(), catalog.shards());
-        return feedOf(table.id(), table.name(), List.of(table), List.of(), request.streams());
+        int streams = streamsOf(request.streams(), request.partitions());
+        Table table = Table.create(
+                last.table + 1, request.name(), request.partitions(), request.delimiter(), catalog.shards(), streams);
+        return feedOf(table.id(), table.name(), List.of(table), List.of(), streams);
     }
 
     private Feed newFeed(Draft draft, CreateFeed request) {
@@ -162,11 +163,16 @@ final class Definitions {
         long partitions = tables.stream()
                 .mapToLong(table -> prefixes.isEmpty() ? table.partitions() : prefixes.size())
                 .sum();
-        int streams = wantedStreams != 0
-                ? wantedStreams
+        return Feed.create(
+                id, context.loop().random().nextLong(), name, tables, prefixes, streamsOf(wantedStreams, partitions));
+    }
+
+    private int streamsOf(int wanted, long partitions) {
+        int streams = wanted != 0
+                ? wanted
                 : (int) Math.max(1, Math.min(Math.min(catalog.shards() / Cells.COPIES, Limits.STREAMS), partitions));
         Layouts.checkCount(streams);
-        return Feed.create(id, context.loop().random().nextLong(), name, tables, prefixes, streams);
+        return streams;
     }
 
     private Table table(String name) {
