@@ -40,7 +40,7 @@ record Call<Q>(Broker broker, Connection connection, Head head, Q request) {
     /** Answers with a consumer group, or with a refusal if this door cannot have it. */
     <R> CompletableFuture<R> withGroup(
             String name, Function<StoredGroup, CompletableFuture<R>> answer, Function<Errors, R> refuse) {
-        return Refusals.orElse(broker.coordinator.find(caller(), name).thenCompose(answer), why -> {
+        return Refusals.orElse(broker.coordinator.find(broker, caller(), name).thenCompose(answer), why -> {
             if (!why.isRetryable() && why.code() != ErrorCode.FENCED) {
                 complain("cannot use group '" + name + "': " + why.getMessage());
             }

@@ -196,7 +196,11 @@ final class Commits {
         if (call.request().topics() == null) {
             stored.forEach((topic, offsets) -> asked.put(topic, List.copyOf(offsets.keySet())));
         } else {
-            call.request().topics().forEach(topic -> asked.put(topic.name(), topic.partitionIndexes()));
+            call.request()
+                    .topics()
+                    .forEach(topic -> asked.put(
+                            topic.name(),
+                            topic.partitionIndexes().stream().distinct().toList()));
         }
         List<CompletableFuture<OffsetFetchResponseTopic>> topics = new ArrayList<>();
         asked.forEach((topic, partitions) ->

@@ -6,7 +6,6 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Function;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
-import org.apache.kafka.common.protocol.types.SchemaException;
 
 /** Reads what a group's members tell each other. Other kinds of member, such as Connect's workers, name no topics. */
 final class ConsumerMetadata {
@@ -33,7 +32,7 @@ final class ConsumerMetadata {
             return protocolType.equals(ConsumerProtocol.PROTOCOL_TYPE)
                     ? parse.apply(ByteBuffer.wrap(bytes.copy()))
                     : List.of();
-        } catch (SchemaException otherForm) {
+        } catch (RuntimeException otherForm) { // Kafka's parser throws no narrower one for a length that is too large.
             return List.of();
         }
     }

@@ -26,14 +26,14 @@ final class Coordinator {
         new LinkedHashMap<>(groups).forEach((key, stored) -> {
             if (stored.hasFailed() || stored.isIdle() || !directory.coordinates(key.name)) {
                 groups.remove(key, stored);
-                stored.close(elsewhere());
+                stored.close();
             } else {
                 stored.group.sweep();
             }
         });
     }
 
-    CompletableFuture<StoredGroup> find(Caller caller, String name) {
+    CompletableFuture<StoredGroup> find(Broker broker, Caller caller, String name) {
         Key key = new Key(caller.owner, name);
         StoredGroup known = groups.get(key);
         if (known != null && !known.hasFailed() && !known.isIdle()) {
@@ -44,14 +44,18 @@ final class Coordinator {
                 .thenCompose(brokers -> directory.coordinates(name)
                         ? caller.client.call(new ReadKafkaGroup(name))
                         : CompletableFuture.failedFuture(elsewhere()))
-                .thenApply(record -> groups.compute(
-                        key,
-                        (same, present) -> present != null && !present.hasFailed() && !present.isOlderThan(record)
-                                ? present
-                                : new StoredGroup(loop, caller.client, name, record)));
+                .thenApply(record -> groups.compute(key, (same, present) -> {
+                    if (present != null && !present.hasFailed() && !present.isOlderThan(record)) {
+                        return present;
+                    }
+                    if (present != null) {
+                        present.close();
+                    }
+                    return new StoredGroup(loop, broker::newShare, caller.client, name, record);
+                }));
     }
 
-    private static BraidException elsewhere() {
+    static BraidException elsewhere() {
         return new BraidException(ErrorCode.NOT_LEADER, "Another node coordinates the group.");
     }
 }

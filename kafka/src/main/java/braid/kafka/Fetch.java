@@ -4,7 +4,6 @@ import braid.host.Loop;
 import braid.kafka.Claims.Claim;
 import braid.link.Futures;
 import braid.model.BraidException;
-import braid.server.Room;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -144,6 +143,7 @@ final class Fetch {
             waitMicros -= (loop.nowMicros() - call.broker().startedAt) % waitMicros;
         }
         timer = loop.schedule(waitMicros, this::onTimeUp);
+        call.connection().whenClosed(this::attempt);
     }
 
     private void onTimeUp() {
@@ -164,9 +164,8 @@ final class Fetch {
 
     /** Fills in the reply, in the order of the request, and returns whether it should go now. */
     private boolean gather() {
-        Room unsent = call.broker().unsent;
-        boolean mayRead = !unsent.isFull();
-        int maxBytes = Math.min(call.request().maxBytes(), unsent.isCrowded() ? CROWDED_REPLY_BYTES : MAX_REPLY_BYTES);
+        int maxBytes = Math.min(
+                call.request().maxBytes(), call.broker().budget.isCrowded() ? CROWDED_REPLY_BYTES : MAX_REPLY_BYTES);
         int bytes = 0;
         int leastRoom = maxBytes;
         boolean pressing = false;
@@ -177,9 +176,7 @@ final class Fetch {
             if (item.partition != null && item.refusal == null) {
                 end = item.partition.numbering.offsetAt(item.partition.end());
                 try {
-                    if (mayRead) {
-                        item.partition.read(item.position, item.chunks, room, bytes == 0);
-                    }
+                    item.partition.read(item.position, item.chunks, room, bytes == 0);
                 } catch (BraidException refusal) {
                     item.refusal = refusal;
                 }

@@ -39,6 +39,10 @@ final class Group {
     private static final long GATHER_MICROS = 300_000;
 
     private static final int MAX_MEMBERS = 4096;
+    private static final int MAX_PROTOCOLS = 32;
+
+    /** A larger group could not be stored. */
+    static final int MAX_BYTES = 1 << 20;
 
     enum Phase {
         EMPTY("Empty"),
@@ -97,6 +101,13 @@ final class Group {
         return members.values();
     }
 
+    /** Returns the size of what its members have sent. */
+    long bytes() {
+        return members.values().stream()
+                .mapToLong(member -> member.profile.bytes() + member.assignment.length())
+                .sum();
+    }
+
     /** A leader starts a rebalance when a topic appears. One that has restarted does not know that it leads. */
     boolean lacksLeader() {
         return phase == Phase.STABLE && !members.containsKey(leader);
@@ -123,11 +134,11 @@ final class Group {
         Member member =
                 isNew && profile.instance() != null ? withInstance(profile.instance()) : members.get(profile.id());
         Errors error = isNew ? Errors.NONE : identify(profile.id(), profile.instance());
+        if (error == Errors.NONE && !hasRoomFor(profile, member)) {
+            error = Errors.GROUP_MAX_SIZE_REACHED;
+        }
         if (error == Errors.NONE && !fitsIn(profile, type, member)) {
             error = Errors.INCONSISTENT_GROUP_PROTOCOL;
-        }
-        if (error == Errors.NONE && member == null && members.size() >= MAX_MEMBERS) {
-            error = Errors.GROUP_MAX_SIZE_REACHED;
         }
         if (error != Errors.NONE) {
             return completedFuture(Member.joinRefusal(profile.id(), error));
@@ -253,6 +264,12 @@ final class Group {
                 .filter(member -> instance.equals(member.profile.instance()))
                 .findAny()
                 .orElse(null);
+    }
+
+    private boolean hasRoomFor(Profile profile, @Nullable Member replaced) {
+        return (replaced != null || members.size() < MAX_MEMBERS)
+                && profile.protocols().size() <= MAX_PROTOCOLS
+                && bytes() - (replaced == null ? 0 : replaced.profile.bytes()) + profile.bytes() <= MAX_BYTES;
     }
 
     /** Returns whether a consumer knows a protocol that all the others know. */

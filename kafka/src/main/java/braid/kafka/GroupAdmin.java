@@ -51,6 +51,7 @@ final class GroupAdmin {
     static CompletableFuture<DescribeGroupsResponseData> describe(Call<DescribeGroupsRequestData> call) {
         call.requireFew(call.request().groups());
         return Futures.all(call.request().groups().stream()
+                        .distinct()
                         .map(name -> call.withGroup(
                                         name,
                                         stored -> completedFuture(described(stored)),
@@ -63,6 +64,7 @@ final class GroupAdmin {
     static CompletableFuture<DeleteGroupsResponseData> delete(Call<DeleteGroupsRequestData> call) {
         call.requireFew(call.request().groupsNames());
         return Futures.all(call.request().groupsNames().stream()
+                        .distinct()
                         .map(name -> call.withGroup(name, stored -> delete(call.caller(), name, stored), error -> error)
                                 .thenApply(error -> new DeletableGroupResult()
                                         .setGroupId(name)

@@ -28,6 +28,15 @@ final class Member {
             int sessionMillis,
             int rebalanceMillis,
             List<Protocol> protocols) {
+        long bytes() {
+            return id.length()
+                    + clientId.length()
+                    + (instance == null ? 0 : instance.length())
+                    + protocols.stream()
+                            .mapToLong(each -> each.name.length() + each.metadata.length())
+                            .sum();
+        }
+
         Optional<Bytes> metadataFor(String protocol) {
             return protocols.stream()
                     .filter(each -> each.name.equals(protocol))

@@ -75,12 +75,18 @@ final class Membership {
                         .toList());
         return call.withGroup(
                 request.groupId(),
-                stored -> stored.group.join(profile, request.protocolType(), isNew),
+                stored -> stored.join(profile, request.protocolType(), isNew),
                 error -> Member.joinRefusal(request.memberId(), error));
     }
 
     static CompletableFuture<SyncGroupResponseData> sync(Call<SyncGroupRequestData> call) {
         SyncGroupRequestData request = call.request();
+        if (request.assignments().stream()
+                        .mapToLong(each -> each.assignment().length)
+                        .sum()
+                > Group.MAX_BYTES) {
+            return completedFuture(Member.syncRefusal(Errors.GROUP_MAX_SIZE_REACHED));
+        }
         Map<String, Bytes> assignments = new HashMap<>();
         request.assignments().forEach(each -> assignments.put(each.memberId(), Bytes.of(each.assignment())));
         return call.withGroup(

@@ -2,6 +2,7 @@ package braid.kafka;
 
 import braid.client.BraidClient;
 import braid.host.Loop;
+import braid.host.real.MemoryBudget;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.protocol.GroupProtocol.KafkaGroup;
@@ -9,12 +10,16 @@ import braid.protocol.GroupProtocol.KafkaMember;
 import braid.protocol.GroupProtocol.KafkaOffset;
 import braid.protocol.GroupProtocol.WriteKafkaGroup;
 import braid.wire.Bytes;
+import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,12 +28,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class StoredGroup {
     private static final long WATCH_MICROS = 1_000_000;
+    private static final int TOPICS_A_WATCH = 256;
+    private static final long MEMBER_OVERHEAD_BYTES = 1024;
 
     final Group group;
 
     private final Loop loop;
     private final BraidClient client;
     private final String name;
+    private final MemoryBudget.Share memory;
+    private final Queue<Map.Entry<String, Integer>> unwatched = new ArrayDeque<>();
     private final Map<TopicPartition, KafkaOffset> offsets = new LinkedHashMap<>();
     private long revision;
     private List<KafkaMember> members;
@@ -42,7 +51,12 @@ final class StoredGroup {
     private boolean writing;
     private @Nullable BraidException failure;
 
-    StoredGroup(Loop loop, BraidClient client, String name, KafkaGroup stored) {
+    StoredGroup(
+            Loop loop,
+            Function<Runnable, MemoryBudget.Share> newShare,
+            BraidClient client,
+            String name,
+            KafkaGroup stored) {
         this.loop = loop;
         this.client = client;
         this.name = name;
@@ -51,6 +65,14 @@ final class StoredGroup {
         this.state = stored.state();
         stored.offsets().forEach(this::put);
         this.group = new Group(loop, Generation.decode(stored.state()), this::save);
+        this.memory = newShare.apply(this::close);
+        weigh();
+    }
+
+    CompletableFuture<JoinGroupResponseData> join(Member.Profile profile, String type, boolean isNew) {
+        CompletableFuture<JoinGroupResponseData> answer = group.join(profile, type, isNew);
+        weigh();
+        return answer;
     }
 
     CompletableFuture<Void> commit(List<KafkaOffset> committed) {
@@ -75,16 +97,21 @@ final class StoredGroup {
             return;
         }
         nextWatchMicros = loop.nowMicros() + WATCH_MICROS;
-        group.assignedByTopic()
-                .forEach((topic, assigned) -> Futures.whenDone(
-                        loop,
-                        caller.topic(topic),
-                        feed -> {
-                            if (Topics.partitionsOf(feed) > assigned && group.lacksLeader()) {
-                                group.rebalance();
-                            }
-                        },
-                        missing -> {}));
+        if (unwatched.isEmpty()) {
+            unwatched.addAll(group.assignedByTopic().entrySet());
+        }
+        for (int i = 0; i < TOPICS_A_WATCH && !unwatched.isEmpty(); i++) {
+            Map.Entry<String, Integer> assigned = unwatched.remove();
+            Futures.whenDone(
+                    loop,
+                    caller.topic(assigned.getKey()),
+                    feed -> {
+                        if (Topics.partitionsOf(feed) > assigned.getValue() && group.lacksLeader()) {
+                            group.rebalance();
+                        }
+                    },
+                    missing -> {});
+        }
     }
 
     /** Completes once every change so far is stored. */
@@ -110,8 +137,18 @@ final class StoredGroup {
         return isIdle() && revision != record.revision();
     }
 
-    void close(BraidException why) {
+    /** Lets the group go. Its members look for their coordinator again, which reads the record anew. */
+    void close() {
+        close(Coordinator.elsewhere());
+    }
+
+    private void weigh() {
+        memory.set(group.bytes() + MEMBER_OVERHEAD_BYTES * group.members().size());
+    }
+
+    private void close(BraidException why) {
         failure = why;
+        memory.close();
         group.close(Refusals.ofGroup(why));
     }
 
@@ -120,6 +157,8 @@ final class StoredGroup {
     }
 
     private CompletableFuture<Void> save(Generation generation) {
+        weigh();
+        unwatched.clear();
         state = generation.encode();
         members = generation.seats().stream()
                 .map(seat -> new KafkaMember(
