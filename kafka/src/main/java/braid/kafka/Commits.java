@@ -6,7 +6,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
-import braid.model.Feed;
 import braid.protocol.GroupProtocol.KafkaGroup;
 import braid.protocol.GroupProtocol.KafkaOffset;
 import braid.protocol.GroupProtocol.ReadKafkaGroup;
@@ -214,7 +213,8 @@ final class Commits {
             List<Integer> partitions,
             Map<Integer, KafkaOffset> stored,
             @Nullable Long since) {
-        CompletableFuture<List<Long>> offsets = currentFeed(call.caller(), topic)
+        CompletableFuture<List<Long>> offsets = call.caller()
+                .currentTopic(topic)
                 .thenCompose(feed -> {
                     partitions.stream()
                             .filter(partition -> partition >= 0 && partition < Topics.partitionsOf(feed))
@@ -245,12 +245,6 @@ final class Commits {
                     }
                     return answers;
                 });
-    }
-
-    /** The feed that a caller remembers may have just been replaced, and then its offsets mean nothing. */
-    private static CompletableFuture<Feed> currentFeed(Caller caller, String topic) {
-        return caller.topic(topic)
-                .thenCompose(feed -> feed.isTable() ? completedFuture(feed) : caller.client.describe(topic));
     }
 
     private static OffsetFetchResponsePartition answer(int partition, long offset) {

@@ -1,0 +1,289 @@
+package braid.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import braid.protocol.KafkaProtocol.FindBrokers;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.OffsetOutOfRangeException;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+
+/** Wherever a consumer starts or resumes, it passes over no record in silence. Each has Kafka's default of "latest". */
+class ResumingTest extends ClusterFixture {
+    @Test
+    void commitBeyondTheEndIsRefusedAndTheGroupMissesNothing() throws Exception {
+        TopicPartition partition = tableWithTenRecords("ahead");
+        try (var consumer = cluster.consumer("group.id", "ahead");
+                var admin = cluster.admin()) {
+            consumer.commitSync(Map.of(partition, new OffsetAndMetadata(10)));
+            for (long offset : List.of(11L, 25L, Long.MAX_VALUE)) {
+                var beyond = Map.of(partition, new OffsetAndMetadata(offset));
+                assertThatThrownBy(() -> consumer.commitSync(beyond)).hasMessageContaining("not within the range");
+                assertThatThrownBy(
+                                admin.alterConsumerGroupOffsets("ahead", beyond).all()::get)
+                        .hasCauseInstanceOf(OffsetOutOfRangeException.class);
+            }
+        }
+        cluster.write("ahead", 10, 30);
+        try (var consumer = member("ahead", "ahead")) {
+            assertThat(offsets(consumer, 20)).isEqualTo(range(10, 30));
+            consumer.commitSync(Map.of(partition, new OffsetAndMetadata(25)));
+        }
+    }
+
+    @Test
+    void seekBeyondTheEndStaysAnErrorWhenTheTopicGrowsPastIt() throws IOException {
+        tableWithTenRecords("sought");
+        try (Wire wire = new Wire(cluster.nodes.kafkaAddress(0))) {
+            assertThat(wire.fetch("sought", 25, 1).errorCode()).isNotZero();
+            cluster.write("sought", 10, 30);
+            assertThat(Errors.forCode(wire.fetch("sought", 25, 1).errorCode()))
+                    .isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED);
+
+            assertThat(wire.fetch("sought", 10, 1).records().sizeInBytes()).isPositive();
+            assertThat(wire.fetch("sought", 25, 1).records().sizeInBytes()).isPositive();
+        }
+    }
+
+    @Test
+    void groupThatKafkajsResetsToTheEarliestStartsThere() throws Exception {
+        tableWithTenRecords("rewound");
+        String reset = """
+                const admin = new (require("kafkajs").Kafka)({ brokers: process.argv[1].split(",") }).admin();
+                admin.resetOffsets({ groupId: "rewound", topic: "rewound", earliest: true }).then(() => process.exit());
+                """;
+        assertThat(Finished.run(Programs.node("-e", reset, cluster.servers())).status())
+                .isZero();
+        try (var consumer = member("rewound", "rewound")) {
+            assertThat(offsets(consumer, 10)).isEqualTo(range(0, 10));
+        }
+    }
+
+    @Test
+    void offsetOfADroppedFeedCannotBeCommittedToANewOneWithItsName() {
+        TopicPartition partition = new TopicPartition("remade", 0);
+        tableWithTenRecords("first");
+        cluster.createTable("second", 1);
+        cluster.write("second", 0, 30);
+        createFeed("remade", "first", 1);
+        try (var consumer = cluster.consumer("group.id", "remade", "enable.auto.commit", false)) {
+            consumer.commitSync(Map.of(partition, new OffsetAndMetadata(5)));
+            replaceFeed("remade", "second", 1);
+            var stale = Map.of(partition, new OffsetAndMetadata(10));
+            TestCluster.await(
+                    "a refusal", () -> catchThrowable(() -> consumer.commitSync(stale)) instanceof KafkaException);
+        }
+        try (var consumer = member("remade", "remade")) {
+            assertThat(offsets(consumer, 30)).isEqualTo(range(0, 30));
+            consumer.commitSync();
+            assertThat(consumer.committed(Set.of(partition)).get(partition).offset())
+                    .isEqualTo(30);
+        }
+    }
+
+    @Test
+    void memberThatOutlivesItsFeedAndItsConnectionsStartsTheNewFeedFromItsBeginning() throws IOException {
+        tableWithTenRecords("old");
+        cluster.createTable("new", 1);
+        cluster.write("new", 0, 30);
+        createFeed("outlived", "old", 1);
+        var coordinator =
+                Directory.coordinatorOf(cluster.braid.await(cluster.braid.call(new FindBrokers())), "outlived");
+        try (var consumer = member("outlived", "outlived", "auto.offset.reset", "earliest");
+                Wire reconnected = new Wire(coordinator.address())) {
+            TestCluster.take(consumer, 10);
+            consumer.commitSync();
+            replaceFeed("outlived", "new", 1);
+            Errors answer;
+            do {
+                answer = reconnected.commit(consumer.groupMetadata(), "outlived", 10);
+            } while (answer == Errors.UNKNOWN_TOPIC_OR_PARTITION);
+            assertThat(answer).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+        }
+        try (var consumer = member("outlived", "outlived")) {
+            assertThat(offsets(consumer, 30)).isEqualTo(range(0, 30));
+        }
+    }
+
+    @Test
+    void groupReadsEveryPartitionOfAFeedThatWasMadeAnewWithMore() {
+        cluster.createTable("narrow", 1);
+        cluster.write("narrow", 0, 200);
+        createFeed("widened", "narrow", 1);
+        try (var consumer = cluster.consumer("group.id", "widened")) {
+            consumer.commitSync(Map.of(new TopicPartition("widened", 0), new OffsetAndMetadata(200)));
+        }
+        replaceFeed("widened", "narrow", 4);
+        try (var consumer = member("widened", "widened")) {
+            assertThat(values(consumer, 200)).containsExactlyInAnyOrderElementsOf(range(0, 200));
+        }
+    }
+
+    @Test
+    void groupGetsWhatWasWrittenToANewTopicBeforeItNoticedTheTopic() {
+        tableWithTenRecords("present");
+        try (var consumer = member("patient", "present", "metadata.max.age.ms", 200)) {
+            consumer.subscribe(List.of("present", "coming"));
+            awaitPositions(consumer, 1);
+            cluster.createTable("coming", 4);
+            cluster.write("coming", 100, 300);
+            assertThat(values(consumer, 200)).containsExactlyInAnyOrderElementsOf(range(100, 300));
+        }
+    }
+
+    /** librdkafka and kafkajs commit nothing for a partition that gave them no record. */
+    @Test
+    void groupGetsWhatWasWrittenWhileItWasAwayToPartitionsWithoutACommit() {
+        cluster.createTable("quiet", 4);
+        try (var consumer = member("quiet", "quiet")) {
+            awaitPositions(consumer, 4);
+        }
+        cluster.write("quiet", 0, 200);
+        try (var consumer = member("quiet", "quiet")) {
+            assertThat(values(consumer, 200)).containsExactlyInAnyOrderElementsOf(range(0, 200));
+        }
+    }
+
+    @Test
+    void groupThatCommittedOnlySomePartitionsMissesNothingInTheOthers() {
+        cluster.createTable("partly", 4);
+        cluster.write("partly", 0, 200);
+        TopicPartition first = new TopicPartition("partly", 0);
+        try (var consumer = member("partly", "partly")) {
+            awaitPositions(consumer, 4);
+            assertThat(consumer.assignment().stream()
+                            .mapToLong(consumer::position)
+                            .sum())
+                    .as("a new group starts at the end")
+                    .isEqualTo(200);
+            consumer.commitSync(Map.of(first, new OffsetAndMetadata(consumer.position(first))));
+        }
+        cluster.write("partly", 200, 400);
+        try (var consumer = member("partly", "partly")) {
+            Set<Long> seen = new HashSet<>();
+            TestCluster.await("the later records", () -> {
+                consumer.poll(Duration.ofMillis(50)).forEach(record -> seen.add(Long.valueOf(record.value())));
+                return seen.containsAll(range(200, 400));
+            });
+        }
+    }
+
+    @Test
+    void groupWhoseOffsetsWereDeletedStartsWhereItsConsumersSay() throws Exception {
+        cluster.createTable("forgotten", 1);
+        TopicPartition partition = new TopicPartition("forgotten", 0);
+        try (var consumer = member("forgotten", "forgotten")) {
+            awaitPositions(consumer, 1);
+            consumer.commitSync();
+        }
+        cluster.write("forgotten", 0, 10);
+        try (var admin = cluster.admin()) {
+            admin.deleteConsumerGroupOffsets("forgotten", Set.of(partition))
+                    .all()
+                    .get();
+        }
+        try (var consumer = member("forgotten", "forgotten")) {
+            awaitPositions(consumer, 1);
+            assertThat(consumer.committed(Set.of(partition)).get(partition)).isNull();
+        }
+    }
+
+    @Test
+    void topicThatIsCreatedAfterAStaticLeaderRestartedIsAssigned() {
+        cluster.createTable("early", 1);
+        Object[] settings = {"group.instance.id", "leader", "metadata.max.age.ms", 200};
+        int generation;
+        try (var leader = member("restarting", "early", settings)) {
+            leader.subscribe(List.of("early", "late"));
+            awaitPositions(leader, 1);
+            generation = leader.groupMetadata().generationId();
+        }
+        try (var restarted = member("restarting", "early", settings)) {
+            restarted.subscribe(List.of("early", "late"));
+            awaitPositions(restarted, 1);
+            assertThat(restarted.groupMetadata().generationId()).isEqualTo(generation);
+            cluster.createTable("late", 2);
+            awaitPositions(restarted, 3);
+        }
+    }
+
+    @Test
+    void staticMemberThatRestartsWithAnotherTopicGetsIt() {
+        cluster.createTable("led", 1);
+        cluster.createTable("before", 1);
+        cluster.createTable("after", 1);
+        try (var leader = member("changing", "led")) {
+            awaitPositions(leader, 1);
+            for (List<String> topics : List.of(List.of("before"), List.of("before", "after"))) {
+                try (var follower = member("changing", "before", "group.instance.id", "follower")) {
+                    follower.subscribe(topics);
+                    TestCluster.await("a share of " + topics, () -> {
+                        leader.poll(Duration.ofMillis(20));
+                        follower.poll(Duration.ofMillis(20));
+                        return follower.assignment().size() == topics.size();
+                    });
+                }
+            }
+        }
+    }
+
+    private TopicPartition tableWithTenRecords(String name) {
+        cluster.createTable(name, 1);
+        cluster.write(name, 0, 10);
+        return new TopicPartition(name, 0);
+    }
+
+    private void createFeed(String name, String table, int streams) {
+        cluster.braid.await(cluster.braid.admin().createFeed(name, List.of(table), streams));
+    }
+
+    private void replaceFeed(String name, String table, int streams) {
+        cluster.braid.await(cluster.braid.admin().dropFeed(name));
+        createFeed(name, table, streams);
+    }
+
+    private KafkaConsumer<String, String> member(String group, String topic, Object... more) {
+        Stream<Object> usual = Stream.of("group.id", group, "enable.auto.commit", false, "heartbeat.interval.ms", 200);
+        var consumer = cluster.consumer(Stream.concat(usual, Stream.of(more)).toArray());
+        consumer.subscribe(List.of(topic));
+        return consumer;
+    }
+
+    private static void awaitPositions(KafkaConsumer<String, String> consumer, int partitions) {
+        TestCluster.await(partitions + " partitions", () -> {
+            consumer.poll(Duration.ofMillis(20));
+            return consumer.assignment().size() == partitions;
+        });
+        consumer.assignment().forEach(consumer::position);
+    }
+
+    private static List<Long> offsets(KafkaConsumer<String, String> consumer, int count) {
+        return TestCluster.take(consumer, count).stream()
+                .map(ConsumerRecord::offset)
+                .toList();
+    }
+
+    private static List<Long> values(KafkaConsumer<String, String> consumer, int count) {
+        return TestCluster.take(consumer, count).stream()
+                .map(record -> Long.valueOf(record.value()))
+                .toList();
+    }
+
+    private static List<Long> range(long first, long end) {
+        return LongStream.range(first, end).boxed().toList();
+    }
+}
