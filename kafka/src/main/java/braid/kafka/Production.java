@@ -2,19 +2,18 @@ package braid.kafka;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import braid.client.Saved;
 import braid.kafka.Decoder.Decoded;
+import braid.kafka.KeyOrder.Sent;
 import braid.link.Futures;
 import braid.model.BraidException;
-import braid.model.ChangeFormat;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.protocol.KafkaProtocol.NewProducer;
 import braid.protocol.KafkaProtocol.ProducerBatch;
-import braid.wire.ByteReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
@@ -26,13 +25,20 @@ import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceRespo
 import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.RecordBatch;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One produce request. An idempotent producer's batches go through an intake, which checks their sequence numbers; all
- * others go straight to the client library's writer. The answer names no offset, since a batch's keys scatter.
+ * others go to the client library's writer. The answer names no offset, since a batch's keys scatter.
  */
 final class Production {
-    private static final long NO_OFFSET = -1;
+    private static final String JAVA_CLIENT = "apache-kafka-java";
+    private static final long FAR_BELOW_ZERO = Long.MIN_VALUE / 2;
+
+    private static final long MEMORY_PAUSE_MICROS = 20_000;
+
+    /** What the library's writer needs for each change, beyond its bytes. */
+    private static final long WRITE_BYTES = 200;
 
     private final Call<ProduceRequestData> call;
     private final ProduceResponseData reply = new ProduceResponseData();
@@ -40,11 +46,6 @@ final class Production {
 
     private Production(Call<ProduceRequestData> call) {
         this.call = call;
-    }
-
-    /** Debezium writes these only so that its source can discard its log, and stops if they are refused. */
-    static boolean isHeartbeat(String topic) {
-        return topic.startsWith("__debezium-heartbeat.");
     }
 
     static CompletableFuture<InitProducerIdResponseData> newProducer(Call<InitProducerIdRequestData> call) {
@@ -66,20 +67,18 @@ final class Production {
             call.connection().skipReply();
         }
         Production production = new Production(call);
-        List<CompletableFuture<Void>> handedOver = new ArrayList<>();
+        CompletableFuture<Void> handedOver = completedFuture(null);
         for (TopicProduceData topic : call.request().topicData()) {
             TopicProduceResponse answers = new TopicProduceResponse().setName(topic.name());
             production.reply.responses().add(answers);
             for (PartitionProduceData data : topic.partitionData()) {
                 var answer =
-                        new PartitionProduceResponse().setIndex(data.index()).setBaseOffset(NO_OFFSET);
+                        new PartitionProduceResponse().setIndex(data.index()).setBaseOffset(production.noOffset());
                 answers.partitionResponses().add(answer);
-                if (!isHeartbeat(topic.name())) {
-                    handedOver.add(production.handOver(topic.name(), data, answer));
-                }
+                handedOver = production.handOver(topic.name(), data, answer, handedOver);
             }
         }
-        return Futures.all(handedOver)
+        return handedOver
                 .thenRun(() -> {
                     if (!call.caller().outbox.isCrowded()) {
                         call.connection().letNextStart();
@@ -89,54 +88,99 @@ final class Production {
                 .thenApply(done -> production.reply);
     }
 
-    /** Completes once the batch has its place in the order of writes, or is refused. */
-    private CompletableFuture<Void> handOver(String topic, PartitionProduceData data, PartitionProduceResponse answer) {
+    /** Only Java's client keeps -1 for a whole batch. librdkafka counts up from it, into other records' offsets. */
+    private long noOffset() {
+        return call.connection().software.equals(JAVA_CLIENT) ? -1 : FAR_BELOW_ZERO;
+    }
+
+    /** Completes once the batch has its place in the order of writes, after the previous one, or is refused. */
+    private CompletableFuture<Void> handOver(
+            String topic,
+            PartitionProduceData data,
+            PartitionProduceResponse answer,
+            CompletableFuture<Void> previous) {
         Function<BraidException, Void> refuse = why -> {
             refuse(topic, answer, why);
             return null;
         };
         return Refusals.orElse(
-                call.caller()
-                        .topic(topic, data.index())
-                        .thenAccept(feed -> outcomes.add(Refusals.orElse(save(feed, data), refuse))),
+                previous.thenCombine(call.caller().topicToWrite(topic, data.index()), (done, feed) -> feed)
+                        .thenCompose(
+                                feed -> saveInTurn(feed, data, saved -> outcomes.add(Refusals.orElse(saved, refuse)))),
                 refuse);
     }
 
-    private CompletableFuture<Void> save(Feed feed, PartitionProduceData data) {
-        if (!feed.isTable()) {
+    private CompletableFuture<Void> saveInTurn(
+            Feed table, PartitionProduceData data, Consumer<CompletableFuture<Void>> onStarted) {
+        if (!table.isTable()) {
             throw new BraidException(
                     ErrorCode.INVALID_ARGUMENT,
-                    "'" + feed.name() + "' is a feed, which can only be read. Write to one of its tables.");
+                    "'" + table.name() + "' is a feed, which can only be read. Write to one of its tables.");
         }
-        Decoded decoded = call.broker().decoder.decode(data.records());
+        return call.caller().writes.awaitTurn().thenCompose(turn -> {
+            CompletableFuture<?> obstacle = trySave(table, data, onStarted);
+            return obstacle == null
+                    ? completedFuture(null)
+                    : obstacle.thenCompose(gone -> saveInTurn(table, data, onStarted));
+        });
+    }
+
+    /** Starts to save a batch and returns null, or returns what it must wait for. Nothing decoded is kept meanwhile. */
+    private @Nullable CompletableFuture<?> trySave(
+            Feed table, PartitionProduceData data, Consumer<CompletableFuture<Void>> onStarted) {
+        Broker broker = call.broker();
+        if (call.request().acks() != 0 && !call.connection().isOpen()) {
+            throw new BraidException(ErrorCode.UNAVAILABLE, "The producer has gone, and will send this again.");
+        }
+        if (broker.budget.isExhausted()) {
+            CompletableFuture<Void> pause = new CompletableFuture<>();
+            broker.loop.schedule(MEMORY_PAUSE_MICROS, () -> pause.complete(null));
+            return pause;
+        }
+        Decoded decoded = broker.decoder.decode(data.records(), table, data.index());
+        CompletableFuture<Boolean> saved = new CompletableFuture<>();
+        if (Topics.partitionsOf(table) > 1) {
+            Sent sent = new Sent(sourceOf(table, decoded.batch()), data.index(), saved);
+            CompletableFuture<?> earlier = broker.keyOrder.admit(sent, decoded.changes());
+            if (earlier != null) {
+                return earlier;
+            }
+        }
+        long bytes = decoded.changes().length() + (decoded.batch().hasProducerId() ? 0 : WRITE_BYTES * decoded.count());
+        broker.budget.addWork(bytes);
+        onStarted.accept(completedFuture(decoded)
+                .thenCompose(batch -> save(table, data.index(), batch))
+                .whenComplete((done, failure) -> {
+                    broker.budget.addWork(-bytes);
+                    saved.complete(failure == null);
+                }));
+        return null;
+    }
+
+    /** A producer without an id is known by its connection. */
+    private long sourceOf(Feed table, RecordBatch batch) {
+        long producer = batch.hasProducerId() ? batch.producerId() : System.identityHashCode(call.connection());
+        return producer ^ ((long) table.id() << Integer.SIZE);
+    }
+
+    private CompletableFuture<Void> save(Feed table, int partition, Decoded decoded) {
         RecordBatch batch = decoded.batch();
         if (!batch.hasProducerId()) {
-            return write(feed, decoded);
+            return call.caller().writes.write(table.name(), decoded.changes());
         }
         return call.caller()
                 .outbox
                 .add(
-                        Directory.sectionOf(feed, data.index()),
+                        Directory.sectionOf(table, partition),
                         new ProducerBatch(
-                                feed.id(),
-                                data.index(),
+                                table.id(),
+                                partition,
                                 batch.producerId(),
                                 batch.producerEpoch(),
                                 batch.baseSequence(),
                                 decoded.count(),
                                 decoded.changes()),
                         call.broker().directory.tickMicros());
-    }
-
-    private CompletableFuture<Void> write(Feed table, Decoded decoded) {
-        List<CompletableFuture<Saved>> writes = new ArrayList<>(decoded.count());
-        ChangeFormat change = new ChangeFormat();
-        for (ByteReader in = decoded.changes().reader(); in.hasRemaining(); ) {
-            change.read(in);
-            writes.add(
-                    call.caller().client.writer().write(table.name(), change.key(), change.value(), change.headers()));
-        }
-        return CompletableFuture.allOf(writes.toArray(CompletableFuture<?>[]::new));
     }
 
     private void refuse(String topic, PartitionProduceResponse answer, BraidException why) {

@@ -167,8 +167,6 @@ class WritingTest extends ClusterFixture {
         cluster.braid.await(cluster.braid.admin().createFeed("view", List.of("strict"), 1));
         String largest = "x".repeat(1 << 20);
         try (var producer = cluster.producer("max.request.size", 4 << 20)) {
-            assertThatThrownBy(producer.send(new ProducerRecord<>("strict", "no key"))::get)
-                    .hasMessageContaining("A record has no key");
             assertThatThrownBy(producer.send(new ProducerRecord<>("view", "k", "v"))::get)
                     .hasMessageContaining("is a feed");
             assertThatThrownBy(producer.send(new ProducerRecord<>("strict", "k", largest + "x"))::get)

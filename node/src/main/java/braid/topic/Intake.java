@@ -201,12 +201,12 @@ final class Intake {
         List<Recovery> all = context.catalog().recoveries();
         int recoveries = Math.max(head.recoveries, all.size());
         List<Recovery> news = all.stream().skip(head.recoveries).toList();
-        IntPredicate recovered = id -> news.stream().anyMatch(recovery -> recovery.shard() == id);
+        IntPredicate recovered = id -> news.stream().anyMatch(recovery -> recovery.concerns(id));
         boolean own = behind || recovered.test(shard.id());
         List<Put> puts = new ArrayList<>();
         if (own) {
             int throughOwn = IntStream.range(0, all.size())
-                    .filter(index -> behind || all.get(index).shard() == shard.id())
+                    .filter(index -> behind || all.get(index).concerns(shard.id()))
                     .max()
                     .orElse(-1);
             puts.add(Producers.lossOfMarks(uptime(), throughOwn + 1));
@@ -263,11 +263,25 @@ final class Intake {
         }
         waitingBytes -= bytes;
 
-        Round round = new Round(number, splitter.finish());
+        Round round = new Round(
+                number, splitter.finish().stream().map(this::withRecoveries).toList());
         List<Put> puts = new ArrayList<>();
         puts.add(round.toPut());
         producers.takeChanges(puts, uptime());
         commit(puts, number + round.batches.size(), head.recoveries, submissions, () -> forward(round, submissions));
+    }
+
+    /** Lets a shard refuse a part from before a recovery, which may still be on its way or with a deposed leader. */
+    private Batch withRecoveries(Batch part) {
+        return new Batch(
+                part.shard(),
+                part.lane(),
+                part.since(),
+                part.number(),
+                part.acknowledged(),
+                part.changes(),
+                part.sparse(),
+                head.recoveries);
     }
 
     private Outcome admit(ProducerBatch batch, Splitter splitter) {

@@ -1,0 +1,68 @@
+package braid.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.kafka.StockProducer.Library;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Running producers outlive a cluster that goes back in time. */
+class ProducerRecoveryTest {
+    private static final List<Integer> NODES = List.of(0, 1, 2);
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void producersAreToldOfLostWritesAndGoOn(boolean byForce, @TempDir Path folder) throws Exception {
+        try (TestCluster cluster = new TestCluster(folder, Map.of("cluster.shards", "1"))) {
+            cluster.createTable("orders", 1);
+            try (StockProducer java = Library.JAVA.open(cluster, "orders", true);
+                    StockProducer librdkafka = Library.LIBRDKAFKA.open(cluster, "orders", true)) {
+                List<StockProducer> producers = List.of(java, librdkafka);
+                writeOneEach(producers);
+                NODES.forEach(cluster.nodes::kill);
+                NODES.forEach(cluster.nodes::copyDisk);
+                NODES.forEach(cluster.nodes::start);
+                writeOneEach(producers);
+                goBack(cluster, byForce);
+
+                for (int attempt = 0; attempt < 6; attempt++) {
+                    writeOneEach(producers);
+                }
+
+                for (StockProducer producer : producers) {
+                    assertThat(producer.failed).contains(2);
+                    assertThat(producer.saved).contains(0, 1, 7);
+                }
+                assertThat(StockProducer.valuesInOrder(cluster, "orders"))
+                        .containsExactlyInAnyOrderElementsOf(producers.stream()
+                                .flatMap(producer -> producer.saved.stream())
+                                .filter(value -> value != 1)
+                                .toList());
+            }
+        }
+    }
+
+    private static void writeOneEach(List<StockProducer> producers) {
+        producers.forEach(producer -> producer.send("k" + producers.indexOf(producer), null));
+        producers.forEach(StockProducer::awaitReports);
+    }
+
+    private static void goBack(TestCluster cluster, boolean byForce) {
+        NODES.forEach(cluster.nodes::kill);
+        NODES.forEach(cluster.nodes::restoreDisk);
+        if (byForce) {
+            cluster.nodes.wipeDisk(1);
+            cluster.nodes.wipeDisk(2);
+        }
+        NODES.forEach(cluster.nodes::start);
+        if (byForce) {
+            cluster.braid.await(cluster.braid.admin().recover(-1));
+            cluster.braid.await(cluster.braid.admin().recover(0));
+        }
+        cluster.braid.await(cluster.braid.admin().awaitReady());
+    }
+}
