@@ -153,6 +153,7 @@ final class HistoryReader {
         Route route = routes.get(key);
         if (route == null) {
             Summary summary = summary(shelf, key.file);
+            visits.countExamined(summary.partitions().length, 0);
             route = new Route(summary.withoutPartitions(), summary.windowsOf(partitions));
             routes.put(key, route, route.windows.bytes());
         }

@@ -20,11 +20,17 @@ record Window(Directory directory, long offset, long blocksOffset) {
         return blocksOffset + directory.blockBytes();
     }
 
-    /** Returns the runs after a position, grouped by partition. Loads only blocks that the directory says have some. */
+    /**
+     * Returns the runs after a position, grouped by partition. Loads only blocks that the directory says have some.
+     * A window without any of the partitions, or a block without news, counts as wasted.
+     */
     List<Run> read(HistoryFile file, PartitionSet partitions, Position after, Visits visits) throws IOException {
         Predicate<Entry> isReady = entry -> entry.changedAfter(after) && partitions.contains(entry.partition());
         List<Block> blocks = directory.blocks();
         List<Run> runs = new ArrayList<>();
+        List<Entry> listed = directory.entries();
+        boolean holdsWanted = listed.stream().anyMatch(entry -> partitions.contains(entry.partition()));
+        visits.countExamined(listed.size(), holdsWanted ? 0 : listed.size());
         long at = blocksOffset;
         for (int from = 0; from < blocks.size(); ) {
             int to = from;
@@ -41,11 +47,15 @@ record Window(Directory directory, long offset, long blocksOffset) {
             while (from < to) {
                 Block block = blocks.get(from++);
                 ByteReader raw = expand(block, neighbours).reader();
+                int runsBefore = runs.size();
                 for (Entry entry : block.entries()) {
                     Bytes log = raw.readRaw(entry.rawBytes());
                     if (isReady.test(entry)) {
                         visits.count(visit(entry, log.reader(), after, runs));
                     }
+                }
+                if (runs.size() == runsBefore) {
+                    visits.count(0);
                 }
             }
         }

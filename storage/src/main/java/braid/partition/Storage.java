@@ -29,7 +29,12 @@ public final class Storage {
         return visits.total();
     }
 
-    /** Returns the number of visits that found nothing after the reader's position. */
+    /** Returns how often a partition was looked at for news, in memory or in a file's summary or directories. */
+    public long partitionsExamined() {
+        return visits.examined();
+    }
+
+    /** Returns how often a partition was examined or visited though readiness should have ruled it out. */
     public long emptyPartitionReads() {
         return visits.empty();
     }

@@ -29,7 +29,7 @@ public final class LiveLogs {
 
     /** Continues logs that end at these positions, in stream order, with none of their runs in memory. */
     public LiveLogs(List<Position> tips, Visits visits) {
-        this(tips, visits, new ReadinessSet());
+        this(tips, visits, new ReadinessSet(visits));
     }
 
     LiveLogs(List<Position> tips, Visits visits, ReadinessSet readiness) {
@@ -54,7 +54,7 @@ public final class LiveLogs {
     public boolean covers(PartitionSet partitions, Position after) {
         long stamp = after.completeStamp();
         return stamp >= forgottenThrough
-                || !ReadinessSet.anyReadyAfter(
+                || !readiness.anyReadyAfter(
                         newestInTablesOf(partitions), after, partitions, log -> runs.lastDroppedStamp(log) > stamp);
     }
 
@@ -155,7 +155,9 @@ public final class LiveLogs {
         PartitionLog newest = null;
         for (TableTip table : tables.values()) {
             PartitionLog last = table.newest;
-            if (last != null && table.mayMeet(partitions) && (newest == null || last.changedAfter(newest.tip()))) {
+            if (last != null
+                    && table.mayMeet(partitions)
+                    && (newest == null || newest.tip().isBefore(last.tip()))) {
                 newest = last;
             }
         }

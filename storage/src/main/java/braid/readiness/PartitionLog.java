@@ -26,10 +26,6 @@ final class PartitionLog {
         table.include(partition);
     }
 
-    boolean changedAfter(Position position) {
-        return position.isBefore(lastStamp, partition, lastSequence);
-    }
-
     Position tip() {
         return new Position(lastStamp, partition, lastSequence);
     }

@@ -20,7 +20,12 @@ import org.jspecify.annotations.Nullable;
  * every reader, holds nothing for any of them, and has no dirty flag that somebody must clear or could lose.
  */
 final class ReadinessSet {
+    private final Visits visits;
     private @Nullable PartitionLog newest;
+
+    ReadinessSet(Visits visits) {
+        this.visits = visits;
+    }
 
     /** Moves a partition that has just changed to the front. */
     void onChanged(PartitionLog log) {
@@ -35,20 +40,24 @@ final class ReadinessSet {
     /** Returns exactly those of the wanted partitions that have a change after a position. */
     List<PartitionLog> readyAfter(Position position, PartitionSet wanted) {
         List<PartitionLog> ready = new ArrayList<>();
-        for (PartitionLog log = newest; log != null && log.changedAfter(position); log = log.older) {
-            if (wanted.contains(log.partition)) {
-                ready.add(log);
+        try (Walk walk = new Walk(position, visits)) {
+            for (PartitionLog log = newest; log != null && walk.hasNews(log); log = log.older) {
+                if (wanted.contains(log.partition)) {
+                    ready.add(log);
+                }
             }
         }
         return ready;
     }
 
     /** Returns whether any such partition, from {@code first} on, passes a test. Walks no further than it must. */
-    static boolean anyReadyAfter(
+    boolean anyReadyAfter(
             @Nullable PartitionLog first, Position position, PartitionSet wanted, Predicate<PartitionLog> test) {
-        for (PartitionLog log = first; log != null && log.changedAfter(position); log = log.older) {
-            if (wanted.contains(log.partition) && test.test(log)) {
-                return true;
+        try (Walk walk = new Walk(position, visits)) {
+            for (PartitionLog log = first; log != null && walk.hasNews(log); log = log.older) {
+                if (wanted.contains(log.partition) && test.test(log)) {
+                    return true;
+                }
             }
         }
         return false;

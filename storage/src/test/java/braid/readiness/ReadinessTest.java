@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 
 class ReadinessTest {
     private final Visits visits = new Visits();
-    private final ReadinessSet readiness = new ReadinessSet();
+    private final ReadinessSet readiness = new ReadinessSet(visits);
     private final LiveLogs logs = new LiveLogs(List.of(), visits, readiness);
     private final PlainLogs twin = new PlainLogs();
 
@@ -30,6 +30,9 @@ class ReadinessTest {
         assertThat(read(Position.endOf(1))).extracting(Run::partition).containsExactly(17L, 39_000L, 17L);
         assertThat(read(Position.endOf(4))).isEmpty();
         assertThat(visits.total()).isEqualTo(2);
+        assertThat(visits.examined())
+                .as("those two, and one to end each search")
+                .isEqualTo(4);
         assertThat(visits.empty()).isZero();
     }
 
@@ -75,6 +78,18 @@ class ReadinessTest {
 
         assertThat(logs.covers(PartitionSet.of(7), Position.endOf(1))).isTrue();
         assertThat(logs.covers(PartitionSet.of(8), Position.endOf(1))).isFalse();
+    }
+
+    @Test
+    void askingWhetherMemoryHasAReadersNewsExaminesNoIdlePartition() {
+        for (long partition = 0; partition < 40_000; partition++) {
+            append(1, partition);
+        }
+        append(2, 17);
+        logs.forgetThrough(2);
+
+        assertThat(logs.covers(PartitionSet.of(5), Position.endOf(1))).isTrue();
+        assertThat(visits.examined()).isEqualTo(2);
     }
 
     @Test
