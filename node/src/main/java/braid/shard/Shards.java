@@ -92,6 +92,9 @@ public final class Shards {
                 new PeerTransport(context.peers()),
                 this::create,
                 context.config().tuning().windowBytes());
+        // A crash may have come between a replica's removal and the deletion of its files.
+        replicas.removedShards().forEach(shard -> storage.open(shard, null).delete());
+        new JournalExpiry(context.loop(), context.catalog(), this).start();
         // A window takes about half its size on disk.
         replicas.watchDisk(
                 new DiskSpace(context.host(), storage, context.config().tuning().windowBytes() / 2)::isFull);

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class Journal {
     private static final int FEWEST_KEPT_SEGMENTS = 2;
     private static final int SEGMENTS_BETWEEN_RELEASES = 3;
-    private static final long FULL_RETRY_MICROS = 100_000;
+    private static final long RETRY_MICROS = 100_000;
 
     private record Write(Disk.File file, long position, ByteWriter bytes) {}
 
@@ -154,9 +154,29 @@ public final class Journal {
         Futures.whenDone(loop, sync(), durable -> recycleBefore(segment), loop::fail);
     }
 
+    /**
+     * Removes from all files what the owner no longer needs. The journal goes on in a blank file, asks for the release of
+     * all before it, and writes zeros over those and the spare files.
+     */
+    public void purge() {
+        spares.eraseAll(live.values());
+        releaseOnceLeft(header.number());
+    }
+
     /** Returns whether the disk lacks room, so that new writes should be refused. Appending is still allowed. */
     public boolean isFull() {
         return writeRefused || spares.isFull();
+    }
+
+    private void releaseOnceLeft(long segment) {
+        if (header.number() == segment) {
+            turnOver();
+        }
+        if (header.number() == segment) {
+            loop.schedule(RETRY_MICROS, () -> releaseOnceLeft(segment));
+        } else {
+            releaseWanted = Math.max(releaseWanted, segment + 1);
+        }
     }
 
     private void place(Frame frame) {
@@ -229,7 +249,7 @@ public final class Journal {
             spareBuffer.clear();
             finish(commit);
         } else {
-            loop.schedule(FULL_RETRY_MICROS, () -> save(commit));
+            loop.schedule(RETRY_MICROS, () -> save(commit));
         }
     }
 

@@ -6,7 +6,10 @@ import braid.host.Worker;
 import braid.link.Futures;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps files ready for the next segments, on a worker of its own, so that a commit never waits for one. */
@@ -22,6 +25,10 @@ final class Spares {
     private final int segmentBytes;
     private final ArrayDeque<SegmentFile> ready = new ArrayDeque<>();
     private final ArrayDeque<SegmentFile> returned = new ArrayDeque<>();
+    /** Files that get zeros in place of their content before they are ready again. */
+    private final Set<SegmentFile> toErase = new HashSet<>();
+
+    private @Nullable SegmentFile inHand;
     private int wanted;
     private boolean preparing;
     private boolean retryScheduled;
@@ -56,6 +63,18 @@ final class Spares {
         replenish();
     }
 
+    /** Erases every used file that is here now, and these others once they are given back. */
+    void eraseAll(Collection<SegmentFile> inUse) {
+        returned.addAll(ready);
+        ready.clear();
+        toErase.addAll(returned);
+        toErase.addAll(inUse);
+        if (inHand != null) {
+            toErase.add(inHand);
+        }
+        replenish();
+    }
+
     /** Returns whether a file is wanted for which there is no room. */
     boolean isFull() {
         return full;
@@ -68,17 +87,22 @@ final class Spares {
         preparing = true;
         SegmentFile used = returned.poll();
         boolean surplus = used != null && ready.size() >= wanted + MOST_EXTRA;
+        boolean erase = toErase.remove(used);
+        inHand = used;
         Futures.whenDone(
                 host.loop(),
-                worker.submit(() -> surplus ? discard(used) : prepare(used)),
+                worker.submit(() -> surplus ? discard(used) : prepare(used, erase)),
                 file -> onPrepared(file, surplus),
                 host.loop()::fail);
     }
 
     private void onPrepared(@Nullable SegmentFile file, boolean surplus) {
         if (file != null) {
-            ready.add(file);
+            (toErase.contains(file) ? returned : ready).add(file);
+        } else {
+            toErase.remove(inHand);
         }
+        inHand = null;
         full = ready.size() < wanted && (full || (file == null && !surplus));
         preparing = false;
         if (file != null || !returned.isEmpty()) {
@@ -93,13 +117,15 @@ final class Spares {
     }
 
     /** Brings a used or new file to its size, or returns null if there is no room. */
-    private @Nullable SegmentFile prepare(@Nullable SegmentFile used) throws IOException {
+    private @Nullable SegmentFile prepare(@Nullable SegmentFile used, boolean erase) throws IOException {
         SegmentFile file = used;
         try {
             file = used == null ? create(disk) : used;
             file.resize(segmentBytes);
             if (used == null) {
                 disk.syncFolder();
+            } else if (erase) {
+                file.erase(0, segmentBytes);
             }
             return file;
         } catch (Disk.FullException noRoom) {

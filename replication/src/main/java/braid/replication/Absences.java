@@ -3,6 +3,7 @@ package braid.replication;
 import braid.raft.HardState;
 import braid.raft.Parcel;
 import braid.raft.Tombstone;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -32,6 +33,10 @@ final class Absences {
 
     void remember(int shard, Tombstone tombstone) {
         tombstones.put(shard, tombstone);
+    }
+
+    List<Integer> removedShards() {
+        return List.copyOf(tombstones.keySet());
     }
 
     void bury(int shard, Tombstone tombstone, Runnable deleteFiles) {

@@ -41,6 +41,8 @@ final class GroupCommit {
     private int ticksSyncing;
     private long releasing;
     private long bytesWritten;
+    private boolean copying;
+    private boolean changedSincePurge;
 
     GroupCommit(Loop loop, Journal journal, int copyBytes, Listener listener) {
         this.loop = loop;
@@ -56,6 +58,7 @@ final class GroupCommit {
         footprint.add(record, journal.append(scratch.view()));
         bytesWritten += scratch.size();
         written = true;
+        changedSincePurge |= !copying;
     }
 
     /** Notes that a leader's entries have come, as a sign of which others will. */
@@ -66,6 +69,16 @@ final class GroupCommit {
     /** Runs an action once all that has been written is durable. */
     void whenDurable(Runnable action) {
         waiters.add(action);
+    }
+
+    /** Returns whether a record has come since the last purge that may have made an earlier one obsolete. */
+    boolean isChangedSincePurge() {
+        return changedSincePurge;
+    }
+
+    void purge() {
+        changedSincePurge = false;
+        journal.purge();
     }
 
     void expectObsoleteWithin(long bytes) {
@@ -90,7 +103,7 @@ final class GroupCommit {
 
     /** Starts a sync if one is needed, now or after a short wait. */
     void flush() {
-        if (syncing || (!written && waiters.isEmpty() && copies.isEmpty())) {
+        if (syncing || (!written && waiters.isEmpty() && copies.isEmpty() && journal.releaseWanted() <= releasing)) {
             return;
         }
         long wait = linger.microsLeft(loop.nowMicros());
@@ -124,9 +137,11 @@ final class GroupCommit {
             copies.add(() -> whenDurable(() -> journal.releaseBefore(segment)));
         }
         long limit = bytesWritten + copyBytes;
+        copying = true;
         while (!copies.isEmpty() && bytesWritten < limit) {
             copies.remove().run();
         }
+        copying = false;
     }
 
     private void onSynced(List<Runnable> served) {

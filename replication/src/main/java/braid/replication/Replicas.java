@@ -147,6 +147,21 @@ public final class Replicas {
         return electionsWon;
     }
 
+    /** Returns the shards whose replicas have been removed from this node. */
+    public List<Integer> removedShards() {
+        return absences.removedShards();
+    }
+
+    /** Returns whether a replica has saved anything since the start or the last {@link #purgeJournal}. */
+    public boolean isChangedSincePurge() {
+        return commits.isChangedSincePurge();
+    }
+
+    /** Starts to erase, from all the journal's files, the entries and checkpoints that have been replaced. */
+    public void purgeJournal() {
+        commits.purge();
+    }
+
     /** Adds a test for a full disk to the journal's own, for the state machines' files. */
     public void watchDisk(BooleanSupplier isFull) {
         commits.watchDisk(isFull);

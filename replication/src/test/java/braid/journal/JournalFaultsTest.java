@@ -77,6 +77,9 @@ class JournalFaultsTest {
             states.add(Map.copyOf(values));
             int state = states.size() - 1;
             afterSync(() -> oldestAllowed = state);
+            if (random.nextInt(100) == 0) {
+                journal.purge();
+            }
             long wanted = journal.releaseWanted();
             if (wanted > releasing) {
                 releasing = wanted;

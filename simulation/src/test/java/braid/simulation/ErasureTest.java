@@ -1,0 +1,142 @@
+package braid.simulation;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.host.Disk;
+import braid.shard.Registers.Put;
+import braid.simulation.SimCluster.Plan;
+import braid.wire.Bytes;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A value past retention is in no file of any node. */
+class ErasureTest extends Story {
+    private static final String SECRET = "Qz7#kW2$pL9!";
+    /** 1.135 times the retention, and a few seconds. */
+    private static final int LIFE_SECONDS = 72;
+
+    @BeforeEach
+    void startWithAMinuteOfRetention() {
+        start(new Plan(3, 2, keeping(Duration.ofSeconds(60)), SMALL), 20, 1);
+    }
+
+    @Test
+    void aQuietClusterErasesAValueAndThenWritesNothing() {
+        saveTheSecret();
+
+        pass(LIFE_SECONDS);
+        assertThat(filesWithTheSecret()).isEmpty();
+
+        pass(60);
+        long written = sum(node -> node.host.disk().bytesWritten());
+        pass(180);
+        assertThat(sum(node -> node.host.disk().bytesWritten())).isEqualTo(written);
+    }
+
+    @Test
+    void spareJournalFilesLoseTheValuesOfABurst() {
+        for (int i = 0; i < 300; i++) {
+            writer.write(orders, "key" + i, SECRET + "x".repeat(i * 10));
+            world.runUntil(writer::isDone);
+        }
+
+        pass(LIFE_SECONDS);
+
+        assertThat(filesWithTheSecret()).isEmpty();
+    }
+
+    @Test
+    void aTrickleOfOtherWritesKeepsNothingAlive() {
+        saveTheSecret();
+
+        for (int second = 0; second < LIFE_SECONDS; second++) {
+            save(keyIn(1));
+            pass(1);
+        }
+
+        assertThat(filesWithTheSecret()).isEmpty();
+    }
+
+    /** A Kafka producer's batch passes through a register of a shard that may never get a change of its own. */
+    @Test
+    void aRemovedRegisterLeavesTheLogAndTheCheckpoints() {
+        var shard = SimCluster.shardOn(leaderOf(0), 0);
+        world.await(shard.update(List.of(new Put("passing", Put.ANY, Bytes.utf8(SECRET + "x".repeat(5_000))))));
+        world.await(shard.update(List.of(new Put("passing", Put.ANY, null))));
+        assertThat(filesWithTheSecret()).isNotEmpty();
+
+        pass(LIFE_SECONDS);
+
+        assertThat(filesWithTheSecret()).isEmpty();
+    }
+
+    @Test
+    void aNodeThatWasDownErasesWhatExpiredMeanwhile() {
+        saveTheSecret();
+        node(2).host.kill();
+        pass(LIFE_SECONDS);
+
+        node(2).restart();
+        pass(LIFE_SECONDS);
+
+        assertThat(filesWithTheSecret()).isEmpty();
+    }
+
+    @Test
+    void nodesThatStopRightAfterTheWriteStillEraseIt() {
+        saveTheSecret();
+        pass(10);
+        cluster.nodes.forEach(SimNode::restart);
+
+        pass(LIFE_SECONDS);
+
+        assertThat(filesWithTheSecret()).isEmpty();
+    }
+
+    @Test
+    void aReplicaThatIsRemovedJustBeforeACrashLeavesNoFile() {
+        saveTheSecret();
+        pass(10);
+        SimNode node = followerOf(0);
+        cutFromPeers(node);
+        node.node().shards().replicas().remove(0);
+        world.runUntil(() -> node.node().shards().get(0) == null);
+        node.host.kill();
+        assertThat(node.host.disk().list("history.0.")).isNotEmpty();
+
+        node.restart();
+        world.runFor(Duration.ofMillis(100));
+
+        assertThat(node.host.disk().list("history.0.")).isEmpty();
+    }
+
+    private void saveTheSecret() {
+        writer.write(orders, keyIn(0), SECRET);
+        world.runUntil(writer::isDone);
+        pass(1);
+        assertThat(filesWithTheSecret()).hasSizeGreaterThanOrEqualTo(3);
+    }
+
+    private List<String> filesWithTheSecret() {
+        return cluster.nodes.stream()
+                .flatMap(node -> node.host.disk().list("").stream()
+                        .filter(name -> content(node.host.disk(), name).contains(SECRET))
+                        .map(name -> node.name() + "/" + name))
+                .toList();
+    }
+
+    private static String content(Disk disk, String name) {
+        try (Disk.File file = disk.open(name)) {
+            byte[] bytes = new byte[(int) file.size()];
+            file.read(0, bytes, 0, bytes.length);
+            return new String(bytes, ISO_8859_1);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}
