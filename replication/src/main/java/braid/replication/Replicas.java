@@ -178,7 +178,10 @@ public final class Replicas {
         if (replica == null || replica.members().hasMajority(this::canSave)) {
             return List.of();
         }
-        return replica.members().voters().stream().filter(this::isDiskFull).toList();
+        return replica.members().voters().stream()
+                .filter(this::isDiskFull)
+                .sorted()
+                .toList();
     }
 
     /** Tries for a moment to pass leadership on. It does nothing unless this node leads and that one is a sound voter with room. */
