@@ -66,6 +66,18 @@ final class KafkaSecurityTest extends SecuredFixture {
         }
     }
 
+    /** Only decoding would show that the value is too large. */
+    @Test
+    void aBatchIsNotDecodedForATokenThatMayNotWrite() {
+        Map<String, Object> settings = settings(
+                cluster.token(Level.SEE, "wages").secret(),
+                Map.of("enable.idempotence", false, "max.request.size", 4 << 20));
+        try (var producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
+            assertThatThrownBy(producer.send(new ProducerRecord<>("wages", "july", "x".repeat(2 << 20)))::get)
+                    .hasCauseInstanceOf(TopicAuthorizationException.class);
+        }
+    }
+
     @Test
     void whatTheDoorHasCachedForOneTokenIsKeptFromAnother() {
         List<TopicPartition> partitions;

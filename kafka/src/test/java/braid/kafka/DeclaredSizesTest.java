@@ -1,0 +1,35 @@
+package braid.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HexFormat;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.CompressionType;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class DeclaredSizesTest extends ClusterFixture {
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+                    bare-snappy-block, SNAPPY, f0ffffff07 00 61, MESSAGE_TOO_LARGE
+                    framed-snappy-block, SNAPPY, 82534e4150505900 00000001 00000001 00000007 f0ffffff07 00 61, MESSAGE_TOO_LARGE
+                    snappy-frame, SNAPPY, 82534e4150505900 00000001 00000001 1fffffff 00, INVALID_RECORD
+                    zstd-window, ZSTD, 28b52ffd 00 a0 090000 61, INVALID_RECORD
+                    zstd-content, ZSTD, 28b52ffd a0 f0ffff7f 090000 61, INVALID_RECORD
+                    lz4-block, LZ4, 04224d18 60 70 73 f0ffff7f 00, INVALID_RECORD
+                    record, NONE, e0ffffff0f 00 00 00, INVALID_RECORD
+                    key, NONE, 10 00 00 00 e0ffffff0f, INVALID_RECORD
+                    headers, NONE, 16 00 00 00 02 6b 01 e0ffffff0f, INVALID_RECORD
+                    """)
+    void sizeThatABatchOnlyDeclaresIsRefused(String topic, CompressionType codec, String body, Errors refusal)
+            throws Exception {
+        cluster.createTable(topic, 1);
+        byte[] bytes = HexFormat.of().parseHex(body.replace(" ", ""));
+        try (Wire wire = new Wire(cluster.nodes.kafkaAddress(0))) {
+            assertThat(wire.produce(topic, Batches.of(codec, 1, bytes))).isEqualTo(refusal);
+            assertThat(wire.produce(topic, Wire.batch(wire.newProducer(), 0, 0, "value")))
+                    .isEqualTo(Errors.NONE);
+        }
+        assertThat(cluster.readAll(topic)).hasSize(20);
+    }
+}
