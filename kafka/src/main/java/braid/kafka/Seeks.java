@@ -4,17 +4,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.EARLIEST_TIMESTAMP;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.LATEST_TIMESTAMP;
 
-import braid.client.Batch;
-import braid.client.Reader;
-import braid.client.Scan;
-import braid.host.Loop;
 import braid.link.Futures;
-import braid.model.BraidException;
-import braid.model.ErrorCode;
 import braid.model.Feed;
-import braid.model.Stamps;
 import braid.protocol.KafkaProtocol.Goal;
-import braid.protocol.KafkaProtocol.Offset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -71,49 +63,14 @@ final class Seeks {
 
     private static CompletableFuture<ListOffsetsPartitionResponse> atTime(
             Call<?> call, Feed feed, int stream, long millis) {
-        ListOffsetsPartitionResponse answer = new ListOffsetsPartitionResponse();
-        return call.caller().offset(feed, stream, Goal.TIME, millis).thenCompose(point -> {
-            if (point.changes() == Offset.NONE) {
-                return completedFuture(answer);
-            }
-            answer.setOffset(Numbering.of(point).offsetAfter(point.changes()));
-            return timeOfNext(call.broker(), feed, stream, point).thenApply(answer::setTimestamp);
+        return TimeSearch.find(call, feed, stream, millis).thenApply(first -> {
+            ListOffsetsPartitionResponse answer = new ListOffsetsPartitionResponse();
+            first.ifPresent(record -> answer.setOffset(record.offset()).setTimestamp(record.timestamp()));
+            return answer;
         });
     }
 
     private static ListOffsetsPartitionResponse refusal(Errors error) {
         return new ListOffsetsPartitionResponse().setErrorCode(error.code());
-    }
-
-    /** Reads the change that follows a point, which must not be the end. */
-    private static CompletableFuture<Long> timeOfNext(Broker broker, Feed feed, int stream, Offset point) {
-        return broker.cache.openReader(feed, stream, point.stamp()).thenCompose(reader -> {
-            CompletableFuture<Long> time = new CompletableFuture<>();
-            Loop.Timer deadline = broker.loop.schedule(
-                    Broker.CALL_TIMEOUT.toMillis() * 1000, () -> time.completeExceptionally(searchAgain()));
-            reader.onReady(() -> takeTime(reader, time));
-            return time.whenComplete((found, failure) -> {
-                deadline.cancel();
-                reader.close();
-            });
-        });
-    }
-
-    private static void takeTime(Reader reader, CompletableFuture<Long> time) {
-        try {
-            for (Batch batch = reader.poll(); batch != null; batch = reader.poll()) {
-                Scan scan = batch.scan();
-                if (scan.next()) {
-                    time.complete(Stamps.toMillis(scan.stamp()));
-                    return;
-                }
-            }
-        } catch (BraidException trimmedOrDropped) {
-            time.completeExceptionally(searchAgain());
-        }
-    }
-
-    private static BraidException searchAgain() {
-        return new BraidException(ErrorCode.BUSY, "The change at that time could not be read just now.");
     }
 }
