@@ -77,7 +77,7 @@ final class GroupDoctor {
                     Ailment.GROUP_NEAR_EXPIRY,
                     "Retention may remove changes that it has not processed "
                             + (left < 1000 ? "at any moment" : "in " + time(left)) + ". " + stateOf(expiring),
-                    remedyFor(expiring) + " To gain time, raise retention, and retention.size if it is set.");
+                    remedyFor(expiring) + " To gain time, raise retention with 'braid cluster set'.");
         } else if (!behind.isEmpty()) {
             add(WARNING, Ailment.GROUP_BEHIND, stateOf(behind), remedyFor(behind));
         }
