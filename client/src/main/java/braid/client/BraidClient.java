@@ -129,6 +129,8 @@ public final class BraidClient implements AutoCloseable {
     /**
      * Gives unsaved writes up to the timeout to finish, and then ends everything. On the loop it cannot wait, and does
      * what {@link #abort()} does.
+     *
+     * @throws BraidException {@code CLOSED} if it gave up on a write
      */
     @Override
     public void close() {
@@ -136,13 +138,18 @@ public final class BraidClient implements AutoCloseable {
             abort();
             return;
         }
-        // Each write's own result tells of its failure.
-        writer.flush()
-                .exceptionally(failure -> null)
-                .completeOnTimeout(null, timeoutMicros, TimeUnit.MICROSECONDS)
+        // A write that was refused has told its own future. One that is abandoned here may have nobody watching.
+        boolean settled = writer.flush()
+                .handle((saved, failure) -> true)
+                .completeOnTimeout(false, timeoutMicros, TimeUnit.MICROSECONDS)
                 .join();
         abort();
         stopped.completeOnTimeout(null, timeoutMicros, TimeUnit.MICROSECONDS).join();
+        if (!settled) {
+            throw new BraidException(
+                    ErrorCode.CLOSED,
+                    "The client closed with writes that were not acknowledged in time, and may or may not be saved.");
+        }
     }
 
     /** Ends everything without waiting, as a crash would. Unsaved writes fail, and workers do not leave their groups. */
