@@ -71,6 +71,13 @@ final class Registrar {
                     "Node %d was removed, and ids are never reused. Give a new id and an empty data folder."
                             .formatted(card.node()));
         }
+        if (known == null && card.zone().isEmpty() && catalog.charter().formed() && !zones().contains("")) {
+            // It would pass for a zone of its own, and could share a real one with another replica of its shards.
+            return Futures.refused(
+                    ErrorCode.CONFLICT,
+                    "Node %d has no zone, but the cluster's nodes are in %s. Add the line 'zone = ...' to its file."
+                            .formatted(card.node(), zones()));
+        }
         if (known == null || known.card().address().equals(card.address())) {
             return completedFuture(null);
         }
@@ -157,6 +164,10 @@ final class Registrar {
                                 catalog.charter().epoch()));
                     }
                 }));
+    }
+
+    private List<String> zones() {
+        return cards().stream().map(Card::zone).distinct().sorted().toList();
     }
 
     private List<Card> cards() {

@@ -76,6 +76,20 @@ class ClusterRetentionTest {
         assertThat(cluster.status().nodes()).noneMatch(NodeStatus::lost);
     }
 
+    @Test
+    void aNodeThatLeavesOutItsZoneCannotJoinAClusterOfZones() {
+        form(cluster, WEEK, WEEK, WEEK);
+        String address = TestCluster.address(3);
+
+        cluster.start(
+                cluster.host(3),
+                new NodeConfig(3, address, address, "", cluster.founders(), 3, 0, "", "", WEEK, Tuning.DEFAULT));
+        cluster.runFor(10_000);
+
+        assertThat(cluster.refusals.get("db3")).hasMessageContainingAll("no zone", "[z0, z1, z2]");
+        assertThat(cluster.status().nodes()).hasSize(3);
+    }
+
     /** Starts a node for each file, and returns the keys that it then writes to the table {@code orders}. */
     static List<String> form(TestCluster cluster, Policy... files) {
         IntStream.range(0, files.length).forEach(node -> start(cluster, node, files[node]));
