@@ -29,8 +29,8 @@ abstract class ClientCommand extends BraidCommand {
     @Override
     public final Integer call() throws IOException {
         BraidClient client = BraidClient.builder()
-                .servers(listening(servers()))
                 .credentials(credentials())
+                .servers(listening(servers()))
                 .failOnFullDisk()
                 .build();
         try {

@@ -37,7 +37,7 @@ public final class Credentials {
     /** Reads {@value #CA}, and {@value #TOKEN_FILE} or else {@value #TOKEN}. With none set, returns {@link #NONE}. */
     public static Credentials from(Map<String, String> environment) {
         String token = setting(environment.get(TOKEN_FILE))
-                .map(file -> Secrets.read(Path.of(file)))
+                .map(Credentials::tokenIn)
                 .or(() -> setting(environment.get(TOKEN)))
                 .orElse("");
         Optional<Path> ca = setting(environment.get(CA)).map(Path::of);
@@ -59,6 +59,14 @@ public final class Credentials {
     }
 
     public String token() {
+        return token;
+    }
+
+    private static String tokenIn(String file) {
+        String token = Secrets.read(Path.of(file));
+        if (token.isEmpty()) {
+            throw new BraidException(ErrorCode.INVALID_ARGUMENT, "The token file " + file + " is empty.");
+        }
         return token;
     }
 
