@@ -131,14 +131,16 @@ final class CopyFile {
         Records.write(out, Content.class, content);
         out.writeFixed(out.view().checksum(), CHECKSUM_BYTES);
         Disk disk = host.disk();
-        try (Disk.File file = disk.create(NEXT_NAME)) {
-            file.write(0, out.view());
-            file.truncate(out.size());
-            file.sync();
+        try {
+            try (Disk.File file = disk.create(NEXT_NAME)) {
+                file.write(0, out.view());
+                file.truncate(out.size());
+                file.sync();
+            }
+            disk.rename(NEXT_NAME, NAME);
         } catch (Disk.FullException full) {
             return false;
         }
-        disk.rename(NEXT_NAME, NAME);
         disk.syncFolder();
         return true;
     }

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
 import braid.link.Futures;
+import braid.model.ErrorCode;
 import braid.peer.NodeContext;
 import braid.protocol.GroupProtocol.KafkaGroup;
 import braid.protocol.GroupProtocol.KafkaOffset;
@@ -64,8 +65,7 @@ final class Orphans {
     /** A node that has lost the shard leaves them to the next leader's sweep. */
     private void editWhileLeading(int shard, Map<String, GroupRegister.Edit> edits) {
         Futures.whenDone(context.loop(), edit(shard, edits), done -> {}, refusal -> {
-            Shard held = shards.get(shard);
-            if (held != null && held.replica().isLeader()) {
+            if (refusal.code() != ErrorCode.NOT_LEADER) {
                 context.loop().schedule(OFFSETS_STAY_MICROS, () -> editWhileLeading(shard, edits));
             }
         });
