@@ -8,6 +8,11 @@ public interface Host {
 
     Disk disk();
 
+    /** Returns how large the heap may grow, from which limits follow. A simulated host has a small node's. */
+    default long heapBytes() {
+        return 1L << 30;
+    }
+
     /** Returns the worker of this name, starting it on first use. */
     Worker worker(String name);
 

@@ -3,7 +3,6 @@ package braid.http;
 import braid.host.real.MemoryBudget;
 import braid.host.real.NettyLoop;
 import braid.server.Door;
-import braid.server.Room;
 import braid.server.Settings;
 import java.time.Duration;
 
@@ -12,7 +11,6 @@ final class Site {
     /** How long a request is retried here, before its sender is told to. */
     static final Duration PATIENCE = Duration.ofSeconds(10);
 
-    private static final long BODY_BYTES = 64 << 20;
     static final int READERS = 512;
 
     final Door.Context context;
@@ -22,13 +20,8 @@ final class Site {
     final Reception reception = new Reception(this);
     final OriginGuard origins;
     final Quota connections;
-    final Quota bodyBytes = new Quota(BODY_BYTES, "bytes of HTTP requests");
     final MemoryBudget budget;
     final Quota readers = new Quota(READERS, "HTTP readers");
-    final PageRoom pageRoom = new PageRoom();
-
-    /** What open streams hold. When it is full, the one that has gone longest without sending is ended. */
-    final Room streamRoom = new Room(Runtime.getRuntime().maxMemory() / 4);
 
     Site(Door.Context context, NettyLoop loop) {
         this.context = context;

@@ -30,6 +30,12 @@ final class StalledReadersTest extends DoorFixture {
     private final List<Socket> stalled = new ArrayList<>();
     private String page;
 
+    /** The budget is then 128 MiB, and is crowded at 64. */
+    @Override
+    List<String> javaOptions() {
+        return List.of("-Xms224m", "-Xmx512m");
+    }
+
     @BeforeEach
     void writeOneLargePage() {
         String plain = "{\"key\": \"k\", \"value\": \"" + "v".repeat(VALUE_BYTES) + "\"}\n";

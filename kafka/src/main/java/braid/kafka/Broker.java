@@ -7,7 +7,6 @@ import braid.link.Futures;
 import braid.model.BraidException;
 import braid.server.Callers;
 import braid.server.Door;
-import braid.server.Room;
 import braid.server.Settings;
 import io.netty.channel.socket.SocketChannel;
 import java.time.Duration;
@@ -34,7 +33,6 @@ final class Broker {
     final Coordinator coordinator;
 
     final MemoryBudget budget;
-    final Room unsent = new Room(Long.MAX_VALUE);
     final Callers<Caller> callers;
     private final @Nullable Caller anyone;
     private final int maxConnections;

@@ -45,7 +45,7 @@ public final class KafkaDoor implements Door {
         new Apis(false).rehearse();
         Errors unused = Refusals.ofReading(new BraidException(ErrorCode.UNAVAILABLE, ""));
         SimpleRecord record = new SimpleRecord(new byte[1], new byte[1]);
-        new Decoder().decode(MemoryRecords.withRecords(Compression.NONE, record));
+        new Decoder().decode(MemoryRecords.withRecords(Compression.NONE, record), 0);
     }
 
     @Override

@@ -7,8 +7,6 @@ import braid.link.Futures;
 import braid.link.LinkProtocol.Failure;
 import braid.link.LinkProtocol.ReadBeat;
 import braid.link.Pacer;
-import braid.model.BraidException;
-import braid.model.ErrorCode;
 import braid.protocol.KafkaProtocol;
 import braid.protocol.KafkaProtocol.Produce;
 import braid.protocol.KafkaProtocol.Produced;
@@ -23,12 +21,11 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Takes the batches of all idempotent producers to their sections' intakes, in one request a tick for each.
  *
- * <p>Under load it makes producers wait, and refuses only as a last resort. A refusal puts every later batch out of
+ * <p>Under load it makes producers wait, and never refuses. A refusal puts every later batch out of
  * turn, and a producer then resends them one at a time, which is slower than the load that caused it.
  */
 final class Outbox {
     private static final long CROWDED_BYTES = 16 << 20;
-    private static final long MAX_UNSAVED_BYTES = 256 << 20;
 
     /** With this much from each of a district's brokers, an intake still has room. */
     private static final long SENT_BYTES = 2L * KafkaProtocol.PRODUCE_BYTES;
@@ -60,9 +57,6 @@ final class Outbox {
     }
 
     CompletableFuture<Void> add(int section, ProducerBatch batch, long tickMicros) {
-        if (unsavedBytes > MAX_UNSAVED_BYTES) {
-            throw new BraidException(ErrorCode.OVERLOADED, "The Kafka door has too many unsaved writes.");
-        }
         ArrayDeque<Load> unsent = sections.computeIfAbsent(section, key -> new Section()).unsent;
         if (unsent.isEmpty() || unsent.getLast().bytes + batch.weight() > KafkaProtocol.PRODUCE_BYTES) {
             unsent.add(new Load());

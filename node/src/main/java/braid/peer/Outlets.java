@@ -2,6 +2,7 @@ package braid.peer;
 
 import braid.link.Dispatcher;
 import braid.link.Link;
+import braid.link.LinkProtocol;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.protocol.ReadProtocol.Await;
@@ -17,24 +18,49 @@ import java.util.function.Consumer;
 public final class Outlets {
     private static final int MAX_FOR_A_LINK = 16_384;
 
+    /** Several times what a subscription of its own view takes, with its flow and its merger. */
+    private static final int HEAP_BYTES_FOR_ONE = 8 << 10;
+
     private final Map<Link, Map<Integer, Outlet>> byLink = new HashMap<>();
+    private final long maxForClients;
+    private int ofClients;
 
     public Outlets(Dispatcher dispatcher) {
+        this(dispatcher, 1L << 30);
+    }
+
+    public Outlets(Dispatcher dispatcher, long heapBytes) {
+        maxForClients = heapBytes / HEAP_BYTES_FOR_ONE;
         dispatcher.on(Credit.class, (link, credit) -> with(link, credit.id(), outlet -> outlet.grant(credit.bytes())));
         dispatcher.on(Await.class, (link, await) -> with(link, await.id(), outlet -> outlet.await(await.stamp())));
         dispatcher.on(Unsubscribe.class, (link, message) -> with(link, message.id(), Outlet::close));
     }
 
-    /** Opens an outlet, or throws if its link has too many. */
+    /**
+     * Opens an outlet. A client's is ended at once if the node has too many, and throws if its link has. A node's is
+     * never refused: it is on behalf of clients that were admitted, and the link also carries replication.
+     */
     public void open(Outlet outlet) {
         Map<Integer, Outlet> outlets = byLink.computeIfAbsent(outlet.link(), this::follow);
         with(outlet.link(), outlet.id(), Outlet::close);
-        if (outlets.size() >= MAX_FOR_A_LINK) {
+        boolean toClient = outlet.link().node() == LinkProtocol.CLIENT;
+        if (toClient && outlets.size() >= MAX_FOR_A_LINK) {
             throw new BraidException(
                     ErrorCode.TOO_LARGE, "A connection may have " + MAX_FOR_A_LINK + " subscriptions.");
         }
         outlets.put(outlet.id(), outlet);
-        outlet.opened(() -> outlets.remove(outlet.id()));
+        ofClients += toClient ? 1 : 0;
+        outlet.opened(() -> {
+            outlets.remove(outlet.id());
+            ofClients -= toClient ? 1 : 0;
+        });
+        if (ofClients > maxForClients) {
+            outlet.end(new BraidException(
+                    ErrorCode.OVERLOADED,
+                    "This node has its limit of " + maxForClients
+                            + " subscriptions. Read fewer streams, or add memory.",
+                    1000));
+        }
     }
 
     private Map<Integer, Outlet> follow(Link link) {

@@ -44,10 +44,15 @@ public final class Slots {
 
     /** Returns some slots of one shard, weighed by their partitions. */
     public Grain grain(long from, long to) {
-        long[] bounds = partitionsIn(new Grain(from, to, 0)).bounds();
         long partitions = 0;
-        for (int i = 0; i < bounds.length; i += 2) {
-            partitions += bounds[i + 1] - bounds[i];
+        if (feed.prefixes().isEmpty()) {
+            for (Table table : feed.tables()) {
+                partitions += sizeOf(table.partitionsIn(from, to));
+            }
+        } else {
+            partitions = named.subMap(from, to).values().stream()
+                    .mapToLong(Slots::sizeOf)
+                    .sum();
         }
         return new Grain(from, to, partitions);
     }
@@ -97,5 +102,13 @@ public final class Slots {
             parts *= 2;
         }
         return parts;
+    }
+
+    private static long sizeOf(PartitionSet set) {
+        long partitions = 0;
+        for (int i = 0; i < set.bounds().length; i += 2) {
+            partitions += set.bounds()[i + 1] - set.bounds()[i];
+        }
+        return partitions;
     }
 }

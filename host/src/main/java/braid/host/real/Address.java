@@ -53,7 +53,8 @@ public record Address(String host, int port) {
         return resolveAll().get(0);
     }
 
-    List<InetSocketAddress> resolveAll() {
+    /** Looks the host up and returns all its addresses, or throws {@code UNAVAILABLE}. */
+    public List<InetSocketAddress> resolveAll() {
         try {
             return Arrays.stream(InetAddress.getAllByName(host))
                     .map(address -> new InetSocketAddress(address, port))

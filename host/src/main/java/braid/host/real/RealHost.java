@@ -57,6 +57,11 @@ public final class RealHost implements Host, AutoCloseable {
     }
 
     @Override
+    public long heapBytes() {
+        return Runtime.getRuntime().maxMemory();
+    }
+
+    @Override
     public Worker worker(String workerName) {
         return workers.computeIfAbsent(workerName, key -> new ThreadWorker(loop, name + "-" + key));
     }
