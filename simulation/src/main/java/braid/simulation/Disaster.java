@@ -9,7 +9,6 @@ import braid.protocol.AdminProtocol.Recovered;
 import braid.simulation.check.Loss;
 import braid.testing.SimDisk;
 import braid.testing.World;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -62,16 +61,6 @@ final class Disaster {
         List<SimNode> voters = cluster.votersOf(shard);
         SimNode survivor = random.nextBoolean() ? cluster.leaderOf(shard).orElseThrow() : cluster.pick(voters);
         List<SimNode> lost = voters.stream().filter(node -> node != survivor).toList();
-        boolean restarts = random.nextInt(4) == 0;
-        List<Integer> stricken = new ArrayList<>();
-        for (int each = Catalog.SHARD; each < cluster.plan.shards(); each++) {
-            if (cluster.votersOf(each).stream()
-                            .filter(restarts ? voters::contains : lost::contains)
-                            .count()
-                    > 1) {
-                stricken.add(each);
-            }
-        }
         log.accept("cutting off %s, to survive %s"
                 .formatted(survivor.name(), lost.stream().map(SimNode::name).toList()));
         if (random.nextBoolean()) {
@@ -86,11 +75,13 @@ final class Disaster {
         lost.forEach(node -> node.host.crash());
         loss.onHistoryEnded();
         world.network().heal();
-        if (restarts) {
+        if (random.nextInt(4) == 0) {
             survivor.restart();
         }
         world.runFor(random.nextLong(1_000_000, 3_000_000));
-        stricken.forEach(each -> recover(each, loss));
+        for (int each = Catalog.SHARD; each < cluster.plan.shards(); each++) {
+            recover(each, loss);
+        }
         lost.forEach(node -> world.schedule(random.nextLong(1_000_000), node::startIfDown));
         faults.resume();
     }
@@ -100,6 +91,9 @@ final class Disaster {
     }
 
     private boolean tryToRecover(int shard, Loss loss) {
+        if (cluster.leaderOf(shard).isPresent()) {
+            return true;
+        }
         try {
             Recovered preview = world.await(cluster.operator.admin().previewRecovery(shard));
             if (shard != Catalog.SHARD) {
@@ -111,7 +105,7 @@ final class Disaster {
         } catch (BraidException refusal) {
             log.accept("refused: " + refusal.getMessage());
             check(refusal.isRetryable() || refusal.code() == ErrorCode.CONFLICT, "A recovery was refused", refusal);
-            return cluster.leaderOf(shard).isPresent();
+            return false;
         }
     }
 }
