@@ -27,11 +27,15 @@ import braid.shard.ShardProtocol.Close;
 import braid.shard.ShardProtocol.Fence;
 import braid.shard.ShardProtocol.Stamped;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,7 +47,7 @@ import org.slf4j.LoggerFactory;
  *   <li>The catalog records a proposal. Its number is one above the feed's last, whether that was committed or aborted.
  *   <li>The home shard of each affected stream commits a fence, which its mergers do not pass until they know the
  *       outcome.
- *   <li>The catalog commits the layout at a stamp at or above every fence, or at a deadline aborts.
+ *   <li>The catalog commits the layout at a stamp at or above every fence and every moved change, or at a deadline aborts.
  * </ol>
  *
  * <p>The last two steps need nothing but the recorded proposal and are safe to repeat, so any leader can do them.
@@ -98,11 +102,17 @@ final class Mover {
                         new Reshaped(feed, Stamps.NONE, transition.partitionsMoved(), transition.streams(measured)));
             }
             Proposal proposal = new Proposal(feed.id(), feed.settled() + 1, layout, request.ticket());
-            return checkHomes(transition)
+            // A shard that is known to be down would hold up the other streams until the deadline, on every retry.
+            // The last step sees to it that a write sent after the answer follows the new layout, whatever the clocks
+            // say.
+            Set<Integer> needed = new TreeSet<>(transition.shards());
+            needed.addAll(transition.fences().keySet());
+            return close(needed, Stamps.NONE)
                     .thenCompose(alive -> editor.edit(draft -> propose(draft, feed, proposal)))
                     .thenCompose(recorded -> settle(proposal))
                     .thenApply(settled -> requireCommitted(feed, request.ticket(), measured))
-                    .thenCompose(outcome -> closeAt(outcome.stamp(), transition).handle((closed, down) -> outcome));
+                    .thenCompose(outcome ->
+                            close(transition.shards(), outcome.stamp()).handle((closed, down) -> outcome));
         });
     }
 
@@ -125,16 +135,8 @@ final class Mover {
         return Layouts.rebalance(feed, measured);
     }
 
-    /** A home that is known to be down would hold up the other streams until the deadline, on every retry. */
-    private CompletableFuture<?> checkHomes(Transition transition) {
-        return Futures.all(transition.fences().keySet().stream()
-                .map(home -> context.leaders().call(new Close(home, Stamps.NONE)))
-                .toList());
-    }
-
-    /** Sees to it that a write sent after the answer follows the new layout, whatever its shard's clock says. */
-    private CompletableFuture<?> closeAt(long stamp, Transition transition) {
-        return Futures.all(transition.shards().stream()
+    private CompletableFuture<List<Stamped>> close(Collection<Integer> shards, long stamp) {
+        return Futures.all(shards.stream()
                 .map(shard -> context.leaders().call(new Close(shard, stamp)))
                 .toList());
     }
@@ -169,23 +171,33 @@ final class Mover {
     private CompletableFuture<OptionalLong> fence(Proposal proposal) {
         CompletableFuture<OptionalLong> highest = new CompletableFuture<>();
         Feed feed = catalog.feed(proposal.feed);
-        List<CompletableFuture<Stamped>> fences = new ArrayList<>();
-        if (feed != null) {
-            new Transition(feed, feed.layout(), proposal.layout)
-                    .fences()
-                    .forEach((home, streams) ->
-                            fences.add(context.leaders().call(new Fence(home, feed.id(), streams, proposal.number))));
-            if (fences.isEmpty()) { // It only adds streams that get nothing, so any recent stamp will do.
-                fences.add(context.leaders().call(new Close(feed.homes().get(0), Stamps.NONE)));
-            }
-        }
         context.loop().schedule(DEADLINE_MICROS, () -> highest.complete(OptionalLong.empty()));
         Futures.whenDone(
                 context.loop(),
-                Futures.all(fences),
+                feed == null ? completedFuture(List.<Stamped>of()) : placeFences(feed, proposal),
                 all -> highest.complete(all.stream().mapToLong(Stamped::stamp).max()),
                 refusal -> highest.complete(OptionalLong.empty()));
         return highest;
+    }
+
+    /**
+     * Returns the stamps that the move must not lie below. Once the fences stand, no reader can take the present end of
+     * those streams. One that has done so must get all that was acknowledged by then, so the giving shards count too.
+     */
+    private CompletableFuture<List<Stamped>> placeFences(Feed feed, Proposal proposal) {
+        Transition transition = new Transition(feed, feed.layout(), proposal.layout);
+        List<CompletableFuture<Stamped>> fences = new ArrayList<>();
+        transition
+                .fences()
+                .forEach((home, streams) ->
+                        fences.add(context.leaders().call(new Fence(home, feed.id(), streams, proposal.number))));
+        if (fences.isEmpty()) { // It only adds streams that get nothing, so any recent stamp will do.
+            fences.add(context.leaders().call(new Close(feed.homes().get(0), Stamps.NONE)));
+        }
+        return Futures.all(fences)
+                .thenCompose(placed -> close(transition.shards(), Stamps.NONE)
+                        .thenApply(ends ->
+                                Stream.concat(placed.stream(), ends.stream()).toList()));
     }
 
     private void decide(Draft draft, Proposal proposal, OptionalLong fence) {
@@ -207,10 +219,7 @@ final class Mover {
                     Schema.LAYOUT, Committed.name(feed.id(), proposal.number), new Committed(layout, proposal.ticket));
             homes = new Transition(feed, feed.layout(), layout).homes();
         } else {
-            LOG.warn(
-                    "Aborting move {} of feed {}: not every home shard could be fenced in time",
-                    proposal.number,
-                    feed.name());
+            LOG.warn("Aborting move {} of feed {}: not every shard answered in time", proposal.number, feed.name());
         }
         Definition definition = requireNonNull(catalog.get(Schema.FEED, feed.id()));
         draft.put(Schema.FEED, feed.id(), definition.settling(proposal.number, homes));
@@ -221,7 +230,7 @@ final class Mover {
         if (outcome == null) {
             throw new BraidException(
                     ErrorCode.UNAVAILABLE,
-                    "The move of feed '%s' was called off, because a stream's home shard did not answer. Nothing has changed. See 'braid cluster status'."
+                    "The move of feed '%s' was called off, because one of its shards did not answer. Nothing has changed. See 'braid cluster status'."
                             .formatted(feed.name()),
                     1000);
         }

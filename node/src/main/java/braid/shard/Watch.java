@@ -62,8 +62,7 @@ final class Watch extends Outlet {
     void findFence() {
         Fencing fencing = request.fencing();
         if (fencing != null) {
-            fence = Fences.limit(
-                    shard.registers().under(Fences.prefix(fencing.feed(), fencing.stream())), fencing.settled());
+            fence = Fences.limit(shard.registers(), fencing);
         }
     }
 

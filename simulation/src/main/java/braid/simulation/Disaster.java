@@ -91,7 +91,9 @@ final class Disaster {
     }
 
     private boolean tryToRecover(int shard, Loss loss) {
-        if (cluster.leaderOf(shard).isPresent()) {
+        if (cluster.leaderOf(shard)
+                .filter(node -> SimCluster.shardOn(node, shard).replica().isInTouch())
+                .isPresent()) {
             return true;
         }
         try {
