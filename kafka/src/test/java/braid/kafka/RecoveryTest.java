@@ -8,6 +8,7 @@ import braid.model.BraidException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -27,6 +28,7 @@ class RecoveryTest {
                 var running = consumerAt(cluster, 0)) {
             cluster.createTable("orders", 1);
             cluster.write("orders", 0, 10);
+            assertThat(cluster.readAll("orders")).hasSize(10); // Its entry tells the disks that those are committed.
             cluster.nodes.kill(0);
             cluster.nodes.copyDisk(0);
             cluster.nodes.start(0);
@@ -49,6 +51,35 @@ class RecoveryTest {
                 assertThat(safe.endOffsets(List.of(PARTITION))).containsEntry(PARTITION, ERA_OFFSETS + 40);
                 assertThat(TestCluster.take(resumed, 5).get(0).offset()).isEqualTo(ERA_OFFSETS + 35);
                 assertThatThrownBy(() -> TestCluster.take(stale, 1)).isInstanceOf(TopicAuthorizationException.class);
+            }
+        }
+    }
+
+    @Test
+    void offsetFromAfterABackupIsRefusedOnceTheRestoreIsRecorded(@TempDir Path folder) {
+        try (TestCluster cluster = new TestCluster(folder, Map.of("cluster.shards", "2"))) {
+            cluster.createTable("orders", 1);
+            cluster.write("orders", 0, 10);
+            assertThat(cluster.readAll("orders")).hasSize(10);
+            restartAll(cluster, cluster.nodes::copyDisk);
+            cluster.write("orders", 10, 20);
+            restartAll(cluster, cluster.nodes::restoreDisk);
+            try (var producer = cluster.producer()) {
+                for (int i = 0; i < 30; i++) {
+                    var unused = producer.send(new ProducerRecord<>("orders", "k" + i, "later"));
+                }
+            }
+
+            cluster.braid.await(cluster.braid.admin().recordRestore());
+
+            try (var stale = consumerAt(cluster, 20);
+                    var safe = consumerAt(cluster, 10)) {
+                assertThatThrownBy(() -> TestCluster.take(stale, 1)).isInstanceOf(TopicAuthorizationException.class);
+                assertThat(TestCluster.take(safe, 30))
+                        .map(ConsumerRecord::offset)
+                        .isEqualTo(LongStream.range(ERA_OFFSETS + 10, ERA_OFFSETS + 40)
+                                .boxed()
+                                .toList());
             }
         }
     }
@@ -83,6 +114,14 @@ class RecoveryTest {
         List.of(0, 1, 2).forEach(cluster.nodes::start);
         cluster.braid.await(cluster.braid.admin().recover(-1));
         cluster.braid.await(cluster.braid.admin().recover(0));
+        cluster.braid.await(cluster.braid.admin().awaitReady());
+    }
+
+    private static void restartAll(TestCluster cluster, Consumer<Integer> whileStopped) {
+        List<Integer> all = List.of(0, 1, 2);
+        all.forEach(cluster.nodes::kill);
+        all.forEach(whileStopped);
+        all.forEach(cluster.nodes::start);
         cluster.braid.await(cluster.braid.admin().awaitReady());
     }
 

@@ -23,7 +23,7 @@ public interface Environment {
     void writeState(HardState state);
 
     /** Writes entries, which replace all from the index of the first. */
-    void writeEntries(List<Entry> entries);
+    void writeEntries(List<Entry> entries, long commit);
 
     /** Writes a checkpoint, which replaces the entries up to its index, or all of them. */
     void writeCheckpoint(Checkpoint checkpoint, boolean replacesLog);

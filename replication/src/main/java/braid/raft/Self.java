@@ -129,7 +129,7 @@ final class Self {
     void append(List<Entry> entries) {
         check(entries.get(0).index() > commit, "A committed entry would be replaced", shard, entries.get(0), commit);
         log.append(entries);
-        environment.writeEntries(entries);
+        environment.writeEntries(entries, commit);
     }
 
     void checkpoint(long index, Bytes machineState) {

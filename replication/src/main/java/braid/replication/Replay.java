@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class Replay {
     final Footprint footprint = new Footprint();
     private final TreeMap<Long, Entry> entries = new TreeMap<>();
+    private long commit;
     private @Nullable HardState state;
     private @Nullable Checkpoint checkpoint;
     private @Nullable Tombstone tombstone;
@@ -26,6 +27,7 @@ final class Replay {
             if (!more.copies()) {
                 entries.tailMap(more.entries().get(0).index()).clear();
             }
+            commit = more.commit();
             more.entries().forEach(entry -> entries.put(entry.index(), entry));
         } else if (record instanceof Stored.Saved saved) {
             checkpoint = saved.checkpoint();
@@ -34,6 +36,7 @@ final class Replay {
             tombstone = removed.tombstone();
             state = null;
             checkpoint = null;
+            commit = 0;
             entries.clear();
         }
     }
@@ -52,6 +55,10 @@ final class Replay {
     @Nullable
     Checkpoint checkpoint() {
         return checkpoint;
+    }
+
+    long commit() {
+        return commit;
     }
 
     List<Entry> entries() {

@@ -45,7 +45,7 @@ final class ReplicaIo implements Environment {
         long copied = checkpoint == null ? 0 : checkpoint.index();
         while (copied < through) {
             List<Entry> entries = raft.log().after(copied, budgets().appendBytes());
-            write(new Stored.Entries(shard, entries, true));
+            write(new Stored.Entries(shard, entries, true, raft.commitIndex()));
             copied += entries.size();
         }
     }
@@ -76,8 +76,8 @@ final class ReplicaIo implements Environment {
     }
 
     @Override
-    public void writeEntries(List<Entry> entries) {
-        write(new Stored.Entries(shard, entries, false));
+    public void writeEntries(List<Entry> entries, long commit) {
+        write(new Stored.Entries(shard, entries, false, commit));
     }
 
     @Override

@@ -18,20 +18,29 @@ sealed interface Stored {
     @Tag(1)
     record State(int shard, HardState state) implements Stored {}
 
-    /** Entries that replace all from the index of the first, or, if they are copies, replace nothing. */
+    /**
+     * Entries that replace all from the index of the first, or, if they are copies, replace nothing.
+     *
+     * @param commit the commit index at the time, which tells a forced recovery how much of the log is certain
+     */
     @Tag(2)
-    record Entries(int shard, List<Entry> entries, boolean copies) implements Stored {
+    record Entries(int shard, List<Entry> entries, boolean copies, long commit) implements Stored {
         static final Fields<Entries> FIELDS = new Fields<>() {
             @Override
             public void write(ByteWriter out, Entries more) {
                 out.writeSigned(more.shard());
                 Records.writeList(out, Entry.class, more.entries());
                 out.writeByte(more.copies() ? 1 : 0);
+                out.writeSigned(more.commit());
             }
 
             @Override
             public Entries read(ByteReader in) {
-                return new Entries((int) in.readSigned(), Records.readList(in, Entry.class), in.readByte() != 0);
+                return new Entries(
+                        (int) in.readSigned(),
+                        Records.readList(in, Entry.class),
+                        in.readByte() != 0,
+                        in.hasRemaining() ? in.readSigned() : 0);
             }
         };
     }
