@@ -172,6 +172,16 @@ public final class Merger implements PageSource {
             advanceSoon();
             return;
         }
+        int stretch = stretches;
+        mergers.openings.submit(
+                feed.tables().size() * Math.max(1, feed.prefixes().size()), () -> {
+                    if (stretch == stretches) {
+                        openStrands();
+                    }
+                });
+    }
+
+    private void openStrands() {
         SortedMap<Integer, PartitionSet> partitions = view.partitionsAt(feed, end());
         long earliestAt = lineage.at(position).earliestAt();
         int window = Math.max(MIN_STRAND_BYTES, STRAND_BYTES_IN_ALL / partitions.size());

@@ -13,7 +13,11 @@ import java.util.Set;
 
 /** The mergers that run on this node. */
 public final class Mergers {
+    /** A request may open thousands of streams of a thousand tables. This many tables take a few milliseconds. */
+    private static final int TABLES_IN_A_TURN = 2_000;
+
     final NodeContext context;
+    final WorkQueue openings;
     final Inlets inlets;
     private final Set<Merger> running = new LinkedHashSet<>();
     private long pages;
@@ -22,6 +26,7 @@ public final class Mergers {
     public Mergers(NodeContext context, Inlets inlets) {
         this.context = context;
         this.inlets = inlets;
+        this.openings = new WorkQueue(context.loop(), TABLES_IN_A_TURN);
         context.dispatcher()
                 .on(
                         News.class,
