@@ -35,6 +35,7 @@ public final class Control {
         new SettingsEditor(context, catalog, editor, surveyor).start();
         new Definitions(context, catalog, editor).start();
         new Mover(context, catalog, editor).start();
+        new StampSync(context).start(editor);
         new Pruner(context, catalog, editor, surveyor).start();
         new Purger(catalog, editor).start();
         new Duties(catalog, editor, surveyor).start(shards);

@@ -6,6 +6,9 @@ import braid.client.Start;
 import braid.config.NodeConfig.Policy;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
+import braid.protocol.KafkaProtocol.FindOffset;
+import braid.protocol.KafkaProtocol.Goal;
+import braid.protocol.KafkaProtocol.Offset;
 import braid.simulation.SimCluster.Plan;
 import braid.simulation.check.Write;
 import java.time.Duration;
@@ -31,6 +34,24 @@ class UnevenTrimsTest extends Story {
         pass(2);
 
         assertThat(reader.changes).containsExactly(retained, later);
+    }
+
+    @Test
+    void norFromAKafkaConsumerWhoseOffsetsCannotSkipThem() {
+        start(new Plan(6, 2, keeping(Duration.ofSeconds(8)), SMALL), 20, 1);
+        SimNode fast = leaderOf(1);
+        fast.setClockOffset(Duration.ofMinutes(10));
+        pass(1);
+        save(keyIn(1));
+        fast.setClockOffset(Duration.ZERO);
+        pass(30);
+        save(5, i -> keyIn(0));
+
+        Offset earliest = world.await(cluster.operator.call(new FindOffset(changes.id(), 0, Goal.EARLIEST, 0)));
+
+        assertThat(earliest.changes())
+                .as("only the trimmed change lies before it")
+                .isEqualTo(1);
     }
 
     @Test
