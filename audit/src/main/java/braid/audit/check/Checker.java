@@ -20,6 +20,7 @@ public final class Checker {
         History history = new History(events);
         Verdict verdict = new Verdict();
         new WriteCheck(history, verdict).run();
+        new AnswerCheck(history, verdict).run();
         new ReadCheck(history, verdict).run();
         new FreshnessCheck(history, verdict).run();
         new TakeoverCheck(history, verdict).run();
@@ -59,6 +60,7 @@ public final class Checker {
 
     private static Promise promiseOn(Subject subject) {
         return switch (subject) {
+            case EARLIEST -> Promise.EARLIEST;
             case EXPIRY -> Promise.EXPIRY;
             case HEAD_START -> Promise.HEAD_START;
             case OLD_LAYOUTS -> Promise.OLD_LAYOUTS;
@@ -79,7 +81,5 @@ public final class Checker {
             verdict.expect(promiseOn(probed.subject()), probed.outcome().equals(probed.expected()), probed::toString);
         }
         history.all(Trouble.class).forEach(trouble -> verdict.expect(Promise.NO_TROUBLE, false, trouble::toString));
-        history.sent.forEach((id, write) -> verdict.expect(
-                Promise.NO_TROUBLE, history.acknowledged.containsKey(id), () -> "never acknowledged: " + write));
     }
 }

@@ -1,36 +1,17 @@
 package braid.audit.check;
 
 import braid.audit.record.Event.Got;
-import braid.audit.record.Event.Health;
 import braid.audit.record.Event.Role;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /** Times each follower's deliveries from the write's acknowledgement, where the cluster was healthy around it. */
-final class FreshnessCheck {
+record FreshnessCheck(History history, Verdict verdict) {
     private static final long LIMIT_MILLIS = 1_000;
     /** Lets a client finish the timeout, and the backlog, that a fault left it with. */
     private static final long HEALTHY_BEFORE_MILLIS = 5_000;
     /** Covers the limit, and the time that the cluster takes to notice a fault that began within it. */
     private static final long HEALTHY_AFTER_MILLIS = 2_000;
-
-    private final History history;
-    private final Verdict verdict;
-    /** From the first to the last answer of each unbroken run of healthy ones. */
-    private final NavigableMap<Long, Long> healthySpells = new TreeMap<>();
-
-    FreshnessCheck(History history, Verdict verdict) {
-        this.history = history;
-        this.verdict = verdict;
-        long since = -1;
-        for (Health health : history.all(Health.class)) {
-            since = !health.healthy() ? -1 : since < 0 ? health.at() : since;
-            if (since >= 0) {
-                healthySpells.put(since, health.askedAt());
-            }
-        }
-    }
 
     void run() {
         Map<String, Long> longestHealthy = new TreeMap<>();
@@ -42,17 +23,12 @@ final class FreshnessCheck {
             }
             long wait = got.at() - savedAt;
             longest.merge(got.reader(), wait, Math::max);
-            if (wasHealthyAround(savedAt)) {
+            if (history.wasHealthy(savedAt - HEALTHY_BEFORE_MILLIS, savedAt + HEALTHY_AFTER_MILLIS)) {
                 longestHealthy.merge(got.reader(), wait, Math::max);
                 verdict.expect(Promise.FRESH, wait <= LIMIT_MILLIS, () -> wait + " ms for " + got);
             }
         }
         verdict.note("Longest wait in ms when healthy: " + longestHealthy);
         verdict.note("Longest wait in ms through faults: " + longest);
-    }
-
-    private boolean wasHealthyAround(long time) {
-        Map.Entry<Long, Long> spell = healthySpells.floorEntry(time - HEALTHY_BEFORE_MILLIS);
-        return spell != null && spell.getValue() >= time + HEALTHY_AFTER_MILLIS;
     }
 }

@@ -4,8 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import braid.audit.record.Event;
 import braid.audit.record.Event.Acknowledged;
+import braid.audit.record.Event.Clocks;
 import braid.audit.record.Event.Got;
+import braid.audit.record.Event.Health;
+import braid.audit.record.Event.Loss;
 import braid.audit.record.Event.Opened;
+import braid.audit.record.Event.Retained;
 import braid.audit.record.Event.Role;
 import braid.audit.record.Event.Selection;
 import braid.audit.record.Event.Sent;
@@ -16,7 +20,10 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
 
 /** A record, indexed by write, reader and stream. */
 final class History {
@@ -43,6 +50,10 @@ final class History {
             return (int) changes.stream().takeWhile(got -> got.time() < time).count();
         }
 
+        long timeAt(int index) {
+            return changes.get(index).time();
+        }
+
         int size() {
             return changes.size();
         }
@@ -56,8 +67,25 @@ final class History {
     /** The streams whose logs are picked from the whole feed's, so that no answer of the nodes defines them. */
     final Set<Stream> selections = new HashSet<>();
 
+    final GivenUp givenUp;
+    /** How long the cluster keeps changes, if any can pass that within the run. */
+    final OptionalLong retentionMillis;
+
+    /** From the first to the last answer of each unbroken run of healthy ones. */
+    private final NavigableMap<Long, Long> healthySpells = new TreeMap<>();
+
     History(List<Event> events) {
         this.events = events;
+        this.givenUp = GivenUp.of(all(Loss.class), all(Clocks.class));
+        this.retentionMillis =
+                all(Retained.class).stream().mapToLong(Retained::millis).findAny();
+        long since = -1;
+        for (Health health : all(Health.class)) {
+            since = !health.healthy() ? -1 : since < 0 ? health.at() : since;
+            if (since >= 0) {
+                healthySpells.put(since, health.askedAt());
+            }
+        }
         all(Sent.class).forEach(write -> sent.put(write.content().id(), write));
         all(Acknowledged.class).forEach(answer -> acknowledged.put(answer.id(), answer));
         all(Opened.class).forEach(opened -> readers.put(opened.reader(), opened));
@@ -94,6 +122,16 @@ final class History {
     Log log(Stream stream) {
         Log log = logs.get(stream);
         return log == null ? new Log() : log;
+    }
+
+    boolean wasHealthy(long from, long to) {
+        Map.Entry<Long, Long> spell = healthySpells.floorEntry(from);
+        return spell != null && spell.getValue() >= to;
+    }
+
+    /** A change is saved after it is sent, so one that was sent within retention is still kept. */
+    boolean mayHaveExpired(int id, long at) {
+        return retentionMillis.isPresent() && sentAt(id) <= at - retentionMillis.getAsLong();
     }
 
     long sentAt(int id) {

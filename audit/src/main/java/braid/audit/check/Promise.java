@@ -23,11 +23,14 @@ public enum Promise {
     HEAD_START("No trim overtakes a reader in its first seconds from earliest"),
     OLD_LAYOUTS("A dropped layout expires only the cursors of its streams from before it"),
     RECOVERY("After a forced recovery, a cursor past the loss fails and one before it resumes"),
+    LOSS_IS_TOLD("A reader of changes that were given up gets an error, and no later change"),
+    OLDER_CURSORS("No cursor from before or after a span that was given up fails"),
+    STAYS_LOST("A lost write is not saved again, and the library tells its writer"),
     ACCESS("Only a live token with the right can read or write"),
     BAD_CURSOR("A damaged cursor, or one of another feed, stream or cluster, is an error"),
     LIMITS("The largest key and value come back whole, and larger ones are refused"),
-    UPGRADE("Cursors and offsets of the last release resume after a rolling upgrade"),
-    CURSORS("A cursor has 48 URL-safe characters, and sorts in stream order"),
+    UPGRADE("Cursors and offsets of the last release resume, and a mix of releases is refused"),
+    CURSORS("A cursor has at most 64 URL-safe characters, and sorts in stream order"),
     NO_TROUBLE("No final error, endless wait or crashed node");
 
     final String text;

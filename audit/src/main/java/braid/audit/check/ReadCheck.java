@@ -1,98 +1,183 @@
 package braid.audit.check;
 
 import braid.audit.check.History.Log;
+import braid.audit.check.Place.Standing;
 import braid.audit.record.Event;
 import braid.audit.record.Event.Finished;
 import braid.audit.record.Event.Got;
 import braid.audit.record.Event.Opened;
 import braid.audit.record.Event.Reached;
 import braid.audit.record.Event.Role;
+import braid.audit.record.Event.Stopped;
 import braid.audit.record.Event.Stream;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.regex.Pattern;
+import java.util.Set;
 import java.util.stream.IntStream;
 
-/** Walks every reader along the reference of each stream that it reads. */
+/**
+ * Walks every reader along the reference of each stream that it reads. A reader may leave the reference only within a
+ * span that was given up. It is then <em>astray</em>, and must be stopped before it gets anything newer.
+ */
 final class ReadCheck {
-    private static final Pattern CURSOR = Pattern.compile("[A-Za-z0-9_-]{48}");
-    private static final int NOT_STARTED = -1;
-
-    private record Walk(String reader, Stream stream) {}
-
     private final History history;
     private final Verdict verdict;
+    private final GivenUp givenUp;
     private final Log whole;
-    private final Map<Walk, Integer> nextIndexes = new HashMap<>();
-    /** For each cursor that was returned, the index of the change that follows it. */
-    private final Map<Stream, SortedMap<String, Integer>> cursors = new HashMap<>();
+    private final CursorCheck cursors;
+    private final Map<String, Map<Stream, Place>> places = new HashMap<>();
     /** For each reader, what it has got, by index in the whole feed. */
     private final Map<String, BitSet> seen = new HashMap<>();
 
     private final Map<List<?>, Got> lastOfKey = new HashMap<>();
+    private final Set<String> stoppedReaders = new HashSet<>();
+    private final Set<String> strayedGroups = new HashSet<>();
+    /** The latest time so far, for the events that have none. */
+    private long now;
 
     ReadCheck(History history, Verdict verdict) {
         this.history = history;
         this.verdict = verdict;
+        this.givenUp = history.givenUp;
         this.whole = history.log(Stream.WHOLE);
+        this.cursors = new CursorCheck(history, verdict);
     }
 
     void run() {
         for (Event event : history.events) {
-            if (event instanceof Got got) {
+            if (event instanceof Opened opened) {
+                now = Math.max(now, opened.at());
+            } else if (event instanceof Got got) {
+                now = Math.max(now, got.at());
                 onGot(got);
             } else if (event instanceof Reached reached) {
-                onCursor(reached.stream(), reached.cursor(), nextIndex(reached.reader(), reached.stream()));
+                onReached(reached);
             } else if (event instanceof Finished finished) {
                 onFinished(finished);
+            } else if (event instanceof Stopped stopped && stoppedReaders.add(stopped.reader())) {
+                onStopped(stopped);
             }
         }
         history.readers.values().forEach(this::checkComplete);
-        cursors.forEach(this::checkCursorOrder);
+        cursors.checkOrder();
     }
 
     private void onGot(Got got) {
         Opened opened = history.opened(got.reader());
-        Promise promise = promiseTo(opened.role(), got.stream());
+        Place before = placeOf(opened, got.stream());
         int index = history.log(got.stream()).indexOf(got.content().id());
         int place = whole.indexOf(got.content().id());
-        if (!verdict.expect(
-                promise,
-                index >= 0 && place >= 0 && isSame(got, whole.changes.get(place)),
-                () -> got + " is not in the final read, or differs from it")) {
+        boolean isKept = index >= 0 && place >= 0 && isSame(got, whole.changes.get(place));
+        if (before.isAstray()) {
+            verdict.expect(
+                    Promise.LOSS_IS_TOLD,
+                    opened.askedAt() <= givenUp.over() && givenUp.savedAt(got.time()) <= givenUp.until(),
+                    () -> got + " follows changes that were given up; " + opened);
+            noteCursor(got, Place.ASTRAY);
             return;
         }
-        int next = nextIndex(got.reader(), got.stream());
-        if (next == NOT_STARTED) {
-            checkLatest(opened, got.stream(), index);
-        } else {
-            verdict.expect(
-                    promise,
-                    opened.role() == Role.GROUP ? index <= next : index == next,
-                    () -> "expected index " + next + ", but " + got + " has index " + index + "; " + opened);
+        long passed = isKept ? countPassedOver(opened, got.stream(), before, index) : 0;
+        if ((!isKept || passed > 0) && mayStray(opened, got, before)) {
+            stray(opened, got, isKept ? place : -1);
+            return;
         }
-        nextIndexes.put(
-                new Walk(got.reader(), got.stream()),
-                opened.role() == Role.GROUP ? Math.max(next, index + 1) : index + 1);
-        if (got.offset() == Event.UNKNOWN) {
-            onCursor(got.stream(), got.cursor(), index + 1);
-        } else {
-            verdict.expect(Promise.OFFSETS, got.offset() == index, () -> got + " has index " + index);
+        Promise promise = promiseTo(opened.role(), got.stream(), before);
+        if (!verdict.expect(promise, isKept, () -> got + " is not in the final read, or differs from it")) {
+            return;
         }
+        boolean mayRepeat = opened.role() == Role.GROUP;
+        verdict.expect(
+                promise,
+                passed == 0 || (passed < 0 && mayRepeat),
+                () -> "%s has index %d, and passes over %d changes from %s; %s"
+                        .formatted(got, index, passed, before, opened));
+        Place after = placeAt(opened, got.stream(), index + 1);
+        placesOf(got.reader()).put(got.stream(), mayRepeat && passed < 0 ? before : after);
+        noteCursor(got, after);
         checkKeyOrder(got, place);
     }
 
-    private Promise promiseTo(Role role, Stream stream) {
+    /** Counts the changes that are owed before this index. The count is negative for a repeat. */
+    private long countPassedOver(Opened opened, Stream stream, Place place, int index) {
+        if (place.isStarted()) {
+            return index - place.next();
+        }
+        Log log = history.log(stream);
+        return IntStream.range(0, index)
+                .filter(earlier -> isOwedFromStart(opened, log.idAt(earlier)))
+                .count();
+    }
+
+    private boolean isOwedFromStart(Opened opened, int id) {
+        return opened.role() == Role.EARLIEST
+                ? !history.mayHaveExpired(id, opened.at())
+                : history.sentAt(id) > opened.at();
+    }
+
+    private boolean mayStray(Opened opened, Got got, Place before) {
+        return opened.askedAt() <= givenUp.over()
+                && givenUp.covers(givenUp.savedAt(got.time()))
+                && hasAllBeforeLoss(got.stream(), before.next());
+    }
+
+    /** A group's checkpoints can be given up too. It then goes on from older ones, so it keeps its last sound place. */
+    private void stray(Opened opened, Got got, int placeIfKept) {
+        if (opened.role() == Role.GROUP) {
+            strayedGroups.add(got.reader());
+            if (placeIfKept >= 0) {
+                seenBy(got.reader()).set(placeIfKept);
+            }
+        } else {
+            placesOf(got.reader()).put(got.stream(), Place.ASTRAY);
+        }
+        noteCursor(got, Place.ASTRAY);
+    }
+
+    private void noteCursor(Got got, Place after) {
+        if (got.offset() == Event.UNKNOWN) {
+            cursors.onCursor(got.stream(), got.cursor(), after);
+        } else {
+            cursors.onOffset(got, after);
+        }
+    }
+
+    private void onReached(Reached reached) {
+        Opened opened = history.opened(reached.reader());
+        Place place = placeOf(opened, reached.stream());
+        if (place.isAstray()) {
+            verdict.expect(
+                    Promise.LOSS_IS_TOLD,
+                    opened.askedAt() <= givenUp.over(),
+                    () -> opened + " was served, though it follows changes that were given up");
+        } else {
+            place = placeAt(opened, reached.stream(), place.next());
+            placesOf(reached.reader()).put(reached.stream(), place);
+        }
+        cursors.onCursor(reached.stream(), reached.cursor(), place);
+    }
+
+    private void onStopped(Stopped stopped) {
+        Map<Stream, Place> all = placesOf(stopped.reader());
+        if (all.isEmpty()) {
+            all.put(stopped.stream(), placeOf(history.opened(stopped.reader()), stopped.stream()));
+        }
+        if (strayedGroups.contains(stopped.reader())) {
+            all = Map.of(stopped.stream(), Place.ASTRAY);
+        }
+        new StopCheck(history, verdict).check(stopped, all);
+    }
+
+    private Promise promiseTo(Role role, Stream stream, Place place) {
+        Promise noGap = history.selections.contains(stream) ? Promise.SELECTION : Promise.NO_GAP;
         return switch (role) {
             case RESUMED -> Promise.RESUME;
             case TIMED -> Promise.BY_TIME;
             case EARLIEST -> Promise.EARLIEST;
-            case REFERENCE, FOLLOWER, EXACT_GROUP, GROUP, LATEST ->
-                history.selections.contains(stream) ? Promise.SELECTION : Promise.NO_GAP;
+            case LATEST -> place.isStarted() ? noGap : Promise.LATEST;
+            case REFERENCE, FOLLOWER, EXACT, GROUP -> noGap;
         };
     }
 
@@ -103,32 +188,41 @@ final class ReadCheck {
                 && a.time() == b.time();
     }
 
-    private int nextIndex(String reader, Stream stream) {
-        Integer next = nextIndexes.get(new Walk(reader, stream));
-        if (next != null) {
-            return next;
+    private Place placeOf(Opened opened, Stream stream) {
+        Place known = placesOf(opened.reader()).get(stream);
+        if (known != null) {
+            return known;
         }
-        Opened opened = history.opened(reader);
-        if (opened.role() == Role.TIMED) {
-            return history.log(stream).countSavedBefore(Long.parseLong(opened.from()));
-        }
-        if (opened.role() != Role.RESUMED) {
-            return opened.role() == Role.LATEST ? NOT_STARTED : 0;
-        }
-        // A cursor has no index only if the delivery that it came with has been reported already.
-        return stream.kind() == Stream.Kind.TOPIC
-                ? Integer.parseInt(opened.from())
-                : cursorsOf(stream).getOrDefault(opened.from(), NOT_STARTED);
+        return switch (opened.role()) {
+            case RESUMED -> cursors.placeOf(stream, opened.from());
+            case TIMED -> placeAt(opened, stream, history.log(stream).countSavedBefore(Long.parseLong(opened.from())));
+            case LATEST -> placeAt(opened, stream, Place.NOT_STARTED);
+            case EARLIEST -> placeAt(opened, stream, history.retentionMillis.isPresent() ? Place.NOT_STARTED : 0);
+            case REFERENCE, FOLLOWER, EXACT, GROUP -> placeAt(opened, stream, 0);
+        };
+    }
+
+    /** Returns the place that a reader has just reached. */
+    private Place placeAt(Opened opened, Stream stream, int next) {
+        boolean atRisk = givenUp.overlaps(opened.askedAt(), now)
+                && hasAllBeforeLoss(stream, next)
+                && (next <= 0 || givenUp.savedAt(history.log(stream).timeAt(next - 1)) <= givenUp.over());
+        return new Place(next, atRisk ? Standing.AT_RISK : Standing.SAFE);
+    }
+
+    private boolean hasAllBeforeLoss(Stream stream, int next) {
+        Log log = history.log(stream);
+        return next == Place.NOT_STARTED || next == log.size() || givenUp.savedAt(log.timeAt(next)) >= givenUp.from();
     }
 
     /** Judges first deliveries, over all of a reader's streams and workers. */
     private void checkKeyOrder(Got got, int place) {
-        BitSet had = seen.computeIfAbsent(got.reader(), unused -> new BitSet());
+        BitSet had = seenBy(got.reader());
         if (had.get(place)) {
             return;
         }
         had.set(place);
-        // The reference readers take streams one after another, so only their order within each counts.
+        // The reference readers take streams one by one, so only their order within each counts.
         boolean byStream = history.opened(got.reader()).role() == Role.REFERENCE;
         Got previous = lastOfKey.put(
                 List.of(
@@ -143,23 +237,17 @@ final class ReadCheck {
                 () -> got + " came after " + previous);
     }
 
-    private void checkLatest(Opened opened, Stream stream, int first) {
-        Log log = history.log(stream);
-        long missed = IntStream.range(0, first)
-                .filter(index -> history.sentAt(log.idAt(index)) > opened.at())
-                .count();
-        verdict.expect(Promise.LATEST, missed == 0, () -> opened + " missed " + missed + " changes of " + stream);
-    }
-
     private void onFinished(Finished finished) {
         Opened opened = history.opened(finished.reader());
         Log log = history.log(finished.stream());
-        int next = nextIndex(finished.reader(), finished.stream());
-        if (next == NOT_STARTED) {
+        Place place = placeOf(opened, finished.stream());
+        if (place.isAstray()) {
             return;
         }
-        long missed = IntStream.range(next, log.size())
-                .filter(index -> history.acknowledgedAt(log.idAt(index)) < opened.askedAt())
+        long missed = IntStream.range(Math.max(0, place.next()), log.size())
+                .map(log::idAt)
+                .filter(id -> history.acknowledgedAt(id) < opened.askedAt())
+                .filter(id -> place.isStarted() || isOwedFromStart(opened, id))
                 .count();
         verdict.expect(
                 Promise.UNTIL_NOW,
@@ -168,43 +256,35 @@ final class ReadCheck {
     }
 
     private void checkComplete(Opened opened) {
-        if (opened.role().getsEverything() && opened.role() != Role.REFERENCE) {
-            int count = seen.getOrDefault(opened.reader(), new BitSet()).cardinality();
+        if (!opened.role().getsEverything() || opened.role() == Role.REFERENCE) {
+            return;
+        }
+        Map<Stream, Place> all = placesOf(opened.reader());
+        boolean isStopped = stoppedReaders.contains(opened.reader());
+        if (all.values().stream().anyMatch(Place::isAstray)) {
+            verdict.expect(
+                    Promise.LOSS_IS_TOLD,
+                    isStopped,
+                    () -> opened.reader() + " got changes that were given up, and no error");
+        } else if (!isStopped) {
+            int count = seenBy(opened.reader()).cardinality();
             Stream owed = history.selections.stream()
-                    .filter(stream -> nextIndexes.containsKey(new Walk(opened.reader(), stream)))
+                    .filter(all::containsKey)
                     .findAny()
                     .orElse(Stream.WHOLE);
             int size = history.log(owed).size();
             verdict.expect(
-                    promiseTo(opened.role(), owed),
+                    promiseTo(opened.role(), owed, placeOf(opened, owed)),
                     count == size,
                     () -> opened.reader() + " got " + count + " of " + size + " changes");
         }
     }
 
-    private void onCursor(Stream stream, String cursor, int next) {
-        verdict.expect(Promise.CURSORS, CURSOR.matcher(cursor).matches(), () -> "malformed: " + cursor);
-        if (next != NOT_STARTED) {
-            Integer known = cursorsOf(stream).putIfAbsent(cursor, next);
-            verdict.expect(
-                    Promise.RESUME,
-                    known == null || known == next,
-                    () -> cursor + " was given before index " + known + " and before " + next + " of " + stream);
-        }
+    private Map<Stream, Place> placesOf(String reader) {
+        return places.computeIfAbsent(reader, unused -> new HashMap<>());
     }
 
-    private void checkCursorOrder(Stream stream, SortedMap<String, Integer> sorted) {
-        int last = 0;
-        for (Map.Entry<String, Integer> cursor : sorted.entrySet()) {
-            verdict.expect(
-                    Promise.CURSORS,
-                    cursor.getValue() >= last,
-                    () -> cursor.getKey() + " sorts after a later cursor of " + stream);
-            last = cursor.getValue();
-        }
-    }
-
-    private SortedMap<String, Integer> cursorsOf(Stream stream) {
-        return cursors.computeIfAbsent(stream, unused -> new TreeMap<>());
+    private BitSet seenBy(String reader) {
+        return seen.computeIfAbsent(reader, unused -> new BitSet());
     }
 }

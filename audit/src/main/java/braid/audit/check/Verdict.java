@@ -56,12 +56,11 @@ public final class Verdict {
     @Override
     public String toString() {
         List<String> lines = new ArrayList<>(figures);
-        for (Promise promise : Promise.values()) {
-            Tally tally = tallies.getOrDefault(promise, new Tally());
-            String outcome = tally.broken > 0 ? "BROKEN " + tally.broken : tally.checked > 0 ? "kept" : "not checked";
+        tallies.forEach((promise, tally) -> {
+            String outcome = tally.broken > 0 ? "BROKEN " + tally.broken : "kept";
             lines.add("%-14s %,11d checks  %s".formatted(outcome, tally.checked, promise.text));
             tally.examples.forEach(example -> lines.add("    " + example));
-        }
+        });
         return String.join("\n", lines);
     }
 }

@@ -1,7 +1,6 @@
 package braid.audit.check;
 
 import braid.audit.check.History.Log;
-import braid.audit.record.Event;
 import braid.audit.record.Event.Acknowledged;
 import braid.audit.record.Event.Clocks;
 import braid.audit.record.Event.Content;
@@ -14,7 +13,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
-/** Checks the reference reads against what the writers sent and were told. */
+/** Checks the reference reads against what the writers sent. */
 final class WriteCheck {
     /** Nodes stamp a change with the end of a tick, and move their ticks to agree. */
     private static final long TICK_SLACK_MILLIS = 1_000;
@@ -30,7 +29,6 @@ final class WriteCheck {
     }
 
     void run() {
-        history.acknowledged.values().forEach(this::checkSaved);
         checkNothingElseIsSaved();
         checkCommitOrder();
         checkTimes();
@@ -38,18 +36,6 @@ final class WriteCheck {
         checkOneStream(Stream.Kind.TOPIC);
         verdict.note("%,d writes sent, %,d acknowledged, %,d saved"
                 .formatted(history.sent.size(), history.acknowledged.size(), whole.size()));
-    }
-
-    private void checkSaved(Acknowledged answer) {
-        int index = whole.indexOf(answer.id());
-        if (verdict.expect(Promise.SAVED_ONCE, index >= 0, () -> "lost: " + history.sent.get(answer.id()))
-                && answer.sequence() != Event.UNKNOWN) {
-            Got got = whole.changes.get(index);
-            verdict.expect(
-                    Promise.SAVED_ONCE,
-                    got.partition() == answer.partition() && got.sequence() == answer.sequence(),
-                    () -> answer + " is saved as " + got);
-        }
     }
 
     private void checkNothingElseIsSaved() {

@@ -20,9 +20,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
-/** Every kind of fault once, in a seeded order. The cluster must heal between two, so one disk at most is damaged. */
+/** Faults that must lose nothing. The cluster must heal between two, so one disk at most is damaged. */
 final class Faults {
-    private enum Kind {
+    enum Kind {
         KILL,
         KILL_TWO,
         KILL_CATALOG,
@@ -63,7 +63,6 @@ final class Faults {
     /** Makes all history look older than retention allows. */
     private static final Duration CLOCK_AHEAD = Duration.ofDays(2);
 
-    private static final int FAULTS_IN_MID_UPGRADE = 5;
     private static final Duration PATIENCE = Duration.ofSeconds(15);
 
     private final Scene scene;
@@ -84,41 +83,15 @@ final class Faults {
         this.all = new ArrayList<>(IntStream.range(0, cluster.size()).boxed().toList());
     }
 
-    void run() throws IOException, InterruptedException {
+    /** Causes every kind once, in a seeded order. */
+    void causeAll() throws IOException {
         List<Kind> kinds = new ArrayList<>(List.of(Kind.values()));
         Collections.shuffle(kinds.subList(0, kinds.indexOf(Kind.CLOCK_AHEAD)), random);
-        if (hosts.hasOldRelease()) {
-            List<Kind> meanwhile = kinds.subList(0, FAULTS_IN_MID_UPGRADE);
-            upgradeAround(meanwhile);
-            meanwhile.clear();
-        }
         causeEach(kinds);
         floods.forEach(Flood::awaitRead);
     }
 
-    /** Upgrades half of the nodes, causes these faults, and upgrades the others. */
-    private void upgradeAround(List<Kind> kinds) throws IOException, InterruptedException {
-        Upgrade upgrade = Upgrade.begin(scene, cluster);
-        List<Integer> order = new ArrayList<>(all);
-        Collections.shuffle(order, random);
-        hosts.upgrade(cluster.size()); // A node that is added gets the new release.
-        order.subList(0, order.size() / 2).forEach(this::upgrade);
-        causeEach(kinds);
-        order.subList(order.size() / 2, order.size()).stream()
-                .filter(all::contains)
-                .forEach(this::upgrade);
-        upgrade.end();
-    }
-
-    private void upgrade(int node) {
-        scene.faulty = true;
-        scene.step("UPGRADE, node " + node);
-        terminate(node);
-        hosts.upgrade(node);
-        heal();
-    }
-
-    private void causeEach(List<Kind> kinds) throws IOException {
+    void causeEach(List<Kind> kinds) throws IOException {
         for (Kind kind : kinds) {
             shards = ask(Admin::awaitReady).shards();
             List<Integer> victims = victimsOf(kind);
@@ -130,7 +103,8 @@ final class Faults {
         }
     }
 
-    private void heal() {
+    /** Starts the nodes that were killed, and waits until the cluster is healthy. */
+    void heal() {
         requireRunning(all.stream().filter(node -> !killed.contains(node)).toList());
         killed.parallelStream().forEach(cluster::start);
         killed = List.of();
@@ -159,7 +133,7 @@ final class Faults {
             case KILL_TWO -> kill(List.of(node, second), millis);
             case KILL_CATALOG -> without(List.of(node, second), () -> kill(List.of(node, second), OUTAGE_MILLIS));
             case KILL_ALL -> kill(all, 0);
-            case TERMINATE -> terminate(node);
+            case TERMINATE -> terminate(List.of(node));
             case PAUSE -> without(List.of(node), () -> pause(node, List.of(), OUTAGE_MILLIS));
             case PAUSE_AND_KILL_ANOTHER -> pause(node, List.of(second), millis);
             case CUT_FROM_NODES -> without(List.of(node), () -> cut(List.of(node), false, LONG_CUT_MILLIS));
@@ -261,13 +235,13 @@ final class Faults {
         scene.nodes = ask(Admin::awaitReady).nodes();
     }
 
-    private <T> T ask(Function<Admin, CompletableFuture<T>> question) {
+    <T> T ask(Function<Admin, CompletableFuture<T>> question) {
         try (BraidClient client = scene.login.connect(cluster.servers(), PATIENCE)) {
             return client.await(question.apply(client.admin()));
         }
     }
 
-    private void kill(List<Integer> nodes, int millis) {
+    void kill(List<Integer> nodes, int millis) {
         requireRunning(nodes);
         killed = nodes;
         nodes.parallelStream().forEach(cluster::kill);
@@ -275,14 +249,18 @@ final class Faults {
     }
 
     /** Sends SIGTERM, as a planned restart does. */
-    private void terminate(int node) {
-        requireRunning(List.of(node));
-        killed = List.of(node);
-        cluster.pid(node).stream().forEach(pid -> ProcessHandle.of(pid).ifPresent(ProcessHandle::destroy));
-        if (!Scene.await(PATIENCE, () -> cluster.pid(node).isEmpty())) {
-            scene.trouble("faults", "node " + node + " did not stop on SIGTERM");
+    void terminate(List<Integer> nodes) {
+        requireRunning(nodes);
+        killed = nodes;
+        for (int node : nodes) {
+            cluster.pid(node).stream().forEach(pid -> ProcessHandle.of(pid).ifPresent(ProcessHandle::destroy));
         }
-        cluster.kill(node);
+        for (int node : nodes) {
+            if (!Scene.await(PATIENCE, () -> cluster.pid(node).isEmpty())) {
+                scene.trouble("faults", "node " + node + " did not stop on SIGTERM");
+            }
+            cluster.kill(node);
+        }
     }
 
     private void pause(int node, List<Integer> killedMeanwhile, int millis) {
@@ -300,13 +278,17 @@ final class Faults {
     }
 
     private void cut(List<Integer> side, boolean fromClients, int millis) {
+        beginCut(side, fromClients, millis);
+        Scene.sleep(millis);
+    }
+
+    void beginCut(List<Integer> side, boolean fromClients, int millis) {
         Cut cut = new Cut(side, side.stream().map(cluster::address).toList(), fromClients, millis * 1_000L);
         for (String address : cut.addresses()) {
             try (BraidClient client = scene.login.connect(address, PATIENCE)) {
                 client.await(client.call(cut));
             }
         }
-        Scene.sleep(millis);
     }
 
     private void drain(int node, int millis) {

@@ -52,14 +52,35 @@ final class Flood {
     /** Writes at one rate for the whole run, so that every fault meets windows being sealed and histories to copy. */
     static Flood steady(Scene scene, String table, int perSecond) {
         Flood flood = new Flood(scene, table);
-        long start = scene.now();
-        flood.start(
-                sent -> {
-                    Scene.sleep(start + sent * 1_000 / perSecond - scene.now());
-                    return scene.writing;
-                },
-                2);
+        flood.start(paced(scene, perSecond), 2);
         return flood;
+    }
+
+    /** Writes at one rate only to load the cluster, where a checksum cannot be kept since changes may be lost. */
+    static void ballast(Scene scene, String table, int perSecond) {
+        scene.spawn(table, random -> {
+            BraidClient client = scene.connect();
+            client.await(client.admin().createTable(table, Scene.PARTITIONS));
+            LongPredicate another = paced(scene, perSecond);
+            for (long sent = 0; another.test(sent); sent++) {
+                var unused = client.writer().put(table, "key-" + random.nextInt(KEYS), anyValue(random));
+            }
+            client.abort();
+        });
+    }
+
+    private static LongPredicate paced(Scene scene, int perSecond) {
+        long start = scene.now();
+        return sent -> {
+            Scene.sleep(start + sent * 1_000 / perSecond - scene.now());
+            return scene.writing;
+        };
+    }
+
+    private static String anyValue(Random random) {
+        byte[] bytes = new byte[120];
+        random.nextBytes(bytes);
+        return Base64.getEncoder().encodeToString(bytes);
     }
 
     void awaitSaved() {
@@ -102,11 +123,9 @@ final class Flood {
         List<BraidClient> clients =
                 Stream.generate(scene::connect).limit(WRITERS).toList();
         Tally tally = new Tally();
-        byte[] bytes = new byte[120];
         while (another.test(tally.changes())) {
             int key = random.nextInt(KEYS);
-            random.nextBytes(bytes);
-            String value = Base64.getEncoder().encodeToString(bytes);
+            String value = anyValue(random);
             tally.add("key-" + key, value);
             var unused = clients.get(key % WRITERS)
                     .writer()

@@ -1,13 +1,13 @@
 package braid.audit.drive;
 
-import braid.audit.drive.Scene.Bookmark;
+import static java.util.Objects.requireNonNull;
+
 import braid.audit.drive.Scene.Origin;
 import braid.audit.drive.Scene.Write;
 import braid.audit.record.Event;
 import braid.audit.record.Event.Finished;
 import braid.audit.record.Event.Got;
 import braid.audit.record.Event.Refused;
-import braid.audit.record.Event.Role;
 import braid.audit.record.Event.Stream;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -42,6 +43,7 @@ final class HttpClients {
         this.http = scene.login.httpClient();
     }
 
+    /** Writes as one numbered writer, until it meets a final error. */
     void write(String name, String table, Random random) throws IOException, InterruptedException {
         String path = "/v1/tables/" + table;
         String writer = call(random, path + "/writers", "").required("writer").asText();
@@ -56,25 +58,37 @@ final class HttpClients {
                 body.append('\n');
                 writes.add(write);
             }
-            JsonNode answer = call(random, path + "/changes?writer=" + writer + "&number=" + number, body.toString());
-            for (int i = 0; i < writes.size(); i++) {
-                JsonNode saved = answer.required("changes").required(i);
-                scene.acknowledged(
-                        writes.get(i),
-                        saved.required("partition").asInt(),
-                        saved.required("sequence").asLong());
+            try {
+                acknowledge(
+                        writes,
+                        call(random, path + "/changes?writer=" + writer + "&number=" + number, body.toString()));
+            } catch (FinalError error) {
+                writes.forEach(write -> scene.failed(write.id(), error.code));
+                return;
             }
             Scene.sleep(30);
         }
     }
 
-    void follow(Random random) throws IOException, InterruptedException {
-        String name = scene.open("http-whole", Role.FOLLOWER);
+    private void acknowledge(List<Write> writes, JsonNode answer) {
+        for (int i = 0; i < writes.size(); i++) {
+            JsonNode saved = answer.required("changes").required(i);
+            scene.acknowledged(
+                    writes.get(i).id(),
+                    saved.required("partition").asInt(),
+                    saved.required("sequence").asLong());
+        }
+    }
+
+    void follow(String name, Random random) throws IOException, InterruptedException {
         String cursor = "earliest";
         while (scene.reading) {
             JsonNode page = call(random, changes(Stream.WHOLE) + "wait=1s&limit=10000&from=" + cursor, null);
             cursor = record(name, Stream.WHOLE, page);
-            scene.keep(Stream.WHOLE, cursor);
+            scene.cursors.keep(
+                    Stream.WHOLE,
+                    cursor,
+                    Instant.parse(page.required("complete_through").asText()).toEpochMilli());
             Scene.sleep(30);
         }
     }
@@ -110,31 +124,28 @@ final class HttpClients {
     }
 
     /** Reads a little: from a cursor, a time or earliest until now, or from latest. */
-    void sample(Random random) throws IOException, InterruptedException {
-        while (scene.writing) {
-            Bookmark mark = scene.anyBookmark(random);
-            Origin origin = scene.anyOrigin(random, mark.cursor());
-            String from = switch (origin.role()) {
-                case EARLIEST -> "earliest";
-                case LATEST -> "latest";
-                case TIMED -> origin.time().toString();
-                default -> origin.from();
-            };
-            String path = changes(mark.stream()) + "limit=500&";
-            String node = scene.anyNode(random).http();
-            long askedAt = scene.now();
+    void sample(Stream stream, Origin origin, Random random) throws IOException, InterruptedException {
+        String from = switch (origin.role()) {
+            case EARLIEST -> "earliest";
+            case LATEST -> "latest";
+            case TIMED -> origin.time().toString();
+            default -> origin.from();
+        };
+        String path = changes(stream) + "limit=500&";
+        String node = scene.anyNode(random).http();
+        ShortRead read = new ShortRead(scene, "http@" + node, stream, origin);
+        read.run(() -> {
             JsonNode page = attempt(node, path + "wait=0s&from=" + from, null, PATIENT);
             if (page != null) {
-                String name = scene.openShort("http@" + node, askedAt, origin);
-                String cursor = record(name, mark.stream(), page);
+                read.opened();
+                String cursor = record(read.name, stream, page);
                 if (page.required("finished").asBoolean()) {
-                    scene.recorder.add(new Finished(name, mark.stream()));
+                    scene.recorder.add(new Finished(read.name, stream));
                 }
-                JsonNode resume = page.at("/hand_off/resume");
-                record(name, mark.stream(), call(random, path + "wait=1s&from=" + resume.asText(cursor), null));
+                String next = page.at("/hand_off/resume").asText(cursor);
+                record(read.name, stream, call(random, path + "wait=1s&from=" + next, null));
             }
-            Scene.sleep(100);
-        }
+        });
     }
 
     private String changes(Stream stream) {
@@ -170,6 +181,18 @@ final class HttpClients {
                 Instant.parse(change.required("time").asText()).toEpochMilli(),
                 change.required("cursor").asText(),
                 Event.UNKNOWN));
+    }
+
+    JsonNode get(String path) throws IOException, InterruptedException {
+        return call(new Random(), path, null);
+    }
+
+    JsonNode get(String node, String path) throws IOException, InterruptedException {
+        return requireNonNull(attempt(node, path, null, PATIENT), () -> node + path + " gave no answer");
+    }
+
+    JsonNode post(String path, Map<String, ?> body) throws IOException, InterruptedException {
+        return call(new Random(), path, JSON.writeValueAsString(body));
     }
 
     /** Repeats a request, which is a POST if it has a body, until some node accepts it. */
@@ -215,7 +238,7 @@ final class HttpClients {
     static void recordRefusal(Scene scene, String request, JsonNode answer, boolean wellFormed) {
         JsonNode error = answer.required("error");
         if (!error.path("retryable").asBoolean()) {
-            throw new IllegalStateException(request + " gave " + error);
+            throw new FinalError(error.path("code").asText(), request + " gave " + error);
         }
         scene.recorder.add(new Refused(
                 scene.now(),

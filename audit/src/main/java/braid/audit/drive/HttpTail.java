@@ -2,7 +2,6 @@ package braid.audit.drive;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import braid.audit.record.Event.Role;
 import braid.audit.record.Event.Stream;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -49,9 +48,8 @@ final class HttpTail {
         this.consumer = consumer;
     }
 
-    /** Opens a follower of the run's feed. */
-    static Scene.Task follower(Scene scene, Format format) {
-        String reader = scene.open("http-" + format, Role.FOLLOWER);
+    /** Follows the run's feed. */
+    static void follow(Scene scene, String reader, Format format, Random random) throws IOException {
         HttpTail tail = new HttpTail(scene, format, scene.feed, 3_000, (object, cursor) -> {
             if (object.has("key")) {
                 HttpClients.recordChange(scene, reader, Stream.WHOLE, object);
@@ -59,7 +57,7 @@ final class HttpTail {
                 scene.reached(reader, Stream.WHOLE, cursor);
             }
         });
-        return random -> tail.follow(() -> scene.reading, random);
+        tail.follow(() -> scene.reading, random);
     }
 
     /** Reads a table from its start, while more is to come. */

@@ -1,20 +1,18 @@
 package braid.audit.drive;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
 import braid.audit.drive.Scene.Origin;
 import braid.audit.drive.Scene.Write;
 import braid.audit.record.Event;
-import braid.audit.record.Event.Got;
 import braid.audit.record.Event.Role;
 import braid.audit.record.Event.Stream;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.CloseOptions;
@@ -22,21 +20,27 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 
-/** The stock Kafka client. Only its timeouts are changed, so that it gives up a silent node soon and a write never. */
+/** Kafka's Java client. Only its timeouts are changed, so that it gives up a silent node soon and a write never. */
 final class KafkaClients {
+    static final Map<String, Object> GROUP_SETTINGS = Map.of(
+            "auto.offset.reset", "earliest",
+            "auto.commit.interval.ms", 500,
+            "session.timeout.ms", 6_000,
+            "heartbeat.interval.ms", 500);
+
     private final Scene scene;
-    /** For each partition, the offset that the follower has reached. */
-    private final AtomicLongArray ends = new AtomicLongArray(Scene.FIRST_STREAMS);
 
     KafkaClients(Scene scene) {
         this.scene = scene;
     }
 
+    /** Writes as one producer, until that meets a fatal error. */
     void write(String name, Random random) {
         Map<String, Object> settings = settings(scene.login, scene.kafkaServers(), name);
         settings.put("delivery.timeout.ms", Integer.MAX_VALUE);
@@ -45,29 +49,37 @@ final class KafkaClients {
             while (scene.writing) {
                 for (int i = random.nextInt(6); i > 0; i--) {
                     Write write = scene.newWrite(name, scene.tables.get(random.nextInt(2)), random);
-                    var record = new ProducerRecord<>(write.table(), write.key(), write.value());
-                    record.headers()
-                            .add(Scene.ID_HEADER, Integer.toString(write.id()).getBytes(UTF_8));
-                    var unused = producer.send(record, (metadata, failure) -> {
-                        if (failure == null) {
-                            scene.acknowledged(write, Event.UNKNOWN, Event.UNKNOWN);
-                        } else {
-                            scene.trouble(name, "write " + write.id() + " failed: " + failure);
-                        }
-                    });
+                    try {
+                        send(producer, write);
+                    } catch (KafkaException fatal) {
+                        scene.failed(write.id(), fatal.toString());
+                        return;
+                    }
                 }
                 Scene.sleep(15);
             }
         }
     }
 
-    void follow() {
-        String name = scene.open("kafka", Role.FOLLOWER);
+    private void send(KafkaProducer<String, String> producer, Write write) {
+        var record = new ProducerRecord<>(write.table(), write.key(), write.value());
+        record.headers().add(Scene.ID_HEADER, Integer.toString(write.id()).getBytes(UTF_8));
+        var unused = producer.send(record, (metadata, failure) -> {
+            if (failure == null) {
+                scene.acknowledged(write.id(), Event.UNKNOWN, Event.UNKNOWN);
+            } else {
+                scene.failed(write.id(), failure.toString());
+            }
+        });
+    }
+
+    void follow(String name) {
         try (var consumer = fromBeginning(scene.feed, name)) {
             while (scene.reading) {
                 for (var record : consumer.poll(NativeClients.POLL)) {
                     record(name, record);
-                    ends.set(record.partition(), record.offset() + 1);
+                    scene.offsets.keep(
+                            Stream.ofTopic(record.partition()), Long.toString(record.offset() + 1), record.timestamp());
                 }
             }
         }
@@ -97,43 +109,38 @@ final class KafkaClients {
         while (scene.reading) {
             Map<String, Object> settings = settings(scene.login, scene.kafkaServers(), name + random.nextInt(1000));
             settings.put("group.id", scene.feed + "-" + name);
-            settings.put("auto.offset.reset", "earliest");
-            settings.put("auto.commit.interval.ms", 500);
-            settings.put("session.timeout.ms", 6_000);
-            settings.put("heartbeat.interval.ms", 500);
+            settings.putAll(GROUP_SETTINGS);
             var consumer = consumer(settings);
-            consumer.subscribe(List.of(scene.feed));
-            long end = scene.now() + 10_000 + random.nextInt(20_000);
-            while (scene.reading && (scene.now() < end || !scene.writing)) {
-                consumer.poll(NativeClients.POLL).forEach(record -> record(name, record));
+            try {
+                consumer.subscribe(List.of(scene.feed));
+                long end = scene.now() + 10_000 + random.nextInt(20_000);
+                while (scene.reading && (scene.now() < end || !scene.writing)) {
+                    consumer.poll(NativeClients.POLL).forEach(record -> record(name, record));
+                }
+            } finally {
+                consumer.close(CloseOptions.timeout(Scene.TIMEOUT));
             }
-            consumer.close(CloseOptions.timeout(Scene.TIMEOUT));
         }
     }
 
     /** Reads a little, from an earlier offset, a time or either end. A new client id leads to another node. */
-    void sample(Random random) {
-        while (scene.writing) {
-            TopicPartition partition = new TopicPartition(scene.feed, random.nextInt(Scene.FIRST_STREAMS));
-            var consumer =
-                    consumer(settings(scene.login, scene.anyNode(random).kafka(), "sample" + random.nextInt(1000)));
-            consumer.assign(List.of(partition));
-            long end = ends.get(partition.partition());
-            Origin origin =
-                    scene.anyOrigin(random, Long.toString(random.nextBoolean() ? end : random.nextLong(end + 1)));
-            long askedAt = scene.now();
+    void sample(Stream stream, Origin origin, Random random) throws IOException, InterruptedException {
+        TopicPartition partition = new TopicPartition(scene.feed, stream.number());
+        var consumer = consumer(settings(scene.login, scene.anyNode(random).kafka(), "sample" + random.nextInt(1000)));
+        consumer.assign(List.of(partition));
+        ShortRead read = new ShortRead(scene, "kafka", stream, origin);
+        read.run(() -> {
             try {
                 if (seek(consumer, partition, origin)) {
-                    String name = scene.openShort("kafka", askedAt, origin);
-                    consumer.poll(Duration.ofSeconds(1)).forEach(record -> record(name, record));
+                    read.opened();
+                    consumer.poll(Duration.ofSeconds(1)).forEach(record -> record(read.name, record));
                 }
             } catch (TimeoutException unreachable) {
                 // Waiting is an allowed answer in a failure.
             } finally {
                 consumer.close(CloseOptions.timeout(Duration.ZERO));
             }
-            Scene.sleep(200);
-        }
+        });
     }
 
     /** Fixes the consumer's position, unless it asks for a time after the last change. */
@@ -157,22 +164,11 @@ final class KafkaClients {
     }
 
     private void record(String reader, ConsumerRecord<String, String> record) {
-        scene.got(new Got(
-                scene.now(),
-                reader,
-                Stream.ofTopic(record.partition()),
-                Scene.content(
-                        header(record, Scene.ID_HEADER), header(record, "braid.table"), record.key(), record.value()),
-                Integer.parseInt(header(record, "braid.partition")),
-                Long.parseLong(header(record, "braid.sequence")),
-                record.timestamp(),
-                "",
-                record.offset()));
-    }
-
-    private static String header(ConsumerRecord<?, ?> record, String name) {
-        return new String(
-                requireNonNull(record.headers().lastHeader(name), name).value(), UTF_8);
+        Map<String, String> headers = new HashMap<>();
+        record.headers().forEach(header -> headers.put(header.key(), new String(header.value(), UTF_8)));
+        scene.got(new KafkaRecord(
+                        record.partition(), record.offset(), record.timestamp(), record.key(), record.value(), headers)
+                .gotBy(reader, scene.now()));
     }
 
     static KafkaConsumer<String, String> consumer(Map<String, Object> settings) {

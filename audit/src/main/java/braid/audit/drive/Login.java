@@ -63,6 +63,18 @@ record Login(@Nullable Path ca, String token) {
                                 .formatted(token));
     }
 
+    Map<String, String> librdkafkaSettings() {
+        if (ca == null) {
+            return Map.of();
+        }
+        return Map.of(
+                "security.protocol", "SASL_SSL",
+                "ssl.ca.location", ca.toString(),
+                "sasl.mechanism", "PLAIN",
+                "sasl.username", "audit",
+                "sasl.password", token);
+    }
+
     HttpClient httpClient() {
         var builder =
                 HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(CONNECT_TIMEOUT);

@@ -2,12 +2,12 @@ package braid.audit.drive;
 
 import static java.util.Objects.requireNonNull;
 
-import braid.audit.drive.Scene.Bookmark;
 import braid.audit.drive.Scene.Origin;
 import braid.audit.drive.Scene.Write;
 import braid.audit.record.Event;
 import braid.audit.record.Event.Finished;
 import braid.audit.record.Event.Got;
+import braid.audit.record.Event.Opened;
 import braid.audit.record.Event.Role;
 import braid.audit.record.Event.Selection;
 import braid.audit.record.Event.Stream;
@@ -21,7 +21,9 @@ import braid.model.BraidException;
 import braid.model.Cursor;
 import braid.model.HandOff;
 import braid.model.Header;
+import braid.model.Stamps;
 import braid.wire.Bytes;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -56,9 +58,13 @@ final class NativeClients {
                         .write(write.table(), Bytes.utf8(write.key()), value, id)
                         .whenComplete((saved, failure) -> {
                             if (failure == null) {
-                                scene.acknowledged(write, saved.partition(), saved.sequence());
+                                scene.acknowledged(write.id(), saved.partition(), saved.sequence());
                             } else {
-                                scene.trouble(name, "write " + write.id() + " failed: " + failure);
+                                scene.failed(
+                                        write.id(),
+                                        failure instanceof BraidException error
+                                                ? error.code().name()
+                                                : failure.toString());
                             }
                         });
             }
@@ -66,19 +72,12 @@ final class NativeClients {
         }
     }
 
-    void followWholeFeed(Random random) {
-        follow(scene.open("native-whole", Role.FOLLOWER), Stream.WHOLE, random);
-    }
-
-    void followPrefixFeed(Random random) {
-        follow(
-                scene.openPart("native-prefixes", new Selection(Stream.PREFIX_FEED, scene.tables.get(1), PREFIXES)),
-                Stream.PREFIX_FEED,
-                random);
+    void followPrefixFeed(Role role) throws IOException, InterruptedException {
+        followPart("native-prefixes", role, new Selection(Stream.PREFIX_FEED, scene.tables.get(1), PREFIXES));
     }
 
     /** Follows the partition that gets the first table's first change. */
-    void followPartition(Random random) {
+    void followPartition(Role role) throws IOException, InterruptedException {
         String table = scene.tables.get(0);
         Stream stream;
         try (BraidClient client = scene.connect();
@@ -89,25 +88,31 @@ final class NativeClients {
             }
             stream = new Stream(Stream.Kind.PARTITION, batch.changes().get(0).partition());
         }
-        follow(scene.openPart("native-partition", new Selection(stream, table, List.of(""))), stream, random);
+        followPart("native-partition", role, new Selection(stream, table, List.of("")));
     }
 
-    private void follow(String name, Stream stream, Random random) {
+    /** The run does not wait for the follower of a part, beyond its quiet spell. */
+    private void followPart(String name, Role role, Selection part) throws IOException, InterruptedException {
+        scene.recorder.add(part);
+        scene.recorder.add(new Opened(scene.now(), scene.now(), name, role, ""));
+        scene.untilStopped(name, part.stream(), () -> follow(name, part.stream()));
+    }
+
+    void follow(String name, Stream stream) {
         try (BraidClient client = scene.connect();
                 Reader reader = scene.retrying(name, () -> client.reader(of(stream)))) {
             while (scene.reading) {
                 Batch batch = reader.poll(POLL);
                 if (batch != null) {
                     record(name, stream, batch);
-                    keep(stream, batch, random);
+                    keep(stream, batch);
                 }
             }
         }
     }
 
     /** Reads numbered streams with no group, and so holds each at a hand-off until its givers have got there. */
-    void followStreams(Random random) {
-        String name = scene.open("native-streams", Role.FOLLOWER);
+    void followStreams(String name) {
         Map<Integer, HandOff> held = new HashMap<>();
         Map<Integer, Long> arrived = new HashMap<>();
         int streams = Scene.FIRST_STREAMS;
@@ -121,7 +126,7 @@ final class NativeClients {
                 }
                 Stream stream = Stream.ofFeed(batch.stream());
                 record(name, stream, batch);
-                keep(stream, batch, random);
+                keep(stream, batch);
                 HandOff handOff = batch.handOff();
                 if (handOff == null) {
                     continue;
@@ -148,25 +153,19 @@ final class NativeClients {
         }
     }
 
-    /** Reads a little through one node after another: from a cursor, a time or earliest until now, or from latest. */
-    void sample(Random random) {
-        try (BraidClient client = scene.connect()) {
-            while (scene.writing) {
-                Bookmark mark = scene.anyBookmark(random);
-                Origin origin = scene.anyOrigin(random, mark.cursor());
-                boolean latest = origin.role() == Role.LATEST;
-                String node = scene.anyNode(random).address();
-                ReadOptions options = of(mark.stream()).from(startOf(origin)).via(node);
-                long askedAt = scene.now();
-                try (Reader reader = client.reader(latest ? options : options.untilNow())) {
-                    String name = scene.openShort("native@" + node, askedAt, origin);
-                    drain(reader, name, mark.stream(), SHORT_READ_CHANGES, latest ? 200 : 2_000);
-                } catch (BraidException refusal) {
-                    scene.refused("native@" + node, refusal);
-                }
-                Scene.sleep(100);
+    /** Reads a little through a random node: from a cursor, a time or earliest until now, or from latest. */
+    void sample(BraidClient client, Stream stream, Origin origin, Random random)
+            throws IOException, InterruptedException {
+        boolean latest = origin.role() == Role.LATEST;
+        String node = scene.anyNode(random).address();
+        ReadOptions options = of(stream).from(startOf(origin)).via(node);
+        ShortRead read = new ShortRead(scene, "native@" + node, stream, origin);
+        read.run(() -> {
+            try (Reader reader = client.reader(latest ? options : options.untilNow())) {
+                read.opened();
+                drain(reader, read.name, stream, SHORT_READ_CHANGES, latest ? 200 : 2_000);
             }
-        }
+        });
     }
 
     /** Reads until now if the options say so, and otherwise while more is to come. */
@@ -191,6 +190,17 @@ final class NativeClients {
         }
     }
 
+    /** Reads a reference as it is written, since retention will not leave it to the end. */
+    void followReference(Stream stream) {
+        String name = scene.open("reference of " + stream, Role.REFERENCE);
+        try (BraidClient client = scene.connect();
+                Reader reader = scene.retrying(name, () -> client.reader(of(stream)))) {
+            while (scene.reading) {
+                drain(reader, name, stream, Integer.MAX_VALUE, POLL.toMillis());
+            }
+        }
+    }
+
     /** Returns whether the read finished within both limits. */
     private boolean drain(Reader reader, String name, Stream stream, int changes, long millis) {
         long deadline = scene.now() + millis;
@@ -210,13 +220,10 @@ final class NativeClients {
         return true;
     }
 
-    private void keep(Stream stream, Batch batch, Random random) {
-        scene.keep(stream, batch.cursor().toString());
-        if (!batch.isEmpty()) {
-            List<Change> changes = batch.changes();
-            scene.keep(
-                    stream, changes.get(random.nextInt(changes.size())).cursor().toString());
-        }
+    private void keep(Stream stream, Batch batch) {
+        batch.forEach(change -> scene.cursors.keep(
+                stream, change.cursor().toString(), change.time().toEpochMilli()));
+        scene.cursors.keep(stream, batch.cursor().toString(), Stamps.toMillis(batch.completeStamp()));
     }
 
     private ReadOptions feed() {

@@ -27,32 +27,44 @@ final class NativeGroup implements CursorStore {
     private final Map<Integer, Long> epochs = new HashMap<>();
     private final Map<Integer, Cursor> cursors = new HashMap<>();
 
-    NativeGroup(Scene scene, boolean ownCursors) {
+    private NativeGroup(Scene scene, String name, boolean ownCursors) {
         this.scene = scene;
         this.ownCursors = ownCursors;
-        this.name = ownCursors ? scene.open("own-cursors", Role.EXACT_GROUP) : scene.open("checkpoints", Role.GROUP);
+        this.name = name;
+    }
+
+    static void start(Scene scene, String name, boolean ownCursors) {
+        NativeGroup group = new NativeGroup(scene, name, ownCursors);
+        scene.spawnReader(
+                name, ownCursors ? Role.EXACT : Role.GROUP, 2, (reader, thread, random) -> group.work(random));
     }
 
     /** Runs one worker after another. */
-    void work(Random random) {
+    private void work(Random random) {
         GroupOptions shared = GroupOptions.of(scene.feed + "-" + name, scene.feed)
                 .startingAt(Start.earliest())
                 .sessionTimeout(Scene.TIMEOUT);
         GroupOptions options = ownCursors ? shared.ownCursors(this) : shared;
         while (scene.reading) {
             BraidClient client = scene.connect();
-            GroupWorker worker = scene.retrying(name, () -> client.join(options));
-            long end = scene.now() + 5_000 + random.nextInt(20_000);
-            while (scene.reading && (scene.now() < end || !scene.writing)) {
-                Batch batch = worker.poll(NativeClients.POLL);
-                if (batch != null && save(batch) && ownCursors) {
-                    reportDone(worker, batch);
+            try {
+                GroupWorker worker = scene.retrying(name, () -> client.join(options));
+                process(worker, scene.now() + 5_000 + random.nextInt(20_000));
+                if (random.nextBoolean()) {
+                    leave(client, worker);
                 }
+            } finally {
+                client.abort();
             }
-            if (random.nextBoolean()) {
-                leave(client, worker);
+        }
+    }
+
+    private void process(GroupWorker worker, long end) {
+        while (scene.reading && (scene.now() < end || !scene.writing)) {
+            Batch batch = worker.poll(NativeClients.POLL);
+            if (batch != null && save(batch) && ownCursors) {
+                reportDone(worker, batch);
             }
-            client.abort();
         }
     }
 
@@ -88,8 +100,10 @@ final class NativeGroup implements CursorStore {
     }
 
     private void recordUnlessFenced(BraidException refusal) {
-        if (refusal.code() != ErrorCode.FENCED) {
+        if (refusal.isRetryable()) {
             scene.refused(name, refusal);
+        } else if (refusal.code() != ErrorCode.FENCED) {
+            throw refusal;
         }
     }
 }

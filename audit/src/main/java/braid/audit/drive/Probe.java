@@ -35,8 +35,6 @@ import org.jspecify.annotations.Nullable;
 record Probe(LocalCluster cluster, int node, Door door) {
     static final Duration TIMEOUT = Duration.ofSeconds(15);
     static final String SAVED = "saved";
-    /** Kafka's one answer to a missing right and to an offset that cannot be served. */
-    private static final String KAFKA_REFUSAL = "TOPIC_AUTHORIZATION_FAILED";
 
     enum Door {
         NATIVE,
@@ -95,7 +93,7 @@ record Probe(LocalCluster cluster, int node, Door door) {
 
     /** Returns how this door words a refusal to read. */
     String refusal(String code) {
-        return door == Door.KAFKA ? KAFKA_REFUSAL : code;
+        return door == Door.KAFKA ? Event.KAFKA_REFUSAL : code;
     }
 
     /** Asks where a table's history begins. HTTP tells that only by reading, so the library asks for it. */
@@ -169,7 +167,7 @@ record Probe(LocalCluster cluster, int node, Door door) {
             }
             return changes.toString();
         } catch (TopicAuthorizationException refused) {
-            return KAFKA_REFUSAL;
+            return Event.KAFKA_REFUSAL;
         } catch (AuthenticationException refused) {
             return codeOf(refused);
         }

@@ -1,194 +1,244 @@
 package braid.audit.drive;
 
-import braid.audit.drive.Probe.Mark;
+import braid.audit.drive.Bookmarks.Bookmark;
+import braid.audit.drive.Scene.Origin;
+import braid.audit.record.Event;
 import braid.audit.record.Event.Role;
 import braid.audit.record.Event.Stream;
-import braid.audit.record.Recorder;
-import braid.client.Admin;
 import braid.client.BraidClient;
-import braid.local.ClusterPlan;
-import braid.local.LocalCluster;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
 
-/** One run: load while healthy, through faults and healthy again, then a quiet spell and the reference reads. */
-public final class Run {
-    private static final String MAIN = "main";
-    private static final String RETENTION = "retention";
-    private static final String RECOVERY = "recovery";
-    private static final long HEALTHY_MILLIS = 13_000;
+/** The clients of one run, from their start to a quiet spell and the reference reads. */
+final class Run {
+    /** Long enough for writes to count towards the 1-second promise. */
+    static final long HEALTHY_MILLIS = 13_000;
+
+    static final Duration PATIENCE = Duration.ofSeconds(60);
+
     private static final long QUIET_MILLIS = 3_000;
-    private static final Duration PATIENCE = Duration.ofSeconds(60);
+    private static final long EDGE_MILLIS = 400;
     private static final int IDLE_PARTITIONS = 1_000_000;
 
-    /** Clocks are set from outside a running cluster, by at most this much. */
-    private static final Duration OUTSIDE_CLOCK_ERROR = Duration.ofDays(30);
+    private interface Writing {
+        void run(String writer, Random random) throws Exception;
+    }
 
-    /**
-     * The local cluster.
-     *
-     * @param oldRelease the jar that its nodes run until they are upgraded, or null
-     */
-    public record Setup(
-            int nodes, int shards, boolean secure, @Nullable Path oldRelease) {}
+    private interface Sampler {
+        void sample(Stream stream, Origin origin, Random random) throws IOException, InterruptedException;
+    }
 
     private final Scene scene;
-    private final BraidClient client;
     private final Operator operator;
     private final NativeClients natives;
+    private final HttpClients http;
+    private final KafkaClients kafka;
+    private final Librdkafka librdkafka;
     /** The threads that end when writing does. */
     private final List<Thread> active = new ArrayList<>();
 
-    private Run(Recorder recorder, long seed, Login login, BraidClient client) {
-        this.client = client;
-        this.scene = new Scene(
-                recorder, seed, login, client.await(client.admin().awaitReady()).nodes());
+    private final List<Flood> floods = new ArrayList<>();
+    private boolean hasReferences;
+
+    Run(Scene scene) {
+        this.scene = scene;
         this.operator = new Operator(scene);
         this.natives = new NativeClients(scene);
+        this.http = new HttpClients(scene);
+        this.kafka = new KafkaClients(scene);
+        this.librdkafka = new Librdkafka(scene);
     }
 
-    /** Records a cluster of its own through every fault, and small ones for the probes. All stay in the folder. */
-    public static void onLocalCluster(Path record, long seed, int load, Path folder, Setup setup) throws IOException {
-        Hosts hosts = new Hosts(folder, setup.oldRelease);
-        ClusterPlan plan = ClusterPlan.of(setup.nodes)
-                .withPrograms(hosts::programOf)
-                .withSecurity(setup.secure)
-                .withSettings(Map.of("testing.fault.switch", "true", "cluster.shards", Integer.toString(setup.shards)));
-        try (LocalCluster cluster = LocalCluster.up(folder.resolve(MAIN), plan);
-                BraidClient client = Login.to(cluster).connect(cluster.servers(), PATIENCE);
-                Recorder recorder = new Recorder(record)) {
-            Run run = new Run(recorder, seed, Login.to(cluster), client);
-            run.scene.allowClockError(Duration.ZERO);
-            Flood steady = run.start(load);
-            Scene.sleep(HEALTHY_MILLIS);
-            Thread probes = run.scene.spawn("probes", random -> probe(recorder, folder, random));
-            run.awaitEnd(run.scene.spawn("faults", random -> new Faults(run.scene, cluster, hosts, random).run()), 10);
-            run.awaitEnd(probes, 2);
-            run.finish(steady);
-        }
-    }
-
-    private static void probe(Recorder recorder, Path folder, Random random) throws IOException, InterruptedException {
-        ClusterPlan three = ClusterPlan.of(3);
-        Mark foreign;
-        try (LocalCluster cluster =
-                LocalCluster.up(folder.resolve(RETENTION), three.withSettings(Retention.SETTINGS))) {
-            foreign = BadCursors.firstMarkIn(cluster);
-            new Retention(recorder, cluster).run();
-            new HeadStart(recorder, cluster).run();
-            new OldLayouts(recorder, cluster).run();
-        }
-        try (LocalCluster cluster = LocalCluster.up(folder.resolve(RECOVERY), three.withSecurity(true))) {
-            new BadCursors(recorder, cluster).run(foreign, random);
-            new Limits(recorder, cluster).run(random);
-            new Access(recorder, cluster).run(random);
-            new Recovery(recorder, cluster).run(random);
-        }
-    }
-
-    public static void deleteClusters(Path folder) {
-        List.of(MAIN, RETENTION, RECOVERY)
-                .forEach(name -> LocalCluster.in(folder.resolve(name)).delete());
-    }
-
-    /** Records a running cluster, whose faults come from outside and must end within the given time. */
-    public static void onServers(Path record, long seed, int load, String servers, Duration faults) throws IOException {
-        Login login = Login.from(System.getenv());
-        try (BraidClient client = login.connect(servers, PATIENCE);
-                Recorder recorder = new Recorder(record)) {
-            Run run = new Run(recorder, seed, login, client);
-            run.scene.allowClockError(OUTSIDE_CLOCK_ERROR);
-            Flood steady = run.start(load);
-            Scene.sleep(HEALTHY_MILLIS);
-            run.scene.step("ready for " + faults.toSeconds() + " s of faults");
-            Scene.sleep(faults.toMillis());
-            run.finish(steady);
-        }
-    }
-
-    /** Starts every client, and returns the steady flood of so many writes a second. */
-    private Flood start(int load) {
-        Admin admin = client.admin();
-        List<String> tables = new ArrayList<>(scene.tables);
-        client.await(admin.createTable(tables.get(0), Scene.PARTITIONS));
-        client.await(admin.createTable(tables.get(1), Scene.PARTITIONS, Scene.DELIMITER, Admin.DEFAULT_STREAMS));
-        client.await(admin.createFeed(scene.prefixFeed(), List.of(tables.get(1)), NativeClients.PREFIXES, 2));
-        tables.add(client.await(admin.createTable(scene.feed + "-idle", IDLE_PARTITIONS))
-                .name());
-        client.await(admin.createFeed(scene.feed, tables, Scene.FIRST_STREAMS));
+    /** Makes the tables and feeds through HTTP, which every release speaks. */
+    void define() throws IOException, InterruptedException {
+        List<String> tables = List.of(scene.tables.get(0), scene.tables.get(1), scene.feed + "-idle");
+        http.post("/v1/tables", Map.of("name", tables.get(0), "partitions", Scene.PARTITIONS));
+        http.post(
+                "/v1/tables",
+                Map.of(
+                        "name",
+                        tables.get(1),
+                        "partitions",
+                        Scene.PARTITIONS,
+                        "partition_by",
+                        "prefix:" + Scene.DELIMITER));
+        http.post("/v1/tables", Map.of("name", tables.get(2), "partitions", IDLE_PARTITIONS));
+        http.post(
+                "/v1/feeds",
+                Map.of(
+                        "name",
+                        scene.prefixFeed(),
+                        "tables",
+                        List.of(tables.get(1)),
+                        "prefixes",
+                        NativeClients.PREFIXES,
+                        "streams",
+                        2));
+        http.post("/v1/feeds", Map.of("name", scene.feed, "tables", tables, "streams", Scene.FIRST_STREAMS));
         scene.step("writing to " + scene.feed + " on " + scene.nodes.size() + " nodes");
+    }
 
-        HttpClients http = new HttpClients(scene);
-        KafkaClients kafka = new KafkaClients(scene);
-        List<NativeGroup> groups = List.of(new NativeGroup(scene, false), new NativeGroup(scene, true));
-        String kafkaGroup = scene.open("kafka-group", Role.GROUP);
-        String httpGroup = scene.open("http-group", Role.EXACT_GROUP);
+    void resize(int streams) throws IOException, InterruptedException {
+        http.post("/v1/feeds/" + scene.feed + "/resize", Map.of("streams", streams));
+        scene.streamsEver.accumulateAndGet(streams, Math::max);
+    }
+
+    /** Starts the clients that need nothing of Braid's. */
+    void startStockClients(Role ofHttpGroup) {
         for (int i = 0; i < 2; i++) {
-            String suffix = "-" + i;
             String table = scene.tables.get(i);
-            active.add(scene.spawn("native" + suffix, random -> natives.write("native" + suffix, random)));
-            active.add(scene.spawn("http" + suffix, random -> http.write("http" + suffix, table, random)));
-            active.add(scene.spawn("kafka" + suffix, random -> kafka.write("kafka" + suffix, random)));
-            active.add(scene.spawn("native-sample" + suffix, natives::sample));
-            active.add(scene.spawn("http-sample" + suffix, http::sample));
-            scene.spawn(kafkaGroup + suffix, random -> kafka.work(kafkaGroup, random));
-            scene.spawn("checkpoints" + suffix, groups.get(0)::work);
-            scene.spawn("own-cursors" + suffix, groups.get(1)::work);
+            startWriters("http-" + i, (writer, random) -> http.write(writer, table, random));
+            startWriters(Event.KAFKA + "-" + i, kafka::write);
+            startSampler("http-sample-" + i, scene.cursors, http::sample);
         }
-        for (int i = 0; i < Scene.MOST_STREAMS; i++) {
-            int stream = i;
-            scene.spawn(httpGroup + "-" + stream, random -> http.work(httpGroup, stream, random));
+        startWriters("librd" + Event.KAFKA, librdkafka::write);
+        startSampler("kafka-sample", scene.offsets, kafka::sample);
+        startStockReaders("", Role.FOLLOWER, ofHttpGroup);
+    }
+
+    /** Starts the library's clients and the operator. The role is that of its followers. */
+    void startLibraryClients(Role role) {
+        for (int i = 0; i < 2; i++) {
+            startWriters(Event.LIBRARY + "-" + i, natives::write);
+            startSampler("native-sample-" + i, scene.cursors, nativeSampler());
         }
-        active.add(scene.spawn("kafka-sample", kafka::sample));
+        startLibraryReaders("", role);
+        scene.spawn("native-prefixes", random -> natives.followPrefixFeed(role));
+        scene.spawn("native-partition", random -> natives.followPartition(role));
         active.add(scene.spawn("reshape", operator::reshape));
-        scene.spawn("native-whole", natives::followWholeFeed);
-        scene.spawn("native-streams", natives::followStreams);
-        scene.spawn("native-prefixes", natives::followPrefixFeed);
-        scene.spawn("native-partition", natives::followPartition);
-        scene.spawn("http-whole", http::follow);
-        for (HttpTail.Format format : HttpTail.Format.values()) {
-            scene.spawn("http-" + format, HttpTail.follower(scene, format));
-        }
-        scene.spawn("kafka", random -> kafka.follow());
         scene.spawn("health", random -> operator.watchHealth());
         scene.nodes.forEach(node -> scene.spawn("counters", random -> operator.watchCounters(node.address())));
-        return Flood.steady(scene, scene.feed + "-steady", load);
     }
 
-    private void finish(Flood steady) {
-        awaitEnd(scene.spawn("healing", random -> client.await(client.admin().awaitReady())), 2);
-        scene.step("no more faults");
-        Scene.sleep(HEALTHY_MILLIS);
-        scene.writing = false;
-        Scene.await(PATIENCE, () -> scene.isAllAcknowledged() && active.stream().noneMatch(Thread::isAlive));
-        active.forEach(thread -> awaitEnd(thread, 0));
-        awaitEnd(scene.spawn("describe", random -> operator.describe(client)), 1);
-        // The checks report whatever is still missing after these waits.
-        Scene.await(PATIENCE, scene::isAllDelivered);
-        steady.awaitRead();
-        scene.step("quiet");
-        Scene.sleep(QUIET_MILLIS);
-        operator.quiet = true;
-        Scene.sleep(QUIET_MILLIS);
-        scene.reading = false;
-        Scene.sleep(1_000);
-        awaitEnd(scene.spawn("reference", random -> readReferences()), 3);
+    /** Starts every follower and group anew, as their teams would after a loss. They are not timed, being behind. */
+    void startReadersAgain() {
+        startStockReaders("-again", Role.EXACT, Role.EXACT);
+        startLibraryReaders("-again", Role.EXACT);
     }
 
-    private void readReferences() {
-        natives.readReference(client, Stream.WHOLE);
-        for (int number = 0; number < scene.streamsEver.get(); number++) {
-            natives.readReference(client, Stream.ofFeed(number));
+    /** Resumes from many cursors and offsets near a time, since a random one seldom lies at the very edge of a loss. */
+    void resumeAround(long time) {
+        startSweep("native-sweep", scene.cursors, time, 300, nativeSampler());
+        startSweep("http-sweep", scene.cursors, time, 100, http::sample);
+        startSweep("kafka-sweep", scene.offsets, time, 60, kafka::sample);
+    }
+
+    void startSteadyFlood(int perSecond) {
+        floods.add(Flood.steady(scene, scene.feed + "-steady", perSecond));
+    }
+
+    /** Reads the references during the run. All streams must exist by now. */
+    void startReferences() {
+        hasReferences = true;
+        references().forEach(stream -> scene.spawn("reference", random -> natives.followReference(stream)));
+    }
+
+    private void startStockReaders(String suffix, Role role, Role ofHttpGroup) {
+        scene.spawnReader("http-whole" + suffix, role, 1, (reader, thread, random) -> http.follow(reader, random));
+        for (HttpTail.Format format : HttpTail.Format.values()) {
+            scene.spawnReader(
+                    "http-" + format + suffix,
+                    role,
+                    1,
+                    (reader, thread, random) -> HttpTail.follow(scene, reader, format, random));
         }
-        for (int number = 0; number < Scene.FIRST_STREAMS; number++) {
-            natives.readReference(client, Stream.ofTopic(number));
+        scene.spawnReader("http-group" + suffix, ofHttpGroup, Scene.MOST_STREAMS, http::work);
+        scene.spawnReader("kafka" + suffix, role, 1, (reader, thread, random) -> kafka.follow(reader));
+        scene.spawnReader(
+                "kafka-group" + suffix, Role.GROUP, 2, (reader, thread, random) -> kafka.work(reader, random));
+        scene.spawnReader("librdkafka" + suffix, role, 1, (reader, thread, random) -> librdkafka.follow(reader));
+        scene.spawnReader(
+                "librdkafka-group" + suffix, Role.GROUP, 2, (reader, thread, random) -> librdkafka.work(reader));
+    }
+
+    private void startLibraryReaders(String suffix, Role role) {
+        scene.spawnReader(
+                "native-whole" + suffix, role, 1, (reader, thread, random) -> natives.follow(reader, Stream.WHOLE));
+        scene.spawnReader(
+                "native-streams" + suffix, role, 1, (reader, thread, random) -> natives.followStreams(reader));
+        NativeGroup.start(scene, "checkpoints" + suffix, false);
+        NativeGroup.start(scene, "own-cursors" + suffix, true);
+    }
+
+    private Sampler nativeSampler() {
+        BraidClient client = scene.connect();
+        return (stream, origin, random) -> natives.sample(client, stream, origin, random);
+    }
+
+    private void startSampler(String name, Bookmarks bookmarks, Sampler sampler) {
+        active.add(scene.spawn(name, random -> {
+            while (scene.writing) {
+                Bookmark mark = bookmarks.any(random);
+                sampler.sample(mark.stream(), scene.anyOrigin(random, mark.cursor()), random);
+                Scene.sleep(100);
+            }
+        }));
+    }
+
+    private void startSweep(String name, Bookmarks bookmarks, long time, int count, Sampler sampler) {
+        active.add(scene.spawn(name, random -> {
+            for (Bookmark mark : bookmarks.between(time - EDGE_MILLIS, time + EDGE_MILLIS, count, random)) {
+                if (scene.writing) {
+                    sampler.sample(mark.stream(), new Origin(Role.RESUMED, mark.cursor()), random);
+                }
+            }
+        }));
+    }
+
+    /** Runs one writer after another. One ends early only at a final error, which the checks judge. */
+    private void startWriters(String name, Writing writing) {
+        active.add(scene.spawn(name, random -> {
+            for (int number = 1; scene.writing; number++) {
+                writing.run(name + "." + number, random);
+                Scene.sleep(100);
+            }
+        }));
+    }
+
+    void finish(long healthyMillis) {
+        try (BraidClient client = scene.connect(PATIENCE)) {
+            awaitEnd(
+                    scene.spawn("healing", random -> client.await(client.admin().awaitReady())), 2);
+            scene.step("no more faults");
+            Scene.sleep(healthyMillis);
+            scene.writing = false;
+            // The checks report whatever is still missing after these waits.
+            Scene.await(PATIENCE, () -> scene.isAllAnswered() && active.stream().noneMatch(Thread::isAlive));
+            active.forEach(thread -> awaitEnd(thread, 0));
+            awaitEnd(scene.spawn("describe", random -> operator.describe(client)), 1);
+            Scene.await(PATIENCE, scene::isAllDelivered);
+            floods.forEach(Flood::awaitRead);
+            scene.step("quiet");
+            Scene.sleep(QUIET_MILLIS);
+            operator.quiet = true;
+            Scene.sleep(QUIET_MILLIS);
+            scene.reading = false;
+            Scene.sleep(1_000);
+            if (!hasReferences) {
+                awaitEnd(
+                        scene.spawn(
+                                "reference",
+                                random -> references().forEach(stream -> natives.readReference(client, stream))),
+                        3);
+            }
         }
+    }
+
+    private List<Stream> references() {
+        List<Stream> streams = new ArrayList<>(List.of(Stream.WHOLE));
+        IntStream.range(0, scene.streamsEver.get()).forEach(number -> streams.add(Stream.ofFeed(number)));
+        IntStream.range(0, Scene.FIRST_STREAMS).forEach(number -> streams.add(Stream.ofTopic(number)));
+        return streams;
+    }
+
+    /** Runs a task to its end. Its failure goes into the record, and the run goes on. */
+    void perform(String name, Scene.Task task) {
+        awaitEnd(scene.spawn(name, task), 10);
     }
 
     private void awaitEnd(Thread thread, int minutes) {

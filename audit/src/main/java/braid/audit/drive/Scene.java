@@ -6,29 +6,32 @@ import braid.audit.record.Event;
 import braid.audit.record.Event.Acknowledged;
 import braid.audit.record.Event.Clocks;
 import braid.audit.record.Event.Content;
+import braid.audit.record.Event.Failed;
 import braid.audit.record.Event.Got;
+import braid.audit.record.Event.Loss;
 import braid.audit.record.Event.Opened;
 import braid.audit.record.Event.Reached;
 import braid.audit.record.Event.Refused;
 import braid.audit.record.Event.Role;
-import braid.audit.record.Event.Selection;
 import braid.audit.record.Event.Sent;
 import braid.audit.record.Event.Step;
+import braid.audit.record.Event.Stopped;
 import braid.audit.record.Event.Stream;
 import braid.audit.record.Event.Trouble;
 import braid.audit.record.Recorder;
 import braid.client.BraidClient;
 import braid.model.BraidException;
 import braid.protocol.AdminProtocol.NodeStatus;
+import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
@@ -36,6 +39,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.zip.CRC32;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.jspecify.annotations.Nullable;
 
 /** What the clients of one run share: the cluster, the names, the record and the threads. */
@@ -55,9 +59,6 @@ final class Scene {
     /** A write to send. The value is null for a delete. */
     record Write(int id, String table, String key, @Nullable String value) {}
 
-    /** A cursor that some reader was given. */
-    record Bookmark(Stream stream, String cursor) {}
-
     /** Where a short read starts: at a cursor, an offset, a time in milliseconds, earliest or latest. */
     record Origin(Role role, String from) {
         Instant time() {
@@ -67,6 +68,14 @@ final class Scene {
 
     interface Task {
         void run(Random random) throws Exception;
+    }
+
+    interface Reading {
+        void run() throws IOException, InterruptedException;
+    }
+
+    interface ReaderTask {
+        void run(String reader, int thread, Random random) throws IOException, InterruptedException;
     }
 
     final Recorder recorder;
@@ -82,6 +91,11 @@ final class Scene {
     /** The latest time that any delivered change has had. */
     final AtomicLong latestTime = new AtomicLong();
 
+    /** Cursors and Kafka offsets that were given out, for those who resume. */
+    final Bookmarks cursors = new Bookmarks();
+
+    final Bookmarks offsets = new Bookmarks();
+
     volatile boolean writing = true;
     volatile boolean reading = true;
     volatile boolean faulty;
@@ -89,10 +103,11 @@ final class Scene {
     private final long seed;
     private final long startMillis = System.currentTimeMillis();
     private final AtomicInteger writes = new AtomicInteger();
-    private final AtomicInteger acknowledged = new AtomicInteger();
-    private final AtomicInteger readers = new AtomicInteger();
+    private final ConcurrentSkipListSet<Integer> unanswered = new ConcurrentSkipListSet<>();
+    /** The acknowledged writes that readers are waited for. */
+    private final Set<Integer> owed = ConcurrentHashMap.newKeySet();
+
     private final Map<String, Set<Integer>> delivered = new ConcurrentHashMap<>();
-    private final List<Bookmark> bookmarks = new ArrayList<>();
 
     Scene(Recorder recorder, long seed, Login login, List<NodeStatus> nodes) {
         this.login = login;
@@ -142,7 +157,11 @@ final class Scene {
     }
 
     BraidClient connect() {
-        return login.connect(nodes.stream().map(NodeStatus::address).collect(Collectors.joining(",")), TIMEOUT);
+        return connect(TIMEOUT);
+    }
+
+    BraidClient connect(Duration timeout) {
+        return login.connect(nodes.stream().map(NodeStatus::address).collect(Collectors.joining(",")), timeout);
     }
 
     String kafkaServers() {
@@ -202,17 +221,36 @@ final class Scene {
         random.nextBytes(bytes);
         String value = random.nextInt(20) == 0 ? null : Base64.getEncoder().encodeToString(bytes);
         Write write = new Write(writes.getAndIncrement(), table, key, value);
+        unanswered.add(write.id());
         recorder.add(new Sent(now(), writer, content(Integer.toString(write.id()), table, key, value)));
         return write;
     }
 
-    void acknowledged(Write write, int partition, long sequence) {
-        recorder.add(new Acknowledged(now(), write.id(), partition, sequence));
-        acknowledged.incrementAndGet();
+    void acknowledged(int id, int partition, long sequence) {
+        recorder.add(new Acknowledged(now(), id, partition, sequence));
+        owed.add(id);
+        unanswered.remove(id);
     }
 
-    boolean isAllAcknowledged() {
-        return acknowledged.get() == writes.get();
+    void failed(int id, String code) {
+        recorder.add(new Failed(now(), id, code));
+        unanswered.remove(id);
+    }
+
+    boolean isAllAnswered() {
+        return unanswered.isEmpty();
+    }
+
+    /** Waits until the writes that have been sent so far have their answers. The checks report any that do not. */
+    void awaitAnswers(Duration limit) {
+        int sent = writes.get();
+        await(limit, () -> unanswered.lower(sent) == null);
+    }
+
+    /** Records a loss that is over now. Readers are no longer waited for to get what came before. */
+    void lost(long from, long until) {
+        recorder.add(new Loss(from, until, now()));
+        owed.clear();
     }
 
     static Content content(String id, String table, String key, @Nullable String value) {
@@ -233,20 +271,6 @@ final class Scene {
         return reader;
     }
 
-    /** Records a follower of a part of the feed. The run does not wait for it, beyond its quiet spell. */
-    String openPart(String reader, Selection selection) {
-        recorder.add(selection);
-        recorder.add(new Opened(now(), now(), reader, Role.FOLLOWER, ""));
-        return reader;
-    }
-
-    /** Records a short read whose start has just been fixed, and returns a name for it. */
-    String openShort(String how, long askedAt, Origin origin) {
-        String reader = how + "#" + readers.incrementAndGet();
-        recorder.add(new Opened(now(), askedAt, reader, origin.role(), origin.from()));
-        return reader;
-    }
-
     void got(Got got) {
         recorder.add(got);
         latestTime.accumulateAndGet(got.time(), Math::max);
@@ -257,29 +281,40 @@ final class Scene {
     }
 
     boolean isAllDelivered() {
-        return delivered.values().stream().allMatch(ids -> ids.size() >= acknowledged.get());
+        return delivered.values().stream().allMatch(ids -> ids.containsAll(owed));
+    }
+
+    /** Runs a reader, and records the final error that ends it, if any. */
+    void untilStopped(String reader, Stream stream, Reading reading) throws IOException, InterruptedException {
+        try {
+            reading.run();
+        } catch (FinalError error) {
+            stopped(reader, stream, error.code, error);
+        } catch (TopicAuthorizationException error) {
+            stopped(reader, stream, Event.KAFKA_REFUSAL, error);
+        } catch (BraidException error) {
+            stopped(reader, stream, error.code().name(), error);
+        }
+    }
+
+    private void stopped(String reader, Stream stream, String code, Exception error) {
+        recorder.add(new Stopped(now(), reader, stream, code, String.valueOf(error.getMessage())));
+        delivered.remove(reader);
+    }
+
+    /** Starts threads that share one reader, which begins at the feed's beginning. */
+    void spawnReader(String reader, Role role, int threads, ReaderTask task) {
+        open(reader, role);
+        for (int i = 0; i < threads; i++) {
+            int index = i;
+            spawn(
+                    reader + "-" + i,
+                    random -> untilStopped(reader, Stream.WHOLE, () -> task.run(reader, index, random)));
+        }
     }
 
     void reached(String reader, Stream stream, String cursor) {
         recorder.add(new Reached(reader, stream, cursor));
-    }
-
-    /** Offers a recorded cursor to those who resume, through any door. */
-    synchronized void keep(Stream stream, String cursor) {
-        bookmarks.add(new Bookmark(stream, cursor));
-    }
-
-    /** Returns one of the newest cursors, or one of any age. */
-    Bookmark anyBookmark(Random random) {
-        await(Duration.ofDays(1), this::hasBookmarks);
-        synchronized (this) {
-            int span = random.nextInt(3) == 0 ? bookmarks.size() : Math.min(bookmarks.size(), 200);
-            return bookmarks.get(bookmarks.size() - 1 - random.nextInt(span));
-        }
-    }
-
-    private synchronized boolean hasBookmarks() {
-        return !bookmarks.isEmpty();
     }
 
     static boolean await(Duration limit, BooleanSupplier condition) {

@@ -1,32 +1,72 @@
 package braid.audit.drive;
 
 import braid.audit.drive.Probe.Mark;
+import braid.audit.record.Event;
 import braid.audit.record.Event.Probed;
 import braid.audit.record.Event.Probed.Subject;
-import braid.client.BraidClient;
 import braid.local.LocalCluster;
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
 
-/** Keeps a cursor and an offset that the old release gave out, and resumes from them once no node runs it. */
-record Upgrade(Scene scene, LocalCluster cluster, Mark mark) {
+/** Upgrades one node too early, and then all as the docs say: with one stop. It uses only HTTP on the old release. */
+record Upgrade(Scene scene, LocalCluster cluster, Hosts hosts) {
     private static final String TABLE = "upgraded";
+    private static final long MIXED_MILLIS = 4_000;
 
-    static Upgrade begin(Scene scene, LocalCluster cluster) {
-        try (BraidClient client = scene.login.connect(cluster.servers(), Probe.TIMEOUT)) {
-            Probe.createTable(client, TABLE);
-            Mark mark = Probe.save(client, TABLE, "first");
-            Probe.save(client, TABLE, "old");
-            return new Upgrade(scene, cluster, mark);
+    /** Founds the cluster anew, at the same addresses. */
+    void installOld(Path jar) throws IOException, InterruptedException {
+        List<Integer> nodes = cluster.running();
+        for (int node : nodes) {
+            cluster.kill(node);
+            cluster.wipeDisk(node);
+            hosts.install(node, jar);
+        }
+        nodes.parallelStream().forEach(cluster::start);
+        HttpClients http = new HttpClients(scene);
+        while (!http.get("/v1/status").required("healthy").asBoolean()) {
+            Scene.sleep(200);
         }
     }
 
-    void end() throws IOException, InterruptedException {
-        try (BraidClient client = scene.login.connect(cluster.servers(), Probe.TIMEOUT)) {
-            Probe.save(client, TABLE, "new");
-        }
+    void run(Faults faults, Random random) throws IOException, InterruptedException {
+        HttpClients http = new HttpClients(scene);
+        String changes = "/v1/tables/" + TABLE + "/changes";
+        http.post("/v1/tables", Map.of("name", TABLE, "partitions", 1, "streams", 1));
+        http.post(changes, Map.of("key", "first", "value", ""));
+        Mark mark = new Mark(
+                TABLE, Event.UNKNOWN, http.get(changes).at("/changes/0/cursor").asText(), 1);
+        http.post(changes, Map.of("key", "old", "value", ""));
+
+        List<Integer> nodes = cluster.running();
+        int early = nodes.get(random.nextInt(nodes.size()));
+        scene.step("node " + early + " is upgraded alone");
+        faults.terminate(List.of(early));
+        hosts.upgrade(early);
+        cluster.start(early);
+        Scene.sleep(MIXED_MILLIS);
+        JsonNode status = http.get(cluster.httpAddress((early + 1) % nodes.size()), "/v1/status");
+        expect(
+                "whether old nodes count a new one as up",
+                "false",
+                status.at("/nodes/" + early + "/up").asText());
+
+        scene.step("all nodes stop, and are upgraded");
+        cluster.kill(early);
+        faults.terminate(cluster.running());
+        nodes.forEach(hosts::upgrade);
+        nodes.parallelStream().forEach(cluster::start);
+        cluster.awaitReady();
+        http.post(changes, Map.of("key", "new", "value", ""));
         for (Probe probe : Probe.everywhereIn(cluster)) {
-            String outcome = probe.readAfter(mark, scene.login);
-            scene.recorder.add(new Probed(Subject.UPGRADE, probe.toString(), "[old, new]", outcome));
+            expect(probe.toString(), "[old, new]", probe.readAfter(mark, scene.login));
         }
+    }
+
+    private void expect(String request, String expected, String outcome) {
+        scene.recorder.add(new Probed(Subject.UPGRADE, request, expected, outcome));
     }
 }

@@ -9,6 +9,12 @@ public sealed interface Event {
     /** Stands for a number that this door does not give. */
     int UNKNOWN = -1;
 
+    /** Is in the name of each writer that is a Kafka producer. */
+    String KAFKA = "kafka";
+
+    /** Kafka's one answer to a missing right and to an offset that cannot be served. */
+    String KAFKA_REFUSAL = "TOPIC_AUTHORIZATION_FAILED";
+
     /** Starts the name of each writer and follower that uses the client library. */
     String LIBRARY = "native";
 
@@ -50,17 +56,17 @@ public sealed interface Event {
 
     /** What a reader is owed. */
     enum Role {
-        /** Reads everything after the run. It is checked against the writes, and all others against it. */
+        /** Reads everything, after the run if retention allows. It is checked against the writes, and all others against it. */
         REFERENCE,
         /** Gets every change once, and soon. */
         FOLLOWER,
-        /** A group that gets every change once. */
-        EXACT_GROUP,
+        /** Gets every change once. It is a group or starts late, so it is not timed. */
+        EXACT,
         /** A group that gets every change, some of them again. */
         GROUP,
         /** Gets what follows a cursor or an offset, for a while. */
         RESUMED,
-        /** Gets the oldest changes, for a while. A run is too short for any to pass retention. */
+        /** Gets the oldest changes, for a while. */
         EARLIEST,
         /** Gets what is written after it has opened, for a while. */
         LATEST,
@@ -68,7 +74,7 @@ public sealed interface Event {
         TIMED;
 
         public boolean getsEverything() {
-            return this == REFERENCE || this == FOLLOWER || this == EXACT_GROUP || this == GROUP;
+            return this == REFERENCE || this == FOLLOWER || this == EXACT || this == GROUP;
         }
     }
 
@@ -78,6 +84,9 @@ public sealed interface Event {
     record Sent(long at, String writer, Content content) implements Event {}
 
     record Acknowledged(long at, int id, int partition, long sequence) implements Event {}
+
+    /** A writer has been given a final error in place of an acknowledgement. */
+    record Failed(long at, int id, String code) implements Event {}
 
     /** A reader's start is fixed. {@code from} is its cursor, offset or time, if it has one. */
     record Opened(long at, long askedAt, String reader, Role role, String from) implements Event {}
@@ -101,6 +110,9 @@ public sealed interface Event {
     /** A read until now has ended. */
     record Finished(String reader, Stream stream) implements Event {}
 
+    /** A reader has been given a final error. {@code stream} is the one that it asked for, if that was only one. */
+    record Stopped(long at, String reader, Stream stream, String code, String message) implements Event {}
+
     record Refused(long at, String client, String code, boolean retryable, long retryAfterMillis, String message)
             implements Event {}
 
@@ -112,6 +124,15 @@ public sealed interface Event {
 
     /** Some nodes were out for this long, and every shard had a majority without them. */
     record Outage(long from, long to) implements Event {}
+
+    /**
+     * A forced recovery or a restore, which may give up what was saved between {@code from} and {@code until}. It was
+     * commanded after that, and by {@code over} the cluster was healthy and had answered the writes that it met.
+     */
+    record Loss(long from, long until, long over) implements Event {}
+
+    /** The cluster keeps changes for this long. Without this event, nothing passes retention within the run. */
+    record Retained(long millis) implements Event {}
 
     /** The time by the audit's own clock. From now on, a node's may differ from that by up to {@code errorMillis}. */
     record Clocks(long at, long time, long errorMillis) implements Event {}
@@ -131,6 +152,7 @@ public sealed interface Event {
     /** The outcome of a request whose answer is known beforehand: an error's code, or what came. */
     record Probed(Subject subject, String request, String expected, String outcome) implements Event {
         public enum Subject {
+            EARLIEST,
             EXPIRY,
             HEAD_START,
             OLD_LAYOUTS,

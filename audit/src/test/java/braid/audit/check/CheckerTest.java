@@ -81,14 +81,15 @@ class CheckerTest {
     }
 
     @Test
-    void aSoundRecordKeepsAndTestsEveryPromise(@TempDir Path folder) throws IOException {
+    void aSoundRecordKeepsAndTestsEveryPromiseButThoseOnLosses(@TempDir Path folder) throws IOException {
         Path file = folder.resolve("record.jsonl");
         try (Recorder recorder = new Recorder(file)) {
             events.forEach(recorder::add);
         }
         Verdict verdict = Checker.check(Recorder.read(file));
         assertThat(verdict.broken()).as("%s", verdict).isEmpty();
-        assertThat(verdict.unchecked()).isEmpty();
+        assertThat(verdict.unchecked())
+                .containsExactly(Promise.LOSS_IS_TOLD, Promise.OLDER_CURSORS, Promise.STAYS_LOST);
     }
 
     @Test
@@ -168,7 +169,7 @@ class CheckerTest {
 
     @Test
     void aRepeatInAGroupWithItsOwnCursors() {
-        read("exact", Role.EXACT_GROUP, Stream.WHOLE, 0, 1, 1, 2, 3);
+        read("exact", Role.EXACT, Stream.WHOLE, 0, 1, 1, 2, 3);
         assertBreaks(Promise.NO_GAP);
     }
 
@@ -269,6 +270,12 @@ class CheckerTest {
     void aDroppedLayoutThatExpiresALaterCursor() {
         events.add(new Probed(Subject.OLD_LAYOUTS, "whole", "[second]", "CURSOR_EXPIRED"));
         assertBreaks(Promise.OLD_LAYOUTS);
+    }
+
+    @Test
+    void earliestStartsBeyondWhatOneShardKeeps() {
+        events.add(new Probed(Subject.EARLIEST, "uneven", "61 kept keys", "0 kept keys"));
+        assertBreaks(Promise.EARLIEST);
     }
 
     @Test

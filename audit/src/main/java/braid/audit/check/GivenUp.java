@@ -1,0 +1,45 @@
+package braid.audit.check;
+
+import braid.audit.record.Event.Clocks;
+import braid.audit.record.Event.Loss;
+import java.util.List;
+
+/**
+ * The span that a forced recovery or a restore may have given up. It is all that the promises excuse, and in most
+ * records it is empty.
+ *
+ * @param zeroTime the time of day at which the record began, to place the times of changes on the record's clock
+ */
+record GivenUp(long from, long until, long over, long zeroTime) {
+    private static final GivenUp NOTHING = new GivenUp(Long.MAX_VALUE, Long.MIN_VALUE, Long.MIN_VALUE, 0);
+
+    static GivenUp of(List<Loss> losses, List<Clocks> clocks) {
+        if (losses.isEmpty()) {
+            return NOTHING;
+        }
+        Loss loss = losses.get(0);
+        return new GivenUp(
+                loss.from(),
+                loss.until(),
+                loss.over(),
+                clocks.get(0).time() - clocks.get(0).at());
+    }
+
+    boolean happened() {
+        return !equals(NOTHING);
+    }
+
+    boolean covers(long at) {
+        return from <= at && at <= until;
+    }
+
+    /** Returns whether something that began and ended so can have met the loss, or the recovery from it. */
+    boolean overlaps(long begin, long end) {
+        return begin <= over && end >= from;
+    }
+
+    /** Returns when a change with this time was saved, on the record's clock. */
+    long savedAt(long time) {
+        return time - zeroTime;
+    }
+}

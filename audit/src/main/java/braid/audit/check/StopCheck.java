@@ -1,0 +1,54 @@
+package braid.audit.check;
+
+import braid.audit.check.History.Log;
+import braid.audit.record.Event;
+import braid.audit.record.Event.Opened;
+import braid.audit.record.Event.Role;
+import braid.audit.record.Event.Stopped;
+import braid.audit.record.Event.Stream;
+import java.util.Map;
+
+/** Checks that a reader's final error has the cause that it names. */
+record StopCheck(History history, Verdict verdict) {
+    private static final long HEAD_START_MILLIS = 5_000;
+    /** A group that resumes does so from its checkpoints, which may be this far behind what it has got. */
+    private static final long CHECKPOINT_MILLIS = 5_000;
+
+    /** Takes the reader's place in each of its streams. */
+    void check(Stopped stopped, Map<Stream, Place> places) {
+        Opened opened = history.opened(stopped.reader());
+        boolean kafka = stopped.code().equals(Event.KAFKA_REFUSAL);
+        if (history.givenUp.happened() && (kafka || stopped.code().equals("CURSOR_UNSAFE"))) {
+            verdict.expect(
+                    Promise.OLDER_CURSORS,
+                    !places.values().stream().allMatch(Place::isSafe),
+                    () -> stopped + " at " + places + "; " + opened);
+        } else if (history.retentionMillis.isPresent()
+                && (kafka || stopped.code().equals("CURSOR_EXPIRED"))) {
+            verdict.expect(
+                    Promise.EXPIRY,
+                    places.entrySet().stream()
+                            .anyMatch(walk -> mayExpire(opened, walk.getKey(), walk.getValue(), stopped.at())),
+                    () -> stopped + " at " + places + ", with nothing later past retention; " + opened);
+        } else {
+            verdict.expect(Promise.NO_TROUBLE, false, () -> stopped + "; " + opened);
+        }
+    }
+
+    private boolean mayExpire(Opened opened, Stream stream, Place place, long at) {
+        if (!place.isStarted()) {
+            return opened.role() == Role.EARLIEST
+                    && (at - opened.askedAt() > HEAD_START_MILLIS || !history.wasHealthy(opened.askedAt(), at));
+        }
+        Log log = history.log(stream);
+        int next = place.next();
+        if (stream.kind() == Stream.Kind.STREAM && !opened.role().getsEverything()) {
+            // A later change of a partition that has since left the stream counts too.
+            Log whole = history.log(Stream.WHOLE);
+            next = next == 0 ? 0 : whole.indexOf(log.idAt(next - 1)) + 1;
+            log = whole;
+        }
+        return next < log.size()
+                && history.mayHaveExpired(log.idAt(next), at + (opened.role() == Role.GROUP ? CHECKPOINT_MILLIS : 0));
+    }
+}

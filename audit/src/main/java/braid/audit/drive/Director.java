@@ -1,0 +1,214 @@
+package braid.audit.drive;
+
+import static java.util.Objects.requireNonNull;
+
+import braid.audit.drive.Faults.Kind;
+import braid.audit.record.Event.Retained;
+import braid.audit.record.Event.Role;
+import braid.audit.record.Recorder;
+import braid.client.BraidClient;
+import braid.local.ClusterPlan;
+import braid.local.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Plays a scenario: which cluster, which clients and which faults, in which order. */
+public final class Director {
+    private static final Duration RETENTION = Duration.ofSeconds(20);
+    private static final long BRIEFLY_MILLIS = 6_000;
+
+    /** Clocks are set from outside a running cluster, by at most this much. */
+    private static final Duration OUTSIDE_CLOCK_ERROR = Duration.ofDays(30);
+
+    /**
+     * What all scenarios of an audit share.
+     *
+     * @param load the writes a second beside the recorded ones
+     * @param oldRelease the jar to upgrade from, or null
+     */
+    public record Setup(
+            long seed,
+            int load,
+            int nodes,
+            int shards,
+            boolean secure,
+            @Nullable Path oldRelease) {}
+
+    private final Setup setup;
+    private final LocalCluster cluster;
+    private final Hosts hosts;
+    private final Scene scene;
+    private final Run run;
+
+    private Director(Setup setup, LocalCluster cluster, Hosts hosts, Scene scene) {
+        this.setup = setup;
+        this.cluster = cluster;
+        this.hosts = hosts;
+        this.scene = scene;
+        this.run = new Run(scene);
+    }
+
+    /** Records a scenario. Its clusters stay in the folder, stopped. */
+    public static void play(Scenario scenario, Setup setup, Path folder, Path record)
+            throws IOException, InterruptedException {
+        if (scenario == Scenario.PROBES) {
+            try (Recorder recorder = new Recorder(record)) {
+                new Probes(recorder, folder, setup.seed).run();
+            }
+            return;
+        }
+        Hosts hosts = new Hosts(folder);
+        try (LocalCluster cluster = LocalCluster.up(folder.resolve("cluster"), planOf(scenario, setup, hosts));
+                Recorder recorder = new Recorder(record)) {
+            Scene scene = sceneOf(
+                    recorder, setup.seed + 1_000_003L * scenario.ordinal(), Login.to(cluster), cluster.servers());
+            scene.allowClockError(Duration.ZERO);
+            Director director = new Director(setup, cluster, hosts, scene);
+            try {
+                director.play(scenario);
+            } finally {
+                scene.writing = false;
+                scene.reading = false;
+            }
+        }
+    }
+
+    /** Records a running cluster, whose faults come from outside and must end within the given time. */
+    public static void watch(Setup setup, String servers, Duration faults, Path record)
+            throws IOException, InterruptedException {
+        try (Recorder recorder = new Recorder(record)) {
+            Scene scene = sceneOf(recorder, setup.seed, Login.from(System.getenv()), servers);
+            scene.allowClockError(OUTSIDE_CLOCK_ERROR);
+            Run run = new Run(scene);
+            startAll(run, setup.load);
+            scene.step("ready for " + faults.toSeconds() + " s of faults");
+            Scene.sleep(faults.toMillis());
+            run.finish(Run.HEALTHY_MILLIS);
+        }
+    }
+
+    public static void deleteClusters(Path folder) throws IOException {
+        try (Stream<Path> children = Files.list(folder)) {
+            children.filter(LocalCluster::isIn)
+                    .forEach(child -> LocalCluster.in(child).delete());
+        }
+    }
+
+    private static ClusterPlan planOf(Scenario scenario, Setup setup, Hosts hosts) {
+        Map<String, String> settings =
+                new HashMap<>(Map.of("testing.fault.switch", "true", "cluster.shards", Integer.toString(setup.shards)));
+        if (scenario == Scenario.RETENTION) {
+            settings.put("retention", RETENTION.toSeconds() + "s");
+        }
+        return ClusterPlan.of(setup.nodes)
+                .withPrograms(hosts::programOf)
+                .withSecurity(setup.secure)
+                .withSettings(settings);
+    }
+
+    private static Scene sceneOf(Recorder recorder, long seed, Login login, String servers) {
+        try (BraidClient client = login.connect(servers, Run.PATIENCE)) {
+            return new Scene(
+                    recorder,
+                    seed,
+                    login,
+                    client.await(client.admin().awaitReady()).nodes());
+        }
+    }
+
+    private static void startAll(Run run, int load) throws IOException, InterruptedException {
+        run.define();
+        run.startStockClients(Role.EXACT);
+        run.startLibraryClients(Role.FOLLOWER);
+        run.startSteadyFlood(load);
+        Scene.sleep(Run.HEALTHY_MILLIS);
+    }
+
+    private void play(Scenario scenario) throws IOException, InterruptedException {
+        switch (scenario) {
+            case FAULTS -> {
+                startAll(run, setup.load);
+                run.perform("faults", random -> faults(random).causeAll());
+                run.finish(Run.HEALTHY_MILLIS);
+            }
+            case CUTS -> cut();
+            case RETENTION -> trim();
+            case RECOVERY -> lose(Losses::recoverFromFollower);
+            case DEPOSED -> lose(Losses::recoverFromDeposedLeader);
+            case RESTORE -> lose(Losses::restore);
+            case UPGRADE -> upgrade();
+            case PROBES -> throw new IllegalArgumentException("The probes start their own clusters.");
+        }
+    }
+
+    private void cut() throws IOException, InterruptedException {
+        try (Links links = Links.between(cluster, hosts)) {
+            startAll(run, setup.load);
+            run.perform("cuts", random -> new Cuts(scene, cluster, links, random).causeAll());
+            run.finish(0);
+        }
+    }
+
+    private void trim() throws IOException, InterruptedException {
+        scene.recorder.add(new Retained(RETENTION.toMillis()));
+        run.define();
+        run.resize(Scene.MOST_STREAMS);
+        run.startReferences();
+        startWithBallast(Role.EXACT);
+        Scene.sleep(RETENTION.multipliedBy(3).dividedBy(2).toMillis());
+        run.perform(
+                "faults",
+                random ->
+                        faults(random).causeEach(List.of(Kind.KILL, Kind.EMPTY_DISK, Kind.KILL_ALL, Kind.CLOCK_AHEAD)));
+        run.finish(BRIEFLY_MILLIS);
+    }
+
+    /** A loss may take a resize with it, so every stream is made first. It may take a group's checkpoints too. */
+    private void lose(ToLongFunction<Losses> loss) throws IOException, InterruptedException {
+        run.define();
+        run.resize(Scene.MOST_STREAMS);
+        startWithBallast(Role.GROUP);
+        Scene.sleep(BRIEFLY_MILLIS);
+        run.perform(
+                "loss",
+                random -> run.resumeAround(loss.applyAsLong(new Losses(scene, cluster, faults(random), random))));
+        run.startReadersAgain();
+        run.finish(Run.HEALTHY_MILLIS);
+    }
+
+    private void startWithBallast(Role ofHttpGroup) {
+        run.startStockClients(ofHttpGroup);
+        run.startLibraryClients(Role.FOLLOWER);
+        Flood.ballast(scene, scene.feed + "-ballast", setup.load);
+    }
+
+    /** The library speaks only to its own release, so its clients start once the nodes are upgraded. */
+    private void upgrade() throws IOException, InterruptedException {
+        Upgrade upgrade = new Upgrade(scene, cluster, hosts);
+        upgrade.installOld(requireNonNull(setup.oldRelease));
+        run.define();
+        run.startStockClients(Role.EXACT);
+        for (int streams : List.of(7, 3, 5)) {
+            Scene.sleep(BRIEFLY_MILLIS / 2);
+            run.resize(streams);
+        }
+        run.perform("upgrade", random -> upgrade.run(faults(random), random));
+        run.startLibraryClients(Role.EXACT);
+        run.startSteadyFlood(setup.load);
+        run.perform("faults", random -> faults(random).causeEach(List.of(Kind.KILL, Kind.EMPTY_DISK, Kind.KILL_ALL)));
+        run.finish(BRIEFLY_MILLIS);
+    }
+
+    private Faults faults(Random random) {
+        return new Faults(scene, cluster, hosts, random);
+    }
+}

@@ -1,0 +1,100 @@
+package braid.audit.drive;
+
+import braid.client.Admin;
+import braid.local.LocalCluster;
+import braid.model.Stamps;
+import braid.protocol.AdminProtocol.ShardStatus;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+
+/** Faults that give up acknowledged changes, and what the docs tell an operator to do then. Each returns the time of day at which its loss began. */
+record Losses(Scene scene, LocalCluster cluster, Faults faults, Random random) {
+    private static final int CUT_MILLIS = 7_000;
+
+    /** A pause on either side of the ends of a loss, so that no answer or change is near enough to them for doubt. */
+    private static final int GAP_MILLIS = 1_500;
+
+    /** How far a survivor that was in step may be behind. What it reports is believed only so far. */
+    private static final int MOST_LAG_MILLIS = 3_000;
+
+    private static final int TICK_SLACK_MILLIS = 100;
+
+    long recoverFromFollower() {
+        return recoverFrom(1 + random.nextInt(2));
+    }
+
+    long recoverFromDeposedLeader() {
+        return recoverFrom(0);
+    }
+
+    /** Cuts a shard's replica from the other nodes, and kills its peers. One returns empty, and one with its disk. */
+    private long recoverFrom(int replica) {
+        List<ShardStatus> shards = faults.ask(Admin::awaitReady).shards();
+        List<Integer> replicas =
+                shards.get(1 + random.nextInt(shards.size() - 1)).replicas();
+        int survivor = replicas.get(replica);
+        List<Integer> peers = replicas.stream().filter(node -> node != survivor).toList();
+        scene.faulty = true;
+        scene.step("node " + survivor + " is cut off, and will survive " + peers);
+        long cutAt = scene.now();
+        long began = System.currentTimeMillis();
+        faults.beginCut(List.of(survivor), false, CUT_MILLIS + GAP_MILLIS);
+        Scene.sleep(CUT_MILLIS);
+        faults.kill(peers, 0);
+        long until = gap();
+
+        long from = cutAt;
+        for (ShardStatus shard : shards) {
+            if (shard.replicas().containsAll(peers)) {
+                long stamp = scene.retrying("recover", () -> faults.ask(admin -> admin.recover(shard.shard())))
+                        .stamp();
+                long keptUntil = scene.now() + Stamps.toMillis(stamp) - System.currentTimeMillis();
+                scene.step("recovered shard %d, kept until %.1f s"
+                        .formatted(shard.shard(), Math.max(0, keptUntil) / 1000.0));
+                from = shard.shard() < 0 ? from : Math.min(from, keptUntil);
+            }
+        }
+        cluster.wipeDisk(peers.get(random.nextInt(2)));
+        end(Math.max(from, cutAt - MOST_LAG_MILLIS) - TICK_SLACK_MILLIS, until, () -> {});
+        return began;
+    }
+
+    /** Stops all nodes and copies their folders, lets them work on, and then puts the copies back. */
+    long restore() {
+        List<Integer> all = IntStream.range(0, cluster.size()).boxed().toList();
+        scene.faulty = true;
+        scene.step("all nodes stop for a copy");
+        long began = System.currentTimeMillis();
+        faults.kill(all, 0);
+        long from = gap();
+        all.forEach(cluster::copyDisk);
+        faults.heal();
+        Scene.sleep(CUT_MILLIS);
+
+        scene.faulty = true;
+        scene.step("all nodes go back to the copy");
+        faults.kill(all, 0);
+        long until = gap();
+        all.forEach(cluster::restoreDisk);
+        end(from, until, () -> {});
+        return began;
+    }
+
+    private long gap() {
+        Scene.sleep(GAP_MILLIS);
+        long middle = scene.now();
+        Scene.sleep(GAP_MILLIS);
+        return middle;
+    }
+
+    private void end(long from, long until, Runnable onceHealthy) {
+        faults.heal();
+        onceHealthy.run();
+        scene.step("healthy again");
+        // A writer learns of the loss from the first write that it sends to each shard.
+        Scene.sleep(GAP_MILLIS);
+        scene.awaitAnswers(Run.PATIENCE);
+        scene.lost(from, until);
+    }
+}

@@ -1,0 +1,114 @@
+package braid.audit.drive;
+
+import braid.audit.drive.Probe.Mark;
+import braid.audit.record.Event;
+import braid.audit.record.Event.Probed;
+import braid.audit.record.Event.Probed.Subject;
+import braid.audit.record.Recorder;
+import braid.client.BraidClient;
+import braid.client.Change;
+import braid.client.ReadOptions;
+import braid.local.LocalCluster;
+import braid.model.Stamps;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Base64;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+
+/** Reads from {@code earliest} when one shard has been trimmed beyond changes that the others still keep. */
+record UnevenHistory(Recorder recorder, LocalCluster cluster) {
+    private static final String TABLE = "uneven";
+    private static final Duration AHEAD = Duration.ofDays(2);
+    private static final int KEYS = 100;
+
+    /** Node 0's clock is ahead for some writes. Nobody reads, since a reader would carry its stamps to every shard. */
+    void trimChangesFromTheFuture(Hosts hosts) throws IOException, InterruptedException {
+        try (BraidClient client = Login.to(cluster).connect(cluster.servers(), Probe.TIMEOUT)) {
+            client.await(client.admin().createTable(TABLE, Scene.PARTITIONS, "", 1));
+            hosts.setClockError(0, AHEAD);
+            Scene.sleep(2_000);
+            long latest = keys("early").stream()
+                    .mapToLong(key ->
+                            client.await(client.writer().put(TABLE, key, "")).stamp())
+                    .max()
+                    .orElseThrow();
+            hosts.setClockError(0, Duration.ZERO);
+            boolean wasAhead = Stamps.toInstant(latest).isAfter(Instant.now().plus(AHEAD.dividedBy(2)));
+            expect("whether a change shows the wrong clock", "true", Boolean.toString(wasAhead));
+            Scene.sleep(Retention.TIME.toMillis() * 2);
+            write(client, keys("kept"));
+        }
+        List<Probe> probes = Probe.everywhereIn(cluster);
+        // The changes must outlast the reads, so one node's doors are asked.
+        for (Probe probe : probes.subList(0, Probe.Door.values().length)) {
+            expectFromEarliest(probe, "after a wrong clock", keys("kept"));
+        }
+    }
+
+    /** One key's shard outgrows the size limit, and loses its oldest file. */
+    void trimOneShard(Random random) throws IOException, InterruptedException {
+        List<String> kept;
+        try (BraidClient client = Login.to(cluster).connect(cluster.servers(), Probe.TIMEOUT)) {
+            client.await(client.admin().createTable(TABLE, Scene.PARTITIONS, "", 1));
+            client.await(client.admin().createFeed("by-shard", List.of(TABLE), 3));
+            write(client, keys("cold"));
+            write(client, List.of("hot"));
+            kept = IntStream.range(0, 3)
+                    .mapToObj(stream -> Probe.readAll(
+                                    client, ReadOptions.feed("by-shard").streams(stream))
+                            .stream()
+                            .map(Change::keyText)
+                            .toList())
+                    .filter(keys -> !keys.contains("hot"))
+                    .flatMap(List::stream)
+                    .toList();
+            List<Change> all = Probe.readAll(client, ReadOptions.feed(TABLE));
+            Mark beforeFlood =
+                    new Mark(TABLE, Event.UNKNOWN, all.get(KEYS).cursor().toString(), KEYS + 1);
+            byte[] bytes = new byte[300_000];
+            for (int i = 0; i < 200; i++) {
+                random.nextBytes(bytes);
+                client.await(
+                        client.writer().put(TABLE, "hot", Base64.getEncoder().encodeToString(bytes)));
+            }
+            boolean trimmed = Scene.await(Run.PATIENCE, () -> Retention.hasExpired(client, beforeFlood));
+            expect(
+                    "whether one shard is trimmed and others are not",
+                    "true",
+                    Boolean.toString(trimmed && !kept.isEmpty()));
+        }
+        for (Probe probe : Probe.everywhereIn(cluster)) {
+            expectFromEarliest(probe, "with one shard trimmed by size", kept);
+        }
+    }
+
+    private void expectFromEarliest(Probe probe, String when, List<String> kept)
+            throws IOException, InterruptedException {
+        Login login = Login.to(cluster);
+        String outcome = probe.readAfter(probe.earliest(TABLE, login), login);
+        List<String> got = List.of(outcome.split("[\\[\\], ]+", -1));
+        long count = kept.stream().filter(got::contains).count();
+        expect(
+                probe + " " + when,
+                kept.size() + " kept keys",
+                outcome.startsWith("[") ? count + " kept keys" : outcome);
+    }
+
+    private static List<String> keys(String prefix) {
+        return IntStream.range(0, KEYS).mapToObj(number -> prefix + number).toList();
+    }
+
+    private static void write(BraidClient client, List<String> keys) {
+        for (String key : keys) {
+            var unused = client.writer().put(TABLE, key, "");
+        }
+        client.await(client.writer().flush());
+    }
+
+    private void expect(String request, String expected, String outcome) {
+        recorder.add(new Probed(Subject.EARLIEST, request, expected, outcome));
+    }
+}
