@@ -8,6 +8,7 @@ import braid.audit.record.Event.Got;
 import braid.audit.record.Event.Opened;
 import braid.audit.record.Event.Reached;
 import braid.audit.record.Event.Role;
+import braid.audit.record.Event.Sent;
 import braid.audit.record.Event.Stopped;
 import braid.audit.record.Event.Stream;
 import java.util.BitSet;
@@ -52,7 +53,7 @@ final class ReadCheck {
                 now = Math.max(now, opened.at());
             } else if (event instanceof Got got) {
                 now = Math.max(now, got.at());
-                onGot(got);
+                onGot(withSavedTime(got));
             } else if (event instanceof Reached reached) {
                 onReached(reached);
             } else if (event instanceof Finished finished) {
@@ -63,6 +64,22 @@ final class ReadCheck {
         }
         history.readers.values().forEach(this::checkComplete);
         cursors.checkOrder();
+    }
+
+    /** A Kafka record that has its producer's timestamp hides when it was saved. The final read shows it, if it was kept. */
+    private Got withSavedTime(Got got) {
+        Sent write = history.sent.get(got.content().id());
+        if (got.offset() == Event.UNKNOWN
+                || write == null
+                || !write.writer().contains(Event.KAFKA)
+                || write.timestamp() != got.time()) {
+            return got;
+        }
+        int place = whole.indexOf(got.content().id());
+        boolean isKept = place >= 0
+                && whole.changes.get(place).sequence() == got.sequence()
+                && !(givenUp.covers(got.at()) && givenUp.savedAt(whole.timeAt(place)) > givenUp.until());
+        return got.withTime(isKept ? whole.timeAt(place) : givenUp.zeroTime() + Math.min(got.at(), givenUp.until()));
     }
 
     private void onGot(Got got) {

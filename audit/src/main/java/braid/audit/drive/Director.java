@@ -69,8 +69,8 @@ public final class Director {
         Hosts hosts = new Hosts(folder);
         try (LocalCluster cluster = LocalCluster.up(folder.resolve("cluster"), planOf(scenario, setup, hosts));
                 Recorder recorder = new Recorder(record)) {
-            Scene scene = sceneOf(
-                    recorder, setup.seed + 1_000_003L * scenario.ordinal(), Login.to(cluster), cluster.servers());
+            Scene scene =
+                    sceneOf(recorder, setup.seed ^ scenario.name().hashCode(), Login.to(cluster), cluster.servers());
             scene.allowClockError(Duration.ZERO);
             Director director = new Director(setup, cluster, hosts, scene);
             try {

@@ -62,7 +62,7 @@ final class KafkaClients {
     }
 
     private void send(KafkaProducer<String, String> producer, Write write) {
-        var record = new ProducerRecord<>(write.table(), write.key(), write.value());
+        var record = new ProducerRecord<>(write.table(), null, write.timestamp(), write.key(), write.value());
         record.headers().add(Scene.ID_HEADER, Integer.toString(write.id()).getBytes(UTF_8));
         var unused = producer.send(record, (metadata, failure) -> {
             if (failure == null) {

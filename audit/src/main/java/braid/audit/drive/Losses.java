@@ -6,6 +6,7 @@ import braid.model.Stamps;
 import braid.protocol.AdminProtocol.ShardStatus;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CountDownLatch;
 import java.util.stream.IntStream;
 
 /** Faults that give up acknowledged changes, and what the docs tell an operator to do then. Each returns the time of day at which its loss began. */
@@ -18,6 +19,8 @@ record Losses(Scene scene, LocalCluster cluster, Faults faults, Random random) {
     /** How far a survivor that was in step may be behind. What it reports is believed only so far. */
     private static final int MOST_LAG_MILLIS = 3_000;
 
+    private static final int LATE_WRITERS = 8;
+    private static final int LATE_WRITES = 100;
     private static final int TICK_SLACK_MILLIS = 100;
 
     long recoverFromFollower() {
@@ -37,9 +40,12 @@ record Losses(Scene scene, LocalCluster cluster, Faults faults, Random random) {
         List<Integer> peers = replicas.stream().filter(node -> node != survivor).toList();
         scene.faulty = true;
         scene.step("node " + survivor + " is cut off, and will survive " + peers);
+        CountDownLatch cut = new CountDownLatch(1);
+        writeThrough(survivor, cut);
         long cutAt = scene.now();
         long began = System.currentTimeMillis();
         faults.beginCut(List.of(survivor), false, CUT_MILLIS + GAP_MILLIS);
+        cut.countDown();
         Scene.sleep(CUT_MILLIS);
         faults.kill(peers, 0);
         long until = gap();
@@ -58,6 +64,23 @@ record Losses(Scene scene, LocalCluster cluster, Faults faults, Random random) {
         cluster.wipeDisk(peers.get(random.nextInt(2)));
         end(Math.max(from, cutAt - MOST_LAG_MILLIS) - TICK_SLACK_MILLIS, until, () -> {});
         return began;
+    }
+
+    /** Writes through a node just after it is cut off, so that the logs that it leads end in uncommitted changes. */
+    private void writeThrough(int node, CountDownLatch cut) {
+        HttpClients http = new HttpClients(scene);
+        for (int i = 0; i < LATE_WRITERS; i++) {
+            String name = "http-late-" + i;
+            long delay = i * 50L;
+            scene.spawn(name, own -> {
+                var writer = http.new NumberedWriter(name, scene.tables.get(0), own);
+                writer.send(LATE_WRITES, cluster.httpAddress(node));
+                cut.await();
+                Scene.sleep(delay);
+                writer.send(LATE_WRITES, cluster.httpAddress(node));
+            });
+        }
+        Scene.sleep(GAP_MILLIS);
     }
 
     /** Stops all nodes and copies their folders, lets them work on, and then puts the copies back. */

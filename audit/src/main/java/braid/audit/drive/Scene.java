@@ -56,8 +56,8 @@ final class Scene {
 
     private static final Duration FAR_AHEAD = Duration.ofDays(3_650);
 
-    /** A write to send. The value is null for a delete. */
-    record Write(int id, String table, String key, @Nullable String value) {}
+    /** A write to send. The value is null for a delete. Only a Kafka producer sends the timestamp. */
+    record Write(int id, String table, String key, @Nullable String value, long timestamp) {}
 
     /** Where a short read starts: at a cursor, an offset, a time in milliseconds, earliest or latest. */
     record Origin(Role role, String from) {
@@ -220,9 +220,10 @@ final class Scene {
         byte[] bytes = new byte[random.nextInt(random.nextInt(500) == 0 ? 150_000 : 600)];
         random.nextBytes(bytes);
         String value = random.nextInt(20) == 0 ? null : Base64.getEncoder().encodeToString(bytes);
-        Write write = new Write(writes.getAndIncrement(), table, key, value);
+        Write write = new Write(writes.getAndIncrement(), table, key, value, System.currentTimeMillis());
         unanswered.add(write.id());
-        recorder.add(new Sent(now(), writer, content(Integer.toString(write.id()), table, key, value)));
+        recorder.add(
+                new Sent(now(), writer, content(Integer.toString(write.id()), table, key, value), write.timestamp()));
         return write;
     }
 

@@ -81,7 +81,8 @@ public sealed interface Event {
     /** Says that a stream should have the changes of one table whose keys start so, in its partition if it names one. */
     record Selection(Stream stream, String table, List<String> prefixes) implements Event {}
 
-    record Sent(long at, String writer, Content content) implements Event {}
+    /** {@code timestamp} is what a Kafka producer gives its record. */
+    record Sent(long at, String writer, Content content, long timestamp) implements Event {}
 
     record Acknowledged(long at, int id, int partition, long sequence) implements Event {}
 
@@ -91,7 +92,10 @@ public sealed interface Event {
     /** A reader's start is fixed. {@code from} is its cursor, offset or time, if it has one. */
     record Opened(long at, long askedAt, String reader, Role role, String from) implements Event {}
 
-    /** A delivery. Kafka gives an offset and an empty cursor. {@code time} is when the nodes say that it was saved. */
+    /**
+     * A delivery. {@code time} is when the nodes say that it was saved. Kafka gives an offset and an empty cursor, and
+     * for a Kafka producer's record that producer's timestamp.
+     */
     record Got(
             long at,
             String reader,
@@ -102,7 +106,11 @@ public sealed interface Event {
             long time,
             String cursor,
             long offset)
-            implements Event {}
+            implements Event {
+        public Got withTime(long other) {
+            return new Got(at, reader, stream, content, partition, sequence, other, cursor, offset);
+        }
+    }
 
     /** The cursor of a batch or a page, which follows all that the reader has got from the stream. */
     record Reached(String reader, Stream stream, String cursor) implements Event {}

@@ -37,7 +37,8 @@ def produce(settings):
         write = json.loads(line)
         try:
             headers = {job["header"]: str(write["id"])}
-            producer.produce(write["table"], write["value"], write["key"], headers=headers, on_delivery=report(write))
+            record = write["table"], write["value"], write["key"]
+            producer.produce(*record, timestamp=write["timestamp"], headers=headers, on_delivery=report(write))
         except KafkaException as refusal:
             emit(id=write["id"], error=refusal.args[0].name(), fatal=True)
 

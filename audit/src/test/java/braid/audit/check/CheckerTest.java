@@ -111,7 +111,7 @@ class CheckerTest {
 
     @Test
     void aValueThatWasNeverSent() {
-        replace(sent(1), new Sent(sent(1).at(), "native", new Content(1, "table", "key", 99)));
+        replace(sent(1), new Sent(sent(1).at(), "native", new Content(1, "table", "key", 99), 0));
         assertBreaks(Promise.SAVED_ONCE);
     }
 
@@ -135,7 +135,7 @@ class CheckerTest {
 
     @Test
     void aWriteSavedAfterOneThatWasSentOnceItHadBeenAcknowledged() {
-        replace(sent(3), new Sent(sent(2).at() - 2, "other", content(3)));
+        replace(sent(3), new Sent(sent(2).at() - 2, "other", content(3), 0));
         replace(acknowledged(3), new Acknowledged(sent(2).at() - 1, 3, 7, 4));
         assertBreaks(Promise.KEY_ORDER);
     }
@@ -322,6 +322,15 @@ class CheckerTest {
     }
 
     @Test
+    void aKafkaRecordMayHaveItsProducersTimestampButNoOther() {
+        replace(sent(3), new Sent(sent(3).at(), "kafka", content(3), 77));
+        replace(byOffset("kafka", 3, 3), byOffset("kafka", 3, 3).withTime(77));
+        assertBreaks();
+        replace(byOffset("kafka", 3, 3).withTime(77), byOffset("kafka", 3, 3).withTime(78));
+        assertBreaks(Promise.RESUME);
+    }
+
+    @Test
     void aPrefixFeedWithAnotherKey() {
         replace(
                 new Selection(Stream.PREFIX_FEED, "table", List.of("other", "ke")),
@@ -452,7 +461,7 @@ class CheckerTest {
     }
 
     private static Sent sent(int id) {
-        return new Sent(10_000 + 100L * id, "native", content(id));
+        return new Sent(10_000 + 100L * id, "native", content(id), 0);
     }
 
     private static Acknowledged acknowledged(int id) {

@@ -84,7 +84,7 @@ final class LossTest {
 
     @Test
     void aProducerHangs() {
-        record.events.add(new Sent(19_000, "kafka", new Change(9, 0, 0, 0).content()));
+        record.events.add(new Sent(19_000, "kafka", new Change(9, 0, 0, 0).content(), 0));
         assertBreaks(Promise.NO_TROUBLE);
     }
 
@@ -209,7 +209,7 @@ final class LossTest {
     }
 
     private void fail(String writer, Change change, long at, String code) {
-        record.events.add(new Sent(change.time(), writer, change.content()));
+        record.events.add(new Sent(change.time(), writer, change.content(), 0));
         record.events.add(new Failed(at, change.id(), code));
     }
 

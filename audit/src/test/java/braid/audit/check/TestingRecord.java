@@ -39,7 +39,7 @@ final class TestingRecord {
     /** Records each change as sent just before its time, and acknowledged just after. */
     void write(String writer, Change... changes) {
         for (Change change : changes) {
-            events.add(new Sent(change.time - 10, writer, change.content()));
+            events.add(new Sent(change.time - 10, writer, change.content(), 0));
             events.add(new Acknowledged(change.time + 10, change.id, 7, change.sequence));
         }
     }
