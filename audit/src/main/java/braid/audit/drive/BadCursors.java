@@ -21,6 +21,8 @@ record BadCursors(Recorder recorder, LocalCluster cluster) {
     private static final String DAMAGED = "CURSOR_DAMAGED";
     private static final String FOREIGN = "CURSOR_FOREIGN";
     private static final int DAMAGED_PLACES = 4;
+    /** Cursors of earlier releases have this length, and are still read. */
+    private static final int OLD_LENGTH = 48;
 
     /** Makes a new cluster's first table, so that those of two clusters agree in all but their cluster. */
     static Mark firstMarkIn(LocalCluster cluster) {
@@ -52,7 +54,9 @@ record BadCursors(Recorder recorder, LocalCluster cluster) {
             expect(probe, "another feed's", sound.withCursor(ofOtherStream.cursor()), FOREIGN);
             expect(probe, "a dropped feed's", ofDroppedFeed, FOREIGN);
             expect(probe, "another stream's", ofOtherStream, FOREIGN);
-            expect(probe, "a shortened one", sound.withCursor(sound.cursor().substring(0, 47)), DAMAGED);
+            for (int length : List.of(OLD_LENGTH, sound.cursor().length() - 1)) {
+                expect(probe, "a shortened one", sound.withCursor(sound.cursor().substring(0, length)), DAMAGED);
+            }
             for (int i = 0; i < DAMAGED_PLACES; i++) {
                 char[] text = sound.cursor().toCharArray();
                 int place = random.nextInt(text.length);

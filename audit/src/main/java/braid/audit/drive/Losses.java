@@ -62,7 +62,8 @@ record Losses(Scene scene, LocalCluster cluster, Faults faults, Random random) {
             }
         }
         cluster.wipeDisk(peers.get(random.nextInt(2)));
-        end(Math.max(from, cutAt - MOST_LAG_MILLIS) - TICK_SLACK_MILLIS, until, () -> {});
+        faults.heal();
+        end(Math.max(from, cutAt - MOST_LAG_MILLIS) - TICK_SLACK_MILLIS, until);
         return began;
     }
 
@@ -100,7 +101,9 @@ record Losses(Scene scene, LocalCluster cluster, Faults faults, Random random) {
         faults.kill(all, 0);
         long until = gap();
         all.forEach(cluster::restoreDisk);
-        end(from, until, () -> {});
+        faults.heal();
+        scene.retrying("restored", () -> faults.ask(Admin::recordRestore));
+        end(from, until);
         return began;
     }
 
@@ -111,9 +114,7 @@ record Losses(Scene scene, LocalCluster cluster, Faults faults, Random random) {
         return middle;
     }
 
-    private void end(long from, long until, Runnable onceHealthy) {
-        faults.heal();
-        onceHealthy.run();
+    private void end(long from, long until) {
         scene.step("healthy again");
         // A writer learns of the loss from the first write that it sends to each shard.
         Scene.sleep(GAP_MILLIS);
