@@ -10,8 +10,9 @@ import java.util.List;
  *
  * @param zeroTime the time of day at which the record began, to place the times of changes on the record's clock
  */
-record GivenUp(long from, long until, long over, long zeroTime) {
-    private static final GivenUp NOTHING = new GivenUp(Long.MAX_VALUE, Long.MIN_VALUE, Long.MIN_VALUE, 0);
+record GivenUp(long complete, long from, long until, long over, long zeroTime) {
+    private static final GivenUp NOTHING =
+            new GivenUp(Long.MAX_VALUE, Long.MAX_VALUE, Long.MIN_VALUE, Long.MIN_VALUE, 0);
 
     static GivenUp of(List<Loss> losses, List<Clocks> clocks) {
         if (losses.isEmpty()) {
@@ -19,6 +20,7 @@ record GivenUp(long from, long until, long over, long zeroTime) {
         }
         Loss loss = losses.get(0);
         return new GivenUp(
+                loss.complete(),
                 loss.from(),
                 loss.until(),
                 loss.over(),

@@ -3,6 +3,7 @@ package braid.audit.check;
 import braid.audit.check.History.Log;
 import braid.audit.check.Place.Standing;
 import braid.audit.record.Event;
+import braid.audit.record.Event.Acknowledged;
 import braid.audit.record.Event.Finished;
 import braid.audit.record.Event.Got;
 import braid.audit.record.Event.Opened;
@@ -36,6 +37,7 @@ final class ReadCheck {
     private final Map<List<?>, Got> lastOfKey = new HashMap<>();
     private final Set<String> stoppedReaders = new HashSet<>();
     private final Set<String> strayedGroups = new HashSet<>();
+    private final Set<List<?>> lossyPartitions = new HashSet<>();
     /** The latest time so far, for the events that have none. */
     private long now;
 
@@ -45,6 +47,12 @@ final class ReadCheck {
         this.givenUp = history.givenUp;
         this.whole = history.log(Stream.WHOLE);
         this.cursors = new CursorCheck(history, verdict);
+        history.sent.forEach((id, write) -> {
+            Acknowledged answer = history.acknowledged.get(id);
+            if (answer != null && whole.indexOf(id) < 0) {
+                lossyPartitions.add(List.of(write.content().table(), answer.partition()));
+            }
+        });
     }
 
     void run() {
@@ -91,7 +99,7 @@ final class ReadCheck {
         if (before.isAstray()) {
             verdict.expect(
                     Promise.LOSS_IS_TOLD,
-                    opened.askedAt() <= givenUp.over() && givenUp.savedAt(got.time()) <= givenUp.until(),
+                    opened.askedAt() <= givenUp.over() && !isFromAfterLoss(got),
                     () -> got + " follows changes that were given up; " + opened);
             noteCursor(got, Place.ASTRAY);
             return;
@@ -117,10 +125,16 @@ final class ReadCheck {
         checkKeyOrder(got, place);
     }
 
+    /** Shards that lost nothing go on until the recovery, and so may a stream that has only their partitions by then. */
+    private boolean isFromAfterLoss(Got got) {
+        boolean lostSome = lossyPartitions.contains(List.of(got.content().table(), got.partition()));
+        return givenUp.savedAt(got.time()) > (lostSome ? givenUp.until() : givenUp.over());
+    }
+
     /** Counts the changes that are owed before this index. The count is negative for a repeat. */
     private long countPassedOver(Opened opened, Stream stream, Place place, int index) {
         if (place.isStarted()) {
-            return index - place.next();
+            return (long) index - place.next();
         }
         Log log = history.log(stream);
         return IntStream.range(0, index)
@@ -137,7 +151,7 @@ final class ReadCheck {
     private boolean mayStray(Opened opened, Got got, Place before) {
         return opened.askedAt() <= givenUp.over()
                 && givenUp.covers(givenUp.savedAt(got.time()))
-                && hasAllBeforeLoss(got.stream(), before.next());
+                && hasAllBefore(givenUp.from(), got.stream(), before.next());
     }
 
     /** A group's checkpoints can be given up too. It then goes on from older ones, so it keeps its last sound place. */
@@ -222,14 +236,14 @@ final class ReadCheck {
     /** Returns the place that a reader has just reached. */
     private Place placeAt(Opened opened, Stream stream, int next) {
         boolean atRisk = givenUp.overlaps(opened.askedAt(), now)
-                && hasAllBeforeLoss(stream, next)
+                && hasAllBefore(givenUp.complete(), stream, next)
                 && (next <= 0 || givenUp.savedAt(history.log(stream).timeAt(next - 1)) <= givenUp.over());
         return new Place(next, atRisk ? Standing.AT_RISK : Standing.SAFE);
     }
 
-    private boolean hasAllBeforeLoss(Stream stream, int next) {
+    private boolean hasAllBefore(long at, Stream stream, int next) {
         Log log = history.log(stream);
-        return next == Place.NOT_STARTED || next == log.size() || givenUp.savedAt(log.timeAt(next)) >= givenUp.from();
+        return next == Place.NOT_STARTED || next == log.size() || givenUp.savedAt(log.timeAt(next)) >= at;
     }
 
     /** Judges first deliveries, over all of a reader's streams and workers. */

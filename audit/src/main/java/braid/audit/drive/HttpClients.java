@@ -136,7 +136,7 @@ final class HttpClients {
         Scene.await(Duration.ofDays(1), () -> scene.streamsEver.get() > number);
         Stream stream = Stream.ofFeed(number);
         String group = scene.feed + "-" + name;
-        while (scene.reading) {
+        while (scene.isReading(name)) {
             JsonNode page = call(random, changes(stream) + "wait=1s&limit=10000&group=" + group, null);
             ObjectNode commit = JSON.createObjectNode().put("feed", scene.feed);
             commit.put("cursor", record(name, stream, page));

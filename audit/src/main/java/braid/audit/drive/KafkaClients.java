@@ -106,7 +106,7 @@ final class KafkaClients {
 
     /** Runs one member of a group after another. */
     void work(String name, Random random) {
-        while (scene.reading) {
+        while (scene.isReading(name)) {
             Map<String, Object> settings = settings(scene.login, scene.kafkaServers(), name + random.nextInt(1000));
             settings.put("group.id", scene.feed + "-" + name);
             settings.putAll(GROUP_SETTINGS);
@@ -114,7 +114,7 @@ final class KafkaClients {
             try {
                 consumer.subscribe(List.of(scene.feed));
                 long end = scene.now() + 10_000 + random.nextInt(20_000);
-                while (scene.reading && (scene.now() < end || !scene.writing)) {
+                while (scene.isReading(name) && (scene.now() < end || !scene.writing)) {
                     consumer.poll(NativeClients.POLL).forEach(record -> record(name, record));
                 }
             } finally {

@@ -87,7 +87,7 @@ final class Librdkafka {
         settings.putAll(more);
         Process process = start(Map.of("settings", settings, "topic", scene.feed, "partitions", assigned));
         scene.spawn(name + "-end", unused -> {
-            Scene.await(Duration.ofDays(1), () -> !scene.reading);
+            Scene.await(Duration.ofDays(1), () -> !scene.isReading(name));
             process.getOutputStream().close();
         });
         try {
@@ -99,7 +99,7 @@ final class Librdkafka {
                 }
                 scene.got(JSON.treeToValue(message, KafkaRecord.class).gotBy(name, scene.now()));
             }
-            if (scene.reading) {
+            if (scene.isReading(name)) {
                 throw new IOException("Python has ended. Is python3-confluent-kafka installed?");
             }
         } finally {

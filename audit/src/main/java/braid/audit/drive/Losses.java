@@ -16,7 +16,7 @@ record Losses(Scene scene, LocalCluster cluster, Faults faults, Random random) {
     /** A pause on either side of the ends of a loss, so that no answer or change is near enough to them for doubt. */
     private static final int GAP_MILLIS = 1_500;
 
-    /** How far a survivor that was in step may be behind. What it reports is believed only so far. */
+    /** How far a log that was in step may be behind. What a recovery reports is believed only so far. */
     private static final int MOST_LAG_MILLIS = 3_000;
 
     private static final int LATE_WRITERS = 8;
@@ -63,7 +63,8 @@ record Losses(Scene scene, LocalCluster cluster, Faults faults, Random random) {
         }
         cluster.wipeDisk(peers.get(random.nextInt(2)));
         faults.heal();
-        end(Math.max(from, cutAt - MOST_LAG_MILLIS) - TICK_SLACK_MILLIS, until);
+        from = Math.max(from, cutAt - MOST_LAG_MILLIS) - TICK_SLACK_MILLIS;
+        end(from, from, until);
         return began;
     }
 
@@ -90,6 +91,8 @@ record Losses(Scene scene, LocalCluster cluster, Faults faults, Random random) {
         scene.faulty = true;
         scene.step("all nodes stop for a copy");
         long began = System.currentTimeMillis();
+        // Shards stop at different stamps, and a cursor between those is given out only after the restart.
+        long complete = scene.now() - MOST_LAG_MILLIS;
         faults.kill(all, 0);
         long from = gap();
         all.forEach(cluster::copyDisk);
@@ -103,7 +106,7 @@ record Losses(Scene scene, LocalCluster cluster, Faults faults, Random random) {
         all.forEach(cluster::restoreDisk);
         faults.heal();
         scene.retrying("restored", () -> faults.ask(Admin::recordRestore));
-        end(from, until);
+        end(complete, from, until);
         return began;
     }
 
@@ -114,11 +117,11 @@ record Losses(Scene scene, LocalCluster cluster, Faults faults, Random random) {
         return middle;
     }
 
-    private void end(long from, long until) {
+    private void end(long complete, long from, long until) {
         scene.step("healthy again");
         // A writer learns of the loss from the first write that it sends to each shard.
         Scene.sleep(GAP_MILLIS);
         scene.awaitAnswers(Run.PATIENCE);
-        scene.lost(from, until);
+        scene.lost(complete, from, until);
     }
 }

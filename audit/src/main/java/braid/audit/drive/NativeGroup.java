@@ -45,7 +45,7 @@ final class NativeGroup implements CursorStore {
                 .startingAt(Start.earliest())
                 .sessionTimeout(Scene.TIMEOUT);
         GroupOptions options = ownCursors ? shared.ownCursors(this) : shared;
-        while (scene.reading) {
+        while (scene.isReading(name)) {
             BraidClient client = scene.connect();
             try {
                 GroupWorker worker = scene.retrying(name, () -> client.join(options));
@@ -60,7 +60,7 @@ final class NativeGroup implements CursorStore {
     }
 
     private void process(GroupWorker worker, long end) {
-        while (scene.reading && (scene.now() < end || !scene.writing)) {
+        while (scene.isReading(name) && (scene.now() < end || !scene.writing)) {
             Batch batch = worker.poll(NativeClients.POLL);
             if (batch != null && save(batch) && ownCursors) {
                 reportDone(worker, batch);

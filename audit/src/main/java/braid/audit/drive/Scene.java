@@ -249,8 +249,8 @@ final class Scene {
     }
 
     /** Records a loss that is over now. Readers are no longer waited for to get what came before. */
-    void lost(long from, long until) {
-        recorder.add(new Loss(from, until, now()));
+    void lost(long complete, long from, long until) {
+        recorder.add(new Loss(complete, from, until, now()));
         owed.clear();
     }
 
@@ -301,6 +301,11 @@ final class Scene {
     private void stopped(String reader, Stream stream, String code, Exception error) {
         recorder.add(new Stopped(now(), reader, stream, code, String.valueOf(error.getMessage())));
         delivered.remove(reader);
+    }
+
+    /** Returns whether a reader's threads should go on. They all end once one has met a final error. */
+    boolean isReading(String reader) {
+        return reading && delivered.containsKey(reader);
     }
 
     /** Starts threads that share one reader, which begins at the feed's beginning. */

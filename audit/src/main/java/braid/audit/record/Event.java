@@ -136,8 +136,10 @@ public sealed interface Event {
     /**
      * A forced recovery or a restore, which may give up what was saved between {@code from} and {@code until}. It was
      * commanded after that, and by {@code over} the cluster was healthy and had answered the writes that it met.
+     *
+     * @param complete no later than {@code from}. Every kept log reaches this far, so no cursor before it may fail.
      */
-    record Loss(long from, long until, long over) implements Event {}
+    record Loss(long complete, long from, long until, long over) implements Event {}
 
     /** The cluster keeps changes for this long. Without this event, nothing passes retention within the run. */
     record Retained(long millis) implements Event {}

@@ -41,7 +41,7 @@ final class LossTest {
         record.open(0, "kafka", Role.FOLLOWER, "");
         record.deliver("kafka", TOPIC, FIRST, SECOND, SPARED, LOST);
         record.stop(25_000, "kafka", WHOLE, KAFKA_REFUSAL);
-        record.events.add(new Loss(10_000, 20_000, 30_000));
+        record.events.add(new Loss(10_000, 10_000, 20_000, 30_000));
     }
 
     @Test
@@ -116,6 +116,19 @@ final class LossTest {
     }
 
     @Test
+    void aFollowerGetsANewChangeOfAPartitionThatLostSome() {
+        Change early = new Change(9, 4, 22_000, JUMP + 3);
+        Change later = new Change(10, 5, 40_000, JUMP + 4);
+        record.events.removeIf(event -> event.toString().contains("id=" + NEW.id()));
+        record.write("native", early, later);
+        record.open(0, "late", Role.EXACT, "");
+        record.deliver("late", WHOLE, FIRST, SECOND, SPARED, LOST, early);
+        record.stop(25_000, "late", WHOLE, UNSAFE);
+        record.keep(AFTERWARDS, FIRST, SECOND, SPARED, early, later);
+        record.assertBreaks(Promise.LOSS_IS_TOLD);
+    }
+
+    @Test
     void aCursorOfALostChangeResumes() {
         resume(LOST, NEW);
         assertBreaks(Promise.LOSS_IS_TOLD);
@@ -147,7 +160,7 @@ final class LossTest {
         Change spared = new Change(2, 4, 11_000, 3);
         Change next = new Change(5, 5, 40_000, JUMP + 4);
         TestingRecord other = new TestingRecord();
-        other.events.add(new Loss(10_000, 20_000, 30_000));
+        other.events.add(new Loss(10_000, 10_000, 20_000, 30_000));
         other.write("kafka", FIRST, SECOND, next);
         other.write("http-1", uncommitted);
         other.write("http-2", spared);
