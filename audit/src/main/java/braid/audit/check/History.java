@@ -71,6 +71,7 @@ final class History {
     /** How long the cluster keeps changes, if any can pass that within the run. */
     final OptionalLong retentionMillis;
 
+    private final Map<Integer, Long> ownTimestamps = new HashMap<>();
     /** From the first to the last answer of each unbroken run of healthy ones. */
     private final NavigableMap<Long, Long> healthySpells = new TreeMap<>();
 
@@ -90,6 +91,9 @@ final class History {
         all(Acknowledged.class).forEach(answer -> acknowledged.put(answer.id(), answer));
         all(Opened.class).forEach(opened -> readers.put(opened.reader(), opened));
         for (Got got : all(Got.class)) {
+            if (hasOwnTimestamp(got)) {
+                ownTimestamps.put(got.content().id(), got.time());
+            }
             if (opened(got.reader()).role() == Role.REFERENCE) {
                 logs.computeIfAbsent(got.stream(), unused -> new Log()).add(got);
             }
@@ -122,6 +126,23 @@ final class History {
     Log log(Stream stream) {
         Log log = logs.get(stream);
         return log == null ? new Log() : log;
+    }
+
+    /** Returns whether this is a Kafka record that shows the timestamp that its producer gave it. */
+    boolean hasOwnTimestamp(Got got) {
+        Sent write = sent.get(got.content().id());
+        return got.offset() != Event.UNKNOWN
+                && write != null
+                && write.writer().contains(Event.KAFKA)
+                && write.timestamp() == got.time();
+    }
+
+    /** Counts the changes before the first that shows this time or a later one to the stream's readers. */
+    int countShownBefore(Stream stream, long time) {
+        Map<Integer, Long> own = stream.kind() == Stream.Kind.TOPIC ? ownTimestamps : Map.of();
+        return (int) log(stream).changes.stream()
+                .takeWhile(got -> own.getOrDefault(got.content().id(), got.time()) < time)
+                .count();
     }
 
     boolean wasHealthy(long from, long to) {

@@ -9,7 +9,6 @@ import braid.audit.record.Event.Got;
 import braid.audit.record.Event.Opened;
 import braid.audit.record.Event.Reached;
 import braid.audit.record.Event.Role;
-import braid.audit.record.Event.Sent;
 import braid.audit.record.Event.Stopped;
 import braid.audit.record.Event.Stream;
 import java.util.BitSet;
@@ -76,11 +75,7 @@ final class ReadCheck {
 
     /** A Kafka record that has its producer's timestamp hides when it was saved. The final read shows it, if it was kept. */
     private Got withSavedTime(Got got) {
-        Sent write = history.sent.get(got.content().id());
-        if (got.offset() == Event.UNKNOWN
-                || write == null
-                || !write.writer().contains(Event.KAFKA)
-                || write.timestamp() != got.time()) {
+        if (!history.hasOwnTimestamp(got)) {
             return got;
         }
         int place = whole.indexOf(got.content().id());
@@ -226,7 +221,7 @@ final class ReadCheck {
         }
         return switch (opened.role()) {
             case RESUMED -> cursors.placeOf(stream, opened.from());
-            case TIMED -> placeAt(opened, stream, history.log(stream).countSavedBefore(Long.parseLong(opened.from())));
+            case TIMED -> placeAt(opened, stream, history.countShownBefore(stream, Long.parseLong(opened.from())));
             case LATEST -> placeAt(opened, stream, Place.NOT_STARTED);
             case EARLIEST -> placeAt(opened, stream, history.retentionMillis.isPresent() ? Place.NOT_STARTED : 0);
             case REFERENCE, FOLLOWER, EXACT, GROUP -> placeAt(opened, stream, 0);

@@ -42,6 +42,10 @@ record StopCheck(History history, Verdict verdict) {
         }
         Log log = history.log(stream);
         int next = place.next();
+        if (opened.role() == Role.TIMED && next == history.countShownBefore(stream, Long.parseLong(opened.from()))) {
+            // A search fails if anything that was saved from then on is gone, whatever timestamp it showed.
+            next = log.countSavedBefore(Long.parseLong(opened.from()));
+        }
         if (stream.kind() == Stream.Kind.STREAM && !opened.role().getsEverything()) {
             // A later change of a partition that has since left the stream counts too.
             Log whole = history.log(Stream.WHOLE);

@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
 /** Asks where history begins while every shard is being trimmed, and reads from there only seconds later. */
 final class HeadStart {
     private static final String TABLE = "trickle";
-    private static final String UNBROKEN = "unbroken, from before what is within retention";
+    private static final String WHOLE = "all that is within retention, in order";
     private static final int DELAY_MILLIS = 2_000;
     /** A stamp is the end of a tick, so one that another shard gives a little later may be lower. */
     private static final int TICK_SLACK_MILLIS = 100;
@@ -48,7 +48,8 @@ final class HeadStart {
                 Mark mark = probe.earliest(TABLE, login);
                 long keptSince = recorder.now() - Retention.TIME.toMillis() + TICK_SLACK_MILLIS;
                 Scene.sleep(DELAY_MILLIS);
-                expect(probe + " from earliest", UNBROKEN, judge(probe.readAfter(mark, login), keptSince));
+                int sentBeforeRead = sentAt.size();
+                expect(probe + " from earliest", WHOLE, judge(probe.readAfter(mark, login), keptSince, sentBeforeRead));
             }
             // However many start there, they must not hold retention up.
             expect(
@@ -67,7 +68,7 @@ final class HeadStart {
     }
 
     /** Returns the outcome of a read unchanged, unless it is as promised. */
-    private String judge(String outcome, long keptSince) {
+    private String judge(String outcome, long keptSince, int sentBeforeRead) {
         if (!outcome.matches("\\[\\d.*]")) {
             return outcome;
         }
@@ -75,10 +76,15 @@ final class HeadStart {
                         outcome.substring(1, outcome.length() - 1).split(", "))
                 .map(Integer::valueOf)
                 .toList();
-        int first = keys.get(0);
-        boolean dense =
-                keys.equals(IntStream.range(first, first + keys.size()).boxed().toList());
-        return dense && (first == 0 || sentAt.get(first - 1) < keptSince) ? UNBROKEN : outcome;
+        List<Integer> owed = IntStream.rangeClosed(0, Math.max(sentBeforeRead - 2, keys.get(keys.size() - 1)))
+                .filter(key -> sentAt.get(key) >= keptSince)
+                .boxed()
+                .toList();
+        // Shards are trimmed to different points, so some of what is past retention may come too.
+        return keys.containsAll(owed)
+                        && keys.equals(keys.stream().distinct().sorted().toList())
+                ? WHOLE
+                : outcome;
     }
 
     private void expect(String request, String expected, String outcome) {

@@ -5,6 +5,7 @@ import braid.audit.record.Event;
 import braid.audit.record.Event.Probed;
 import braid.audit.record.Event.Probed.Subject;
 import braid.local.LocalCluster;
+import braid.protocol.AdminProtocol.NodeStatus;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -44,6 +45,9 @@ record Upgrade(Scene scene, LocalCluster cluster, Hosts hosts) {
         List<Integer> nodes = cluster.running();
         int early = nodes.get(random.nextInt(nodes.size()));
         scene.step("node " + early + " is upgraded alone");
+        // Its cursors would rightly be refused by the others, so the HTTP clients keep away from it.
+        List<NodeStatus> members = scene.nodes;
+        scene.nodes = members.stream().filter(node -> node.id() != early).toList();
         faults.terminate(List.of(early));
         hosts.upgrade(early);
         cluster.start(early);
@@ -59,6 +63,7 @@ record Upgrade(Scene scene, LocalCluster cluster, Hosts hosts) {
         faults.terminate(cluster.running());
         nodes.forEach(hosts::upgrade);
         nodes.parallelStream().forEach(cluster::start);
+        scene.nodes = members;
         cluster.awaitReady();
         http.post(changes, Map.of("key", "new", "value", ""));
         for (Probe probe : Probe.everywhereIn(cluster)) {

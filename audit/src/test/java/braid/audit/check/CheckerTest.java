@@ -331,6 +331,14 @@ class CheckerTest {
     }
 
     @Test
+    void aKafkaSearchFindsARecordWhoseOwnTimestampIsEarlier() {
+        replace(sent(3), new Sent(sent(3).at(), "kafka", content(3), 77));
+        events.add(new Opened(20_000, 20_000, "search", Role.TIMED, Long.toString(time(3))));
+        events.add(byOffset("search", 3, 3).withTime(77));
+        assertBreaks(Promise.BY_TIME);
+    }
+
+    @Test
     void aPrefixFeedWithAnotherKey() {
         replace(
                 new Selection(Stream.PREFIX_FEED, "table", List.of("other", "ke")),
