@@ -78,7 +78,7 @@ final class Links implements Closeable {
     }
 
     private void listen(Direction link, String address, int port) throws IOException {
-        ServerSocket listener = new ServerSocket(port, 0, InetAddress.getByName(address));
+        ServerSocket listener = new ServerSocket(port, 0, InetAddress.getAllByName(address)[0]);
         listeners.add(listener);
         threads.execute(() -> {
             try {
@@ -95,7 +95,7 @@ final class Links implements Closeable {
     private void relay(Direction link, Socket caller, int port) {
         awaitFree(link);
         try (caller;
-                Socket callee = new Socket(DIRECT, port)) {
+                Socket callee = new Socket(InetAddress.getLoopbackAddress(), port)) {
             threads.execute(() -> pass(new Direction(link.to, link.from), callee, caller));
             pass(link, caller, callee);
         } catch (IOException refused) {
