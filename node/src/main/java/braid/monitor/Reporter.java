@@ -177,6 +177,7 @@ final class Reporter {
         List<Finding> findings = new ArrayList<>(ClusterDoctor.examine(cluster, seen));
         long nowMillis = context.loop().wallMicros() / 1000;
         measured.forEach(group -> findings.addAll(GroupDoctor.examine(group, nowMillis)));
+        findings.addAll(TopicDoctor.examine(context.catalog().feeds()));
         findings.sort(Comparator.comparing(Finding::severity).thenComparing(Finding::ailment));
         return findings;
     }
