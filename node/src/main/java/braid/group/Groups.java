@@ -45,7 +45,7 @@ public final class Groups {
         Coordinators coordinators = new Coordinators(context, shards);
         coordinators.start();
         new Requests(context, shards, coordinators).start();
-        DropSweeper.start(context, shards, new Orphans(context, shards, coordinators)::sweep);
+        DropSweeper.start(context, shards, new Orphans(context.catalog(), shards, coordinators)::sweep);
         Groups groups = new Groups(context, owners);
         groups.pass(Join.class);
         groups.pass(Sync.class);

@@ -14,7 +14,6 @@ import braid.client.Start;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Stamps;
-import braid.protocol.GroupProtocol.GroupSummary;
 import braid.protocol.GroupProtocol.KafkaGroup;
 import braid.protocol.GroupProtocol.KafkaOffset;
 import braid.protocol.GroupProtocol.ReadKafkaGroup;
@@ -23,7 +22,6 @@ import braid.shard.Registers.Put;
 import braid.shard.Registers.Register;
 import braid.shard.ShardProtocol.UpdateRegisters;
 import braid.wire.Bytes;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -101,22 +99,18 @@ class LeftoversTest {
     }
 
     @Test
-    void kafkaGroupsLoseOnlyTheirOffsetsInTheDroppedFeed() {
-        Feed dropped = createFeed("dropped");
-        Feed kept = createFeed("kept");
-        commit("one", dropped);
-        commit("both", dropped, kept);
+    void aKafkaGroupKeepsItsOffsetsSinceItsConsumersWouldSkipANewFeedOfTheName() {
+        Feed feed = createFeed("changes");
+        List<KafkaOffset> offsets = List.of(new KafkaOffset(feed.name(), 0, 0, "", feed.identity()));
+        cluster.await(
+                cluster.client.call(new WriteKafkaGroup("search", new KafkaGroup(0, List.of(), offsets, Bytes.EMPTY))));
 
-        cluster.await(admin.dropFeed("dropped"));
+        cluster.await(admin.dropFeed("changes"));
         cluster.runFor(SHEDDING_MILLIS);
 
-        assertThat(cluster.await(cluster.client.groups().list()))
-                .extracting(GroupSummary::name)
-                .containsExactly("both");
-        assertThat(cluster.await(cluster.client.call(new ReadKafkaGroup("both")))
+        assertThat(cluster.await(cluster.client.call(new ReadKafkaGroup("search")))
                         .offsets())
-                .extracting(KafkaOffset::feed)
-                .containsExactly("kept");
+                .isEqualTo(offsets);
     }
 
     @Test
@@ -195,14 +189,6 @@ class LeftoversTest {
         createFeed("changes");
         cluster.await(admin.resize("changes", 32));
         cluster.await(admin.dropFeed("changes"));
-    }
-
-    private void commit(String group, Feed... feeds) {
-        List<KafkaOffset> offsets = Arrays.stream(feeds)
-                .map(feed -> new KafkaOffset(feed.name(), 0, 0, "", feed.identity()))
-                .toList();
-        cluster.await(
-                cluster.client.call(new WriteKafkaGroup(group, new KafkaGroup(0, List.of(), offsets, Bytes.EMPTY))));
     }
 
     private List<Fact> facts(int node) {
