@@ -82,6 +82,7 @@ public final class Node {
         Counters counters = context.counters();
         counters.add("links", links::count);
         counters.add("links_to_nodes", links::countToNodes);
+        counters.add("partitions_examined_total", storage::partitionsExamined);
         counters.add("partition_reads_total", storage::partitionReads);
         counters.add("empty_partition_reads_total", storage::emptyPartitionReads);
         counters.add("history_read_bytes_total", storage::bytesRead);

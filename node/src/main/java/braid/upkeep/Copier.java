@@ -75,6 +75,7 @@ final class Copier {
         private final Copies copies;
         private final Manifest manifest;
         private final List<Integer> sources;
+        private final FileAges ages;
         private final boolean distrustEnded;
 
         Job(Shard shard, Manifest manifest, List<Integer> sources, boolean distrustEnded) {
@@ -82,6 +83,7 @@ final class Copier {
             this.copies = shard.logs().history().copies();
             this.manifest = manifest;
             this.sources = sources;
+            this.ages = new FileAges(context, shard.id(), sources);
             this.distrustEnded = distrustEnded;
         }
 
@@ -118,7 +120,7 @@ final class Copier {
 
         private CompletableFuture<Void> partsFrom(int node, Outline outline, int part) {
             if (part == outline.parts()) {
-                return copies.finish(outline);
+                return copies.finish(outline, ages.endedAtMillis(outline.through()));
             }
             return copies.has(outline, part)
                     .thenCompose(here -> here

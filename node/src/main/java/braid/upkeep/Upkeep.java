@@ -1,6 +1,6 @@
 package braid.upkeep;
 
-import braid.history.Copies;
+import braid.history.History;
 import braid.history.Manifest;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -9,6 +9,8 @@ import braid.shard.Shard;
 import braid.shard.ShardProtocol.Earliest;
 import braid.shard.ShardProtocol.FixStart;
 import braid.shard.Shards;
+import braid.upkeep.UpkeepProtocol.EndedFiles;
+import braid.upkeep.UpkeepProtocol.GetEndedFiles;
 import braid.upkeep.UpkeepProtocol.GetOutline;
 import braid.upkeep.UpkeepProtocol.GetPiece;
 import braid.upkeep.UpkeepProtocol.Outlined;
@@ -47,14 +49,23 @@ public final class Upkeep implements Shards.Fetcher {
         context.dispatcher()
                 .serve(
                         GetOutline.class,
-                        (link, get) ->
-                                copies(shards, get.shard()).outline(get.stamp()).thenApply(Outlined::new));
+                        (link, get) -> history(shards, get.shard())
+                                .copies()
+                                .outline(get.stamp())
+                                .thenApply(Outlined::new));
         context.dispatcher()
                 .serve(
                         GetPiece.class,
-                        (link, get) -> copies(shards, get.shard())
+                        (link, get) -> history(shards, get.shard())
+                                .copies()
                                 .read(get.start(), get.part())
                                 .thenApply(part -> piece(part, get.offset())));
+        context.dispatcher()
+                .serve(
+                        GetEndedFiles.class,
+                        (link, get) -> CompletableFuture.completedFuture(new EndedFiles(
+                                history(shards, get.shard()).endedFiles(),
+                                context.loop().wallMicros() / 1000)));
         context.counters().add("history_copied_bytes_total", copier::bytesCopied);
         context.counters().add("history_repairs_total", repair::count);
         context.counters().add("history_damaged_shards", repair::damagedShards);
@@ -65,13 +76,13 @@ public final class Upkeep implements Shards.Fetcher {
         return copier.fetch(shard, Manifest.decode(logsState), fromNode);
     }
 
-    private Copies copies(Shards shards, int id) {
+    private History history(Shards shards, int id) {
         Shard shard = shards.get(id);
         if (shard == null) {
             throw new BraidException(
                     ErrorCode.UNAVAILABLE, "Node " + context.self() + " has no replica of shard " + id + ".");
         }
-        return shard.logs().history().copies();
+        return shard.logs().history();
     }
 
     private static Piece piece(Bytes part, int offset) {

@@ -1,12 +1,14 @@
 package braid.upkeep;
 
 import braid.history.Outline;
+import braid.history.StoredFile;
 import braid.link.Request;
 import braid.model.ClusterSettings;
 import braid.wire.Bytes;
 import braid.wire.Message;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;
+import java.util.List;
 
 /** What the replicas of a shard say to each other about their history. Tags 100 to 119. */
 public final class UpkeepProtocol implements Vocabulary.Protocol {
@@ -23,6 +25,13 @@ public final class UpkeepProtocol implements Vocabulary.Protocol {
 
     @Tag(103)
     public record Piece(Bytes bytes, boolean last) implements Message {}
+
+    @Tag(110)
+    public record GetEndedFiles(int shard) implements Request<EndedFiles> {}
+
+    /** A replica's retained files that have ended, and the present time on the clock that says when they did. */
+    @Tag(111)
+    public record EndedFiles(List<StoredFile> files, long nowMillis) implements Message {}
 
     /**
      * What a replica would have its leader trim. Sent again and again, but only while there is something.

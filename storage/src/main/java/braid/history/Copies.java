@@ -85,12 +85,11 @@ public final class Copies {
         });
     }
 
-    /** Makes a file durable once all its parts are here. A file that ends now counts its age from now. */
-    public CompletableFuture<Void> finish(Outline outline) {
-        long nowMillis = archive.loop().wallMicros() / 1000;
+    /** Makes a file durable once all its parts are here. One that had ended here before keeps its own time. */
+    public CompletableFuture<Void> finish(Outline outline, long endedAtMillis) {
         return onWriter(() -> {
                     StoredFile file = writer.sync(outline.start(), true);
-                    return outline.ended() ? writer.end(outline.start(), outline.parts() - 1, nowMillis) : file;
+                    return outline.ended() ? writer.end(outline.start(), outline.parts() - 1, endedAtMillis) : file;
                 })
                 .thenAccept(this::onCopied);
     }

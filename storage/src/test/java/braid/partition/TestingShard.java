@@ -146,7 +146,7 @@ final class TestingShard {
                 copied++;
             }
         }
-        world.await(ours.finish(outline));
+        world.await(ours.finish(outline, host.loop().wallMicros() / 1000));
         logs.history().onRepaired(after, outline.through());
         return copied;
     }

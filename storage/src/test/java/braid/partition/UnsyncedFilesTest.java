@@ -51,7 +51,7 @@ class UnsyncedFilesTest {
                     victim.world.await(sound.logs.history().copies().read(0, part))));
         }
         victim.disk().failNextSync();
-        assertThatThrownBy(() -> victim.world.await(copies.finish(outline))).hasMessageContaining("Could not sync");
+        assertThatThrownBy(() -> victim.world.await(copies.finish(outline, 0))).hasMessageContaining("Could not sync");
         victim.host.kill();
         victim.restart();
 
