@@ -44,7 +44,7 @@ class AdminCommandsTest {
                             .get("partitions_moved")
                             .asInt())
                     .isEqualTo(11);
-            assertThat(shell.run("feed", "show", "orders").succeeded()).contains("orders 0-9,20,500-799");
+            assertThat(shell.run("feed", "show", "orders").succeeded()).contains("orders 0-9,20,600-899");
             shell.run("feed", "move", "orders", "--partitions", "x", "--to", 2)
                     .failedWith(ErrorCode.INVALID_ARGUMENT, "'x'");
             shell.run("feed", "move", "orders", "--to", 2).failedWith(ErrorCode.INVALID_ARGUMENT, "--from");
