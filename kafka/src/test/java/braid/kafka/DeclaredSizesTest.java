@@ -2,13 +2,31 @@ package braid.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.local.ClusterPlan;
+import java.nio.file.Path;
 import java.util.HexFormat;
+import java.util.List;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.CompressionType;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class DeclaredSizesTest extends ClusterFixture {
+class DeclaredSizesTest {
+    private static TestCluster cluster;
+
+    @BeforeAll
+    static void start(@TempDir Path folder) {
+        cluster = new TestCluster(folder, ClusterPlan.of(3).withJavaOptions(List.of("-Xmx256m")));
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+    }
+
     @ParameterizedTest
     @CsvSource(textBlock = """
                     bare-snappy-block, SNAPPY, f0ffffff07 00 61, MESSAGE_TOO_LARGE

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -102,6 +103,32 @@ class ProducedRecordsTest extends ClusterFixture {
         }
         assertThat(places.stream().distinct().count()).isOne();
         assertThat(places.get(0).values().stream().distinct()).hasSize(partitions);
+    }
+
+    /** A megabyte of tiny records is within Kafka's limit, and beyond Braid's. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void batchBeyondTheLimitIsSplitByItsProducerAndKeepsItsOrder(boolean idempotent) throws Exception {
+        String topic = "split-" + idempotent;
+        create(new NewTopic(topic, 1, (short) 3));
+        long[] times =
+                LongStream.range(0, 200_000).map(i -> 1_700_000_000_000L + i % 7919).toArray();
+        try (var producer =
+                cluster.producer("enable.idempotence", idempotent, "batch.size", 1_000_000, "linger.ms", 60_000)) {
+            for (long time : times) {
+                var unused = producer.send(new ProducerRecord<>(topic, 0, time, null, ""));
+            }
+            producer.flush();
+            assertThat(producer.metrics().values())
+                    .filteredOn(metric -> metric.metricName().name().equals("batch-split-total"))
+                    .anyMatch(metric -> (Double) metric.metricValue() > 0);
+        }
+        assertThat(Arrays.mismatch(
+                        cluster.readAll(topic).stream()
+                                .mapToLong(ConsumerRecord::timestamp)
+                                .toArray(),
+                        times))
+                .isEqualTo(-1);
     }
 
     @Test
