@@ -17,6 +17,8 @@ import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopicConfig;
 import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicResult;
+import org.apache.kafka.common.message.DescribeAclsRequestData;
+import org.apache.kafka.common.message.DescribeAclsResponseData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
 import org.apache.kafka.common.message.DescribeConfigsResponseData;
@@ -52,6 +54,13 @@ final class TopicAdmin {
                         .map(resource -> describe(call.caller(), resource))
                         .toList())
                 .thenApply(new DescribeConfigsResponseData()::setResults);
+    }
+
+    /** MirrorMaker asks for these again and again, and takes this answer quietly. */
+    static CompletableFuture<DescribeAclsResponseData> describeAcls(Call<DescribeAclsRequestData> call) {
+        return completedFuture(new DescribeAclsResponseData()
+                .setErrorCode(Errors.SECURITY_DISABLED.code())
+                .setErrorMessage("Braid has no ACLs. Rights belong to tokens; see 'braid token list'."));
     }
 
     private static CompletableFuture<CreatableTopicResult> create(

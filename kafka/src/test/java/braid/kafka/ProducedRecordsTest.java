@@ -111,8 +111,9 @@ class ProducedRecordsTest extends ClusterFixture {
     void batchBeyondTheLimitIsSplitByItsProducerAndKeepsItsOrder(boolean idempotent) throws Exception {
         String topic = "split-" + idempotent;
         create(new NewTopic(topic, 1, (short) 3));
-        long[] times =
-                LongStream.range(0, 200_000).map(i -> 1_700_000_000_000L + i % 7919).toArray();
+        long[] times = LongStream.range(0, 200_000)
+                .map(i -> 1_700_000_000_000L + i % 7919)
+                .toArray();
         try (var producer =
                 cluster.producer("enable.idempotence", idempotent, "batch.size", 1_000_000, "linger.ms", 60_000)) {
             for (long time : times) {
