@@ -159,6 +159,38 @@ class ResumingTest extends ClusterFixture {
     }
 
     @Test
+    void librdkafkaIsRefusedACommitBeyondTheEndAndMissesNothingInQuietPartitions() throws Exception {
+        cluster.createTable("calm", 4);
+        String program = """
+                import sys
+                from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
+                servers = {"bootstrap.servers": sys.argv[1]}
+                def member():
+                    consumer = Consumer({**servers, "group.id": "calm"})
+                    consumer.subscribe(["calm"])
+                    return consumer
+                first = member()
+                while not first.assignment():
+                    first.poll(0.05)
+                try:
+                    first.commit(offsets=[TopicPartition("calm", 0, 25)], asynchronous=False)
+                except KafkaException as refusal:
+                    print(refusal.args[0].name())
+                first.close()
+                producer = Producer(servers)
+                for key in range(100):
+                    producer.produce("calm", key=str(key), value="v")
+                producer.flush()
+                second = member()
+                print(len({message.key() for message in second.consume(100, 60) if not message.error()}), "keys")
+                second.close()
+                """;
+        assertThat(Finished.run(Programs.python("-c", program, cluster.servers()))
+                        .output())
+                .contains("OFFSET_OUT_OF_RANGE\n", "100 keys\n");
+    }
+
+    @Test
     void groupThatCommittedOnlySomePartitionsMissesNothingInTheOthers() {
         cluster.createTable("partly", 4);
         cluster.write("partly", 0, 200);
