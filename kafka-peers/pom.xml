@@ -7,10 +7,12 @@
         <version>0.3.0</version>
     </parent>
     <artifactId>braid-kafka-peers</artifactId>
-    <description>Tests of the Kafka door with Debezium, Flink and Kafka's own tools. A large download, so it is built only with -Ppeers.</description>
+    <description>Tests of the Kafka door with Debezium, Flink, Kafka Streams, MirrorMaker and Kafka's own tools. A large download, so it is built only with -Ppeers.</description>
 
     <properties>
         <flink.version>2.2.1</flink.version>
+        <kafka.version>4.4.0</kafka.version>
+        <mirror.version>4.3.2</mirror.version>
     </properties>
 
     <dependencies>
@@ -29,13 +31,25 @@
         <dependency>
             <groupId>org.apache.kafka</groupId>
             <artifactId>connect-runtime</artifactId>
-            <version>4.4.0</version>
+            <version>${kafka.version}</version>
             <scope>test</scope>
         </dependency>
         <dependency>
             <groupId>org.apache.kafka</groupId>
             <artifactId>kafka-tools</artifactId>
-            <version>4.4.0</version>
+            <version>${kafka.version}</version>
+            <scope>test</scope>
+        </dependency>
+        <dependency>
+            <groupId>org.apache.kafka</groupId>
+            <artifactId>kafka-streams</artifactId>
+            <version>${kafka.version}</version>
+            <scope>test</scope>
+        </dependency>
+        <dependency>
+            <groupId>org.apache.kafka</groupId>
+            <artifactId>kafka_2.13</artifactId>
+            <version>${kafka.version}</version>
             <scope>test</scope>
         </dependency>
         <dependency>
@@ -63,4 +77,58 @@
             <scope>test</scope>
         </dependency>
     </dependencies>
+
+    <build>
+        <plugins>
+            <!-- MirrorMaker runs only with the Connect of its own version, so it gets those jars to itself. -->
+            <plugin>
+                <artifactId>maven-dependency-plugin</artifactId>
+                <version>3.8.1</version>
+                <executions>
+                    <execution>
+                        <phase>process-test-classes</phase>
+                        <goals>
+                            <goal>copy</goal>
+                        </goals>
+                        <configuration>
+                            <outputDirectory>${project.build.directory}/mirror-maker</outputDirectory>
+                            <stripVersion>true</stripVersion>
+                            <artifactItems>
+                                <artifactItem>
+                                    <groupId>org.apache.kafka</groupId>
+                                    <artifactId>connect-mirror</artifactId>
+                                    <version>${mirror.version}</version>
+                                </artifactItem>
+                                <artifactItem>
+                                    <groupId>org.apache.kafka</groupId>
+                                    <artifactId>connect-mirror-client</artifactId>
+                                    <version>${mirror.version}</version>
+                                </artifactItem>
+                                <artifactItem>
+                                    <groupId>org.apache.kafka</groupId>
+                                    <artifactId>connect-runtime</artifactId>
+                                    <version>${mirror.version}</version>
+                                </artifactItem>
+                                <artifactItem>
+                                    <groupId>org.apache.kafka</groupId>
+                                    <artifactId>connect-api</artifactId>
+                                    <version>${mirror.version}</version>
+                                </artifactItem>
+                                <artifactItem>
+                                    <groupId>org.apache.kafka</groupId>
+                                    <artifactId>connect-json</artifactId>
+                                    <version>${mirror.version}</version>
+                                </artifactItem>
+                                <artifactItem>
+                                    <groupId>org.apache.kafka</groupId>
+                                    <artifactId>kafka-clients</artifactId>
+                                    <version>${mirror.version}</version>
+                                </artifactItem>
+                            </artifactItems>
+                        </configuration>
+                    </execution>
+                </executions>
+            </plugin>
+        </plugins>
+    </build>
 </project>

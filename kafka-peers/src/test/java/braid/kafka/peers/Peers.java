@@ -1,5 +1,6 @@
 package braid.kafka.peers;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.BraidClient;
@@ -8,25 +9,53 @@ import braid.local.LocalCluster;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Three node processes for each test. */
 abstract class Peers {
-    private static final Duration PATIENCE = Duration.ofMinutes(3);
+    static final Duration PATIENCE = Duration.ofMinutes(3);
 
     @TempDir
     Path folder;
 
     LocalCluster nodes;
     BraidClient braid;
+
+    private final List<Program> programs = new ArrayList<>();
+
+    /** A process that runs beside the test, and is killed after it. */
+    record Program(Process process, Path log) {
+        String output() throws IOException {
+            return new String(Files.readAllBytes(log), UTF_8);
+        }
+
+        /** Fails the test if the process has ended, or if it runs Kafka Connect and a task of that has. */
+        void requireUp() throws IOException {
+            assertThat(process.isAlive() && !output().contains("Task is being killed"))
+                    .as(output())
+                    .isTrue();
+        }
+
+        void kill() throws InterruptedException {
+            process.destroyForcibly().waitFor();
+        }
+    }
 
     @BeforeEach
     void startCluster() {
@@ -37,6 +66,7 @@ abstract class Peers {
 
     @AfterEach
     void stopCluster() {
+        programs.forEach(program -> program.process().destroyForcibly().onExit().join());
         braid.abort();
         nodes.close();
     }
@@ -47,13 +77,54 @@ abstract class Peers {
 
     /** Prepares a JVM with this one's class path. */
     ProcessBuilder java(String... arguments) {
+        return javaWith(System.getProperty("java.class.path"), arguments);
+    }
+
+    ProcessBuilder javaWith(String classPath, String... arguments) {
         ProcessBuilder java = new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-XX:TieredStopAtLevel=1",
+                "-XX:+UseSerialGC",
+                "-Xmx512m",
                 "-cp",
-                System.getProperty("java.class.path"));
+                classPath);
         java.command().addAll(List.of(arguments));
         return java.directory(folder.toFile()).redirectErrorStream(true);
+    }
+
+    Program start(ProcessBuilder command) throws IOException {
+        Path log = folder.resolve("program" + programs.size() + ".log");
+        Program program = new Program(
+                command.directory(folder.toFile())
+                        .redirectErrorStream(true)
+                        .redirectOutput(log.toFile())
+                        .start(),
+                log);
+        programs.add(program);
+        return program;
+    }
+
+    /** Returns a consumer at the beginning of each partition of a topic. */
+    static KafkaConsumer<String, String> consumerOf(String servers, String topic) {
+        var consumer = new KafkaConsumer<>(
+                Map.of(
+                        "bootstrap.servers",
+                        servers,
+                        "auto.offset.reset",
+                        "earliest",
+                        "allow.auto.create.topics",
+                        false),
+                new StringDeserializer(),
+                new StringDeserializer());
+        consumer.assign(consumer.partitionsFor(topic).stream()
+                .map(partition -> new TopicPartition(topic, partition.partition()))
+                .toList());
+        return consumer;
+    }
+
+    KafkaProducer<String, String> producer() {
+        return new KafkaProducer<>(
+                Map.of("bootstrap.servers", kafkaServers()), new StringSerializer(), new StringSerializer());
     }
 
     static int freePort() throws IOException {

@@ -1,0 +1,140 @@
+package braid.kafka.peers;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.Uuid;
+import org.junit.jupiter.api.Test;
+
+/** MirrorMaker 2 from Braid into a real Kafka broker. By default it also runs a worker on Braid, for its heartbeats. */
+class MirrorMakerTest extends Peers {
+    private final List<Program> running = new ArrayList<>();
+
+    @Test
+    void copiesEveryRecordToItsPartitionWithItsTimeAndHeaders() throws Exception {
+        String kafka = startKafka();
+        braid.await(braid.admin().createTable("orders", 200, "", 4));
+        write(0, 500);
+
+        // Only the replication factors differ from the defaults, since the broker is alone.
+        Path settings = Files.writeString(folder.resolve("mm2.properties"), """
+                clusters = braid, kafka
+                braid.bootstrap.servers = %s
+                kafka.bootstrap.servers = %s
+                braid->kafka.enabled = true
+                replication.factor = 1
+                checkpoints.topic.replication.factor = 1
+                braid->kafka.heartbeats.topic.replication.factor = 1
+                kafka.offset.storage.replication.factor = 1
+                kafka.status.storage.replication.factor = 1
+                kafka.config.storage.replication.factor = 1
+                """.formatted(kafkaServers(), kafka));
+        Program mirror = start(
+                javaWith(mirrorMakersClassPath(), "org.apache.kafka.connect.mirror.MirrorMaker", settings.toString()));
+        running.add(mirror);
+        awaitTopic(kafka, "braid.orders");
+        assertThat(read(kafka, "braid.orders", 500)).isEqualTo(read(kafkaServers(), "orders", 500));
+
+        write(500, 1000);
+        assertThat(read(kafka, "braid.orders", 1000)).isEqualTo(read(kafkaServers(), "orders", 1000));
+
+        awaitTopic(kafkaServers(), "heartbeats");
+        assertThat(read(kafkaServers(), "heartbeats", 1)).isNotEmpty();
+        assertThat(read(kafkaServers(), "mm2-offset-syncs.kafka.internal", 1)).isNotEmpty();
+        assertThat(mirror.output().lines().filter(line -> line.contains("ERROR")))
+                .as("errors, but for the ACLs that Braid does not have")
+                .allMatch(line -> line.contains("syncing topic ACLs"));
+    }
+
+    private static String mirrorMakersClassPath() {
+        Stream<String> libraries = Stream.of(
+                        System.getProperty("java.class.path").split(File.pathSeparator))
+                .filter(jar -> !jar.matches(".*/(org/apache/kafka|io/debezium|org/apache/flink)/.*"));
+        return Stream.concat(Stream.of(Path.of("target/mirror-maker").toAbsolutePath() + "/*"), libraries)
+                .collect(Collectors.joining(File.pathSeparator));
+    }
+
+    private void write(int first, int end) {
+        try (var producer = producer()) {
+            for (int i = first; i < end; i++) {
+                var record = new ProducerRecord<>("orders", "k" + i % 50, i % 10 == 9 ? null : "v" + i);
+                record.headers().add("number", Integer.toString(i).getBytes(UTF_8));
+                var unused = producer.send(record);
+            }
+        }
+    }
+
+    private String startKafka() throws IOException, InterruptedException {
+        String broker = "127.0.0.1:" + freePort();
+        String controller = "127.0.0.1:" + freePort();
+        Path settings =
+                Files.writeString(folder.resolve("kafka.properties"), """
+                node.id = 0
+                process.roles = broker,controller
+                listeners = PLAINTEXT://%s,CONTROLLER://%s
+                controller.listener.names = CONTROLLER
+                controller.quorum.voters = 0@%s
+                log.dirs = kafka
+                log.cleaner.dedupe.buffer.size = 2000000
+                offsets.topic.num.partitions = 1
+                offsets.topic.replication.factor = 1
+                group.initial.rebalance.delay.ms = 0
+                """.formatted(broker, controller, controller));
+        Program format = start(
+                java("kafka.tools.StorageTool", "format", "--cluster-id=" + Uuid.randomUuid(), "--config=" + settings));
+        assertThat(format.process().waitFor()).as(format.output()).isZero();
+        running.add(start(java("kafka.Kafka", settings.toString())));
+        return broker;
+    }
+
+    private void awaitTopic(String servers, String topic) throws Exception {
+        try (Admin admin = Admin.create(Map.of("bootstrap.servers", servers))) {
+            await(topic, () -> isAllUp() && admin.listTopics().names().get().contains(topic));
+        }
+    }
+
+    /** Returns a line for each record, by partition and offset. */
+    private List<String> read(String servers, String topic, int atLeast) throws Exception {
+        List<ConsumerRecord<String, String>> records = new ArrayList<>();
+        try (var consumer = consumerOf(servers, topic)) {
+            await(atLeast + " records of " + topic, () -> {
+                consumer.poll(Duration.ofMillis(100)).forEach(records::add);
+                return isAllUp() && records.size() >= atLeast;
+            });
+        }
+        return records.stream()
+                .sorted(Comparator.comparingInt(ConsumerRecord::partition))
+                .map(MirrorMakerTest::describe)
+                .toList();
+    }
+
+    private static String describe(ConsumerRecord<String, String> record) {
+        List<String> headers = Stream.of(record.headers().toArray())
+                .map(header -> header.key() + "=" + new String(header.value(), UTF_8))
+                .toList();
+        return "%d %d %d %s %s %s"
+                .formatted(
+                        record.partition(), record.offset(), record.timestamp(), record.key(), record.value(), headers);
+    }
+
+    private boolean isAllUp() throws IOException {
+        for (Program program : running) {
+            program.requireUp();
+        }
+        return true;
+    }
+}

@@ -1,0 +1,115 @@
+package braid.kafka.peers;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.Serdes;
+import org.apache.kafka.streams.KafkaStreams;
+import org.apache.kafka.streams.StreamsBuilder;
+import org.apache.kafka.streams.StreamsConfig;
+import org.apache.kafka.streams.errors.StreamsUncaughtExceptionHandler.StreamThreadExceptionResponse;
+import org.apache.kafka.streams.kstream.KTable;
+import org.apache.kafka.streams.kstream.Materialized;
+import org.apache.kafka.streams.state.Stores;
+import org.junit.jupiter.api.Test;
+
+class StreamsTest extends Peers {
+    private static final int KEYS = 1000;
+
+    @Test
+    void joinOfTwoTablesMatchesEveryKey() throws Exception {
+        createTopics("customers", "orders", "joined");
+        Map<String, String> expected = new HashMap<>();
+        try (var producer = producer()) {
+            for (int key = 0; key < KEYS; key++) {
+                var unused = producer.send(new ProducerRecord<>("customers", "k" + key, "name" + key));
+                var unusedPut = braid.writer().put("orders", "k" + key, "order" + key);
+                expected.put("k" + key, "name" + key + " order" + key);
+            }
+        }
+        braid.await(braid.writer().flush());
+
+        StreamsBuilder builder = new StreamsBuilder();
+        // An outer join writes something for every key, so one whose halves never meet shows as a wrong value.
+        table(builder, "customers")
+                .outerJoin(table(builder, "orders"), (name, order) -> name + " " + order)
+                .toStream()
+                .to("joined");
+        List<ConsumerRecord<String, String>> results = new ArrayList<>();
+        try (KafkaStreams streams = streams(builder);
+                var consumer = consumerOf(kafkaServers(), "joined")) {
+            streams.start();
+            await("a result for each input", () -> {
+                assertThat(streams.state().hasStartedOrFinishedShuttingDown()).isFalse();
+                consumer.poll(Duration.ofMillis(100)).forEach(results::add);
+                return results.size() >= 2 * KEYS;
+            });
+        }
+        Map<String, String> joined = new HashMap<>();
+        results.forEach(result -> joined.put(result.key(), result.value()));
+        assertThat(joined).isEqualTo(expected);
+    }
+
+    /** Retention would remove parts of a changelog, and the state that was restored from it would be wrong. */
+    @Test
+    void stateThatNeedsACompactedChangelogStopsTheApplicationWithTheReason() throws Exception {
+        createTopics("orders");
+        StreamsBuilder builder = new StreamsBuilder();
+        builder.stream("orders").groupByKey().count(Materialized.as(Stores.inMemoryKeyValueStore("counts")));
+        CompletableFuture<Throwable> failure = new CompletableFuture<>();
+        try (KafkaStreams streams = streams(builder)) {
+            streams.setUncaughtExceptionHandler(thrown -> {
+                failure.complete(thrown);
+                return StreamThreadExceptionResponse.SHUTDOWN_CLIENT;
+            });
+            streams.start();
+            assertThat(failure.get(PATIENCE.toSeconds(), TimeUnit.SECONDS))
+                    .hasStackTraceContaining("shop-counts-changelog")
+                    .hasStackTraceContaining("compact");
+        }
+    }
+
+    private void createTopics(String... names) throws Exception {
+        try (Admin admin = Admin.create(Map.of("bootstrap.servers", kafkaServers()))) {
+            for (String name : names) {
+                admin.createTopics(List.of(new NewTopic(name, 6, (short) 3)))
+                        .all()
+                        .get();
+            }
+        }
+    }
+
+    private static KTable<String, String> table(StreamsBuilder builder, String topic) {
+        return builder.table(
+                topic,
+                Materialized.<String, String>as(Stores.inMemoryKeyValueStore(topic))
+                        .withLoggingDisabled()
+                        .withCachingDisabled());
+    }
+
+    private KafkaStreams streams(StreamsBuilder builder) {
+        return new KafkaStreams(
+                builder.build(),
+                new StreamsConfig(Map.of(
+                        "application.id",
+                        "shop",
+                        "bootstrap.servers",
+                        kafkaServers(),
+                        "state.dir",
+                        folder.resolve("state").toString(),
+                        "default.key.serde",
+                        Serdes.StringSerde.class,
+                        "default.value.serde",
+                        Serdes.StringSerde.class)));
+    }
+}
