@@ -3,18 +3,23 @@ package braid.client;
 import braid.link.Link;
 import braid.model.BraidException;
 import braid.protocol.ReadProtocol.Deliver;
+import braid.protocol.ReadProtocol.Describe;
+import braid.protocol.ReadProtocol.Described;
 import braid.protocol.ReadProtocol.Ended;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /** Leads pages to the subscriptions of all a client's readers. Each attempt has a new id, so stale pages find nobody. */
 final class Switchboard {
     final Nodes nodes;
     final Set<Intake> intakes = new LinkedHashSet<>();
     private final Map<Integer, Subscription> byId = new LinkedHashMap<>();
+    private final Map<String, CompletableFuture<Described>> describing = new HashMap<>();
     private int lastId;
 
     Switchboard(Nodes nodes) {
@@ -32,6 +37,15 @@ final class Switchboard {
             }
         });
         nodes.onLost(this::onLost);
+    }
+
+    /**
+     * Describes a feed to a reader of its first layout, for which an answer that is already on its way will do. The Kafka
+     * door opens thousands at once, and each would otherwise fetch and keep a copy of the whole feed.
+     */
+    CompletableFuture<Described> describeShared(Describe request, List<String> via) {
+        describing.values().removeIf(CompletableFuture::isDone);
+        return describing.computeIfAbsent(request.name() + via, key -> nodes.call(request, via));
     }
 
     int add(Subscription subscription) {

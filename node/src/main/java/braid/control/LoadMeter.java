@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
+import braid.host.Worker;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -29,13 +30,15 @@ import java.util.stream.Stream;
 
 /**
  * Measures how many changes the parts of a feed had lately. It counts from history, so writing pays nothing for it. A
- * count goes over all of a shard's partitions, so one count serves all the grains of a shard.
+ * count goes over all of a shard's partitions, so one count serves all the grains of a shard. The arithmetic grows with
+ * grains times tables, so it is done off the loop.
  */
 final class LoadMeter {
     /** A grain is measured again in halves while it has more than this share of a stream's load. */
     private static final int FINEST_SHARE = 8;
 
     private final Leaders leaders;
+    private final Worker calculator;
     private final Feed feed;
     private final Slots slots;
     private final Map<Integer, PartitionSet> partitionsByShard;
@@ -43,6 +46,7 @@ final class LoadMeter {
 
     LoadMeter(NodeContext context, Feed feed, int windowSeconds) {
         this.leaders = context.leaders();
+        this.calculator = context.host().calculator();
         this.feed = feed;
         this.slots = new Slots(feed);
         this.partitionsByShard = feed.partitionsOf(View.WHOLE_FEED, feed.layout());
@@ -51,24 +55,29 @@ final class LoadMeter {
 
     /** Returns grains that cover all slots in order, weighed by their changes. */
     CompletableFuture<List<Grain>> measure() {
-        return weigh(Layouts.grainsToMeasure(feed)).thenCompose(coarse -> {
-            long total = coarse.stream().mapToLong(Grain::weight).sum();
-            return refine(coarse, Math.max(1, total / feed.streams() / FINEST_SHARE));
-        });
+        return calculator
+                .submit(() -> Layouts.grainsToMeasure(feed))
+                .thenCompose(this::weigh)
+                .thenCompose(coarse -> {
+                    long total = coarse.stream().mapToLong(Grain::weight).sum();
+                    return refine(coarse, Math.max(1, total / feed.streams() / FINEST_SHARE));
+                });
     }
 
     private CompletableFuture<List<Grain>> refine(List<Grain> grains, long heaviest) {
         List<Grain> whole = new ArrayList<>();
-        List<Grain> halves = new ArrayList<>();
-        for (Grain grain : grains) {
-            List<Grain> parts = grain.weight() > heaviest ? slots.halves(grain) : List.of(grain);
-            (parts.size() == 1 ? whole : halves).addAll(parts);
-        }
-        if (halves.isEmpty()) {
-            return completedFuture(whole);
-        }
-        return weigh(halves)
-                .thenCompose(weighed -> refine(weighed, heaviest))
+        return calculator
+                .submit(() -> {
+                    List<Grain> halves = new ArrayList<>();
+                    for (Grain grain : grains) {
+                        List<Grain> parts = grain.weight() > heaviest ? slots.halves(grain) : List.of(grain);
+                        (parts.size() == 1 ? whole : halves).addAll(parts);
+                    }
+                    return halves;
+                })
+                .thenCompose(halves -> halves.isEmpty()
+                        ? completedFuture(halves)
+                        : weigh(halves).thenCompose(weighed -> refine(weighed, heaviest)))
                 .thenApply(fine -> Stream.concat(whole.stream(), fine.stream())
                         .sorted(Comparator.comparingLong(Grain::from))
                         .toList());
@@ -89,18 +98,25 @@ final class LoadMeter {
             return completedFuture(
                     grains.stream().map(grain -> grain.weighing(0)).toList());
         }
-        long[] cuts = grains.stream()
+        return calculator.submit(() -> cutsOf(grains)).thenCompose(cuts -> weigh(shard, partitions, grains, cuts));
+    }
+
+    private long[] cutsOf(List<Grain> grains) {
+        return grains.stream()
                 .flatMapToLong(grain -> Arrays.stream(slots.partitionsIn(grain).bounds()))
                 .sorted()
                 .distinct()
                 .toArray();
+    }
+
+    private CompletableFuture<List<Grain>> weigh(int shard, PartitionSet partitions, List<Grain> grains, long[] cuts) {
         return leaders.call(new Earliest(shard, partitions))
                 .thenCompose(earliest -> count(new Count(shard, partitions, Math.max(since, earliest.stamp()), cuts)))
                 .thenCompose(then -> count(new Count(shard, partitions, Long.MAX_VALUE, cuts))
-                        .thenApply(now -> grains.stream()
+                        .thenCompose(now -> calculator.submit(() -> grains.stream()
                                 .map(grain ->
                                         grain.weighing(Math.max(0, sum(grain, cuts, now) - sum(grain, cuts, then))))
-                                .toList()))
+                                .toList())))
                 .exceptionallyCompose(error -> Futures.isRefusal(error, ErrorCode.CURSOR_EXPIRED)
                         ? weigh(shard, grains) // A trim came between the questions.
                         : CompletableFuture.failedFuture(error));

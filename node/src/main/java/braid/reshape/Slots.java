@@ -59,6 +59,13 @@ public final class Slots {
 
     /** Cuts each shard into equal parts, and again wherever a range of these layouts starts. */
     public List<Grain> grains(int partsOfShard, Layout... layouts) {
+        return cut(feed, partsOfShard, layouts).stream()
+                .map(grain -> grain(grain.from(), grain.to()))
+                .toList();
+    }
+
+    /** Returns the same grains unweighed, which costs nothing for each table. */
+    static List<Grain> cut(Feed feed, int partsOfShard, Layout... layouts) {
         long step = Table.SLOTS_PER_SHARD / partsOfShard;
         long[] cuts = LongStream.concat(
                         LongStream.rangeClosed(0, (long) feed.shards() * partsOfShard)
@@ -68,7 +75,7 @@ public final class Slots {
                 .distinct()
                 .toArray();
         return IntStream.range(1, cuts.length)
-                .mapToObj(i -> grain(cuts[i - 1], cuts[i]))
+                .mapToObj(i -> new Grain(cuts[i - 1], cuts[i], 0))
                 .toList();
     }
 

@@ -14,7 +14,7 @@ import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** What going from one layout of a feed to another involves. */
+/** What going from one layout of a feed to another involves. Making one takes time for each range and table. */
 public final class Transition {
     private final Feed feed;
     private final Layout before;
@@ -45,12 +45,15 @@ public final class Transition {
     }
 
     /** Returns the streams that have a hand-off. */
-    public NavigableSet<Integer> streamsAffected() {
+    public static NavigableSet<Integer> streamsAffected(Feed feed, Layout before, Layout after) {
         NavigableSet<Integer> affected = new TreeSet<>();
-        moved().forEach(grain -> {
-            affected.add(before.streamOf(grain.from()));
-            affected.add(after.streamOf(grain.from()));
-        });
+        for (Grain grain : Slots.cut(feed, 1, before, after)) {
+            int giver = before.streamOf(grain.from());
+            int taker = after.streamOf(grain.from());
+            if (giver != taker) {
+                affected.addAll(List.of(giver, taker));
+            }
+        }
         IntStream.range(Math.min(before.streams(), after.streams()), Math.max(before.streams(), after.streams()))
                 .forEach(affected::add);
         return affected;
@@ -62,7 +65,8 @@ public final class Transition {
      */
     public SortedMap<Integer, List<Integer>> fences() {
         SortedMap<Integer, List<Integer>> byHome = new TreeMap<>();
-        for (int stream : streamsAffected().headSet(feed.homes().size(), false)) {
+        for (int stream :
+                streamsAffected(feed, before, after).headSet(feed.homes().size(), false)) {
             byHome.computeIfAbsent(feed.homes().get(stream), home -> new ArrayList<>())
                     .add(stream);
         }
