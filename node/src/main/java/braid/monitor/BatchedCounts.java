@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * stopped would make every shard read its history again and again.
  */
 final class BatchedCounts {
+    /** A count names a range of partitions for each table, and a feed can have a thousand tables. */
+    private static final long MAX_SETTLED_BOUNDS = 1 << 20;
+
     private final NodeContext context;
     private final Errands errands;
     private final Sighting sighting;
@@ -35,6 +38,7 @@ final class BatchedCounts {
     private final Set<String> expiries = new HashSet<>();
     private final Map<Count, Counted> settled = new HashMap<>();
     private final Map<Count, Counted> settledBefore;
+    private long settledBounds;
 
     BatchedCounts(NodeContext context, Errands errands, Sighting sighting, @Nullable BatchedCounts previous) {
         this.settledBefore = previous == null ? new HashMap<>() : previous.settled;
@@ -54,7 +58,7 @@ final class BatchedCounts {
         }
         Counted known = settled.getOrDefault(count, settledBefore.get(count));
         if (known != null && !mayBeTrimmed(count)) {
-            settled.put(count, known);
+            remember(count, known);
             return CompletableFuture.completedFuture(known);
         }
         if (byNode.isEmpty()) {
@@ -73,6 +77,12 @@ final class BatchedCounts {
     private boolean mayBeTrimmed(Count count) {
         Long kept = sighting.keptMillis(count.shard());
         return kept == null || context.loop().wallMicros() / 1000 - Stamps.toMillis(count.stamp()) >= kept;
+    }
+
+    private void remember(Count count, Counted counted) {
+        if (settledBounds < MAX_SETTLED_BOUNDS && settled.put(count, counted) == null) {
+            settledBounds += count.partitions().bounds().length;
+        }
     }
 
     private void flush() {
@@ -98,7 +108,7 @@ final class BatchedCounts {
         if (failure == null) {
             Counted counted = new Counted(outcome.changes(), outcome.stamp());
             if (counted.stamp() == count.stamp()) {
-                settled.put(count, counted);
+                remember(count, counted);
             }
             result.complete(counted);
             return;

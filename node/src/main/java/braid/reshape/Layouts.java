@@ -16,6 +16,7 @@ public final class Layouts {
     private static final int GRAINS_PER_STREAM = 4;
 
     private static final int MAX_SPANS = 4096;
+    private static final int MAX_STREAM_PREFIXES = 1 << 20;
 
     private Layouts() {}
 
@@ -70,6 +71,9 @@ public final class Layouts {
     /** Changes the number of streams, and evens them out by their partitions. The highest streams retire. */
     public static Layout resize(Feed feed, int streams) {
         checkCount(streams);
+        if (streams > feed.streams()) {
+            checkPrefixes(streams, feed.prefixes().size());
+        }
         if (streams == feed.streams()) {
             return feed.layout();
         }
@@ -95,6 +99,14 @@ public final class Layouts {
                 "A feed has 1 to %d streams, not %d.",
                 Limits.STREAMS,
                 streams);
+    }
+
+    /** Each open stream of a prefix feed keeps a filter with all the prefixes. */
+    public static void checkPrefixes(int streams, int prefixes) {
+        require(
+                (long) streams * prefixes <= MAX_STREAM_PREFIXES,
+                "A feed's streams times its prefixes may come to %d. Take fewer streams.",
+                MAX_STREAM_PREFIXES);
     }
 
     /** Takes along the empty slots that follow in the same shard, so that moves of neighbours join up. */
