@@ -30,7 +30,7 @@ abstract sealed class Answer {
         }
         return switch (query.format()) {
             case PAGE -> new Page(exchange);
-            case LINES -> new Lines(exchange, query.progress());
+            case LINES -> new Lines(exchange, query);
             case EVENTS -> new Events(exchange);
         };
     }
@@ -39,6 +39,11 @@ abstract sealed class Answer {
 
     /** Says that all up to a cursor has been given, and sends what a stream has gathered. */
     abstract void progress(Cursor cursor) throws IOException;
+
+    /** Sends something now and then, since proxies cut a connection that is silent for a minute. */
+    void heartbeat(Cursor cursor) throws IOException {
+        progress(cursor);
+    }
 
     abstract void end(Place place) throws IOException;
 
@@ -95,14 +100,28 @@ abstract sealed class Answer {
     /** A line for each change, as {@code tail --json} prints. */
     private static final class Lines extends Answer {
         private final boolean showsProgress;
+        private final boolean mayEndWithoutALine;
+        private boolean quiet = true;
 
-        Lines(Exchange exchange, boolean showsProgress) throws IOException {
+        Lines(Exchange exchange, Query query) throws IOException {
             super(exchange);
-            this.showsProgress = showsProgress;
+            this.showsProgress = query.progress();
+            this.mayEndWithoutALine = query.untilNow();
+        }
+
+        /** A reader may take every line for a change, but JSON allows a space before the next one. */
+        @Override
+        void heartbeat(Cursor cursor) throws IOException {
+            if (quiet && !showsProgress && !mayEndWithoutALine) {
+                json.writeRaw(' ');
+            }
+            quiet = true;
+            progress(cursor);
         }
 
         @Override
         void change(Scan change, int stream, Cursor cursor) throws IOException {
+            quiet = false;
             writer.write(change, stream, cursor.toString());
             json.writeRaw('\n');
         }

@@ -89,8 +89,9 @@ final class Readout {
         exchange.headers().set("Braid-Cursor", from.toString());
         after(query.patience().toMillis() * 1000, this::onPatienceSpent);
         if (query.format() != Query.Format.PAGE || exchange.isHead()) {
-            after(FIRST_WORD_MICROS, this::beat);
-            exchange.onEnd(loop.every(HEARTBEAT_MICROS, () -> exchange.attempt(this::beat))::cancel);
+            after(FIRST_WORD_MICROS, () -> withCursor(answer::progress));
+            exchange.onEnd(
+                    loop.every(HEARTBEAT_MICROS, () -> exchange.attempt(() -> withCursor(answer::heartbeat)))::cancel);
         } else if (!query.untilNow()) {
             pageEnd = new PageEnd(loop, () -> exchange.attempt(() -> end(false)));
             exchange.onEnd(pageEnd::cancel);
@@ -219,9 +220,9 @@ final class Readout {
         return count >= query.limit() || bytes >= PAGE_BYTES || (bytes >= CROWDED_PAGE_BYTES && budget.isCrowded());
     }
 
-    private void beat() throws IOException {
+    private void withCursor(Exchange.Next<Cursor> send) throws IOException {
         if (place != null && exchange.isWritable()) {
-            answer.progress(place.cursor());
+            send.take(place.cursor());
         }
     }
 

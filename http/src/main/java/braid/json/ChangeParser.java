@@ -55,7 +55,9 @@ public final class ChangeParser {
     }
 
     private ChangeInput read() throws IOException {
-        if (parser.nextToken() != JsonToken.START_OBJECT) {
+        if (parser.nextToken() == JsonToken.START_ARRAY) {
+            throw invalid("This is a list. Write one object a line, as jq -c '.[]' does.");
+        } else if (!parser.isExpectedStartObjectToken()) {
             throw invalid("Expected one object a line, like " + EXAMPLE + ".");
         }
         for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
@@ -67,7 +69,7 @@ public final class ChangeParser {
             }
         }
         if (parser.nextToken() != null) {
-            throw invalid("More follows the object. Put each change on a line of its own.");
+            throw invalid("More follows the object. Put each change on a line of its own, which ends in LF or CRLF.");
         }
         if (key == null) {
             throw invalid("There is no \"key\", or it is null. Only Kafka producers can write without one.");

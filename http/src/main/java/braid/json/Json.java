@@ -92,7 +92,8 @@ public final class Json {
     /** Returns what a parser found wrong, without its advice to programmers. Bad syntax is followed by the remedy. */
     public static BraidException refusalOf(JsonProcessingException failure, String remedy) {
         String cause = failure.getOriginalMessage()
-                .replaceFirst("(?s)( \\((start marker|for \\w+ starting) at |: enable `|\\n).*", "")
+                .replaceFirst(
+                        "(?s)( \\((start marker|for \\w+ starting) at |: enable `| \\(not recognized as one|\\n).*", "")
                 .replaceFirst(", from `.*`", "");
         if (failure instanceof StreamConstraintsException) {
             return new BraidException(

@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -92,6 +93,19 @@ final class FuzzTest extends DoorFixture {
     void aBodyThatSwellsInMemoryIsServedOrRefused(String path, int status, Supplier<String> body) {
         Curl.Reply reply = curl.post(path.isEmpty() ? changes : path, body.get());
         assertThat(reply.status()).as(() -> reply.body().substring(0, 100)).isEqualTo(status);
+    }
+
+    @Test
+    void smallBodiesThatSwellAreServedOrRefusedWhenTheyComeTogether() {
+        String body = withHeaders("\"" + "n".repeat(1000) + "\":[" + "0,".repeat(999) + "0]")
+                .repeat(10);
+        List<CompletableFuture<Curl.Reply>> replies = Stream.generate(() ->
+                        CompletableFuture.supplyAsync(() -> curl.post(changes, body), task -> new Thread(task).start()))
+                .limit(40)
+                .toList();
+        assertThat(replies.stream().map(reply -> reply.join().status()))
+                .isSubsetOf(200, 429)
+                .contains(200);
     }
 
     @Test

@@ -3,10 +3,14 @@ package braid.http;
 import static braid.model.ErrorCode.INVALID_ARGUMENT;
 import static braid.model.ErrorCode.NOT_FOUND;
 import static braid.model.ErrorCode.TOO_LARGE;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.local.ClusterPlan;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.Socket;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -109,6 +113,19 @@ final class RequestsTest extends DoorFixture {
         assertThat(groups()).doesNotContain("unmade");
         assertThat(curl.send("HEAD", read + 2, "").status()).isEqualTo(200);
         assertThat(groups()).doesNotContain("unmade");
+    }
+
+    @Test
+    void quietLinesKeepAProxyFromTimingOutAndStayOneChangeEach() throws IOException {
+        try (Socket socket = curl.connect("GET " + changes + "?format=lines&limit=1 HTTP/1.0\r\n\r\n")) {
+            socket.setSoTimeout(60_000); // As nginx does.
+            BufferedReader answer = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
+            while (!answer.readLine().isEmpty()) {}
+            assertThat(answer.read()).isEqualTo(' ');
+            curl.post(changes, lines(0, 1)).ok();
+            assertThat(answer.lines().map(line -> Curl.json(line).get("key").asText()))
+                    .containsExactly("k0");
+        }
     }
 
     @Test

@@ -1,6 +1,9 @@
 package braid.json;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_16BE;
+import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +13,7 @@ import braid.model.Header;
 import braid.model.Limits;
 import braid.wire.Bytes;
 import java.io.IOException;
+import java.nio.charset.Charset;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,7 +59,10 @@ final class ChangeLinesTest {
     @CsvSource(delimiter = '|', textBlock = """
             {"key":"a","value":"b"                      | Not valid JSON
             a,b                                         | Not valid JSON
-            [{"key":"a","value":"b"}]                   | one object a line
+            [{"key":"a","value":"b"}]                   | This is a list
+            "a"                                         | one object a line
+            // Orders                                   | comment?).
+            {"key":"a","value":"b","vaule":null}        | There is no field "vaule"
             {"key":"a","value":"b"}{"key":"c"}          | a line of its own
             {"key":"","value":"b"}                      | The key is empty
             {"value":"b"}                               | There is no "key"
@@ -81,6 +88,14 @@ final class ChangeLinesTest {
     void anotherEncodingIsRefusedRatherThanMisread() {
         Bytes latin = Bytes.of((GOOD + "{\"key\":\"café\",\"value\":\"\"}").getBytes(ISO_8859_1));
         assertThatThrownBy(() -> ChangeLines.readAll(latin, 10)).hasMessageStartingWith("Line 2: Not UTF-8");
+    }
+
+    @Test
+    void utf16IsNamedWithOrWithoutItsMark() {
+        for (Charset charset : List.of(UTF_16, UTF_16LE, UTF_16BE)) {
+            assertThatThrownBy(() -> ChangeLines.readAll(Bytes.of(GOOD.getBytes(charset)), 10))
+                    .hasMessageContaining("Save it as UTF-8");
+        }
     }
 
     @Test
