@@ -45,8 +45,8 @@ final class LimitsTest {
 
     @Test
     void theHttpDoorRefusesLongHeadersLargeBodiesAndTooManyConnections() throws IOException {
-        assertThat(statusOf(HEALTH + "Padding: " + "x".repeat(8 << 10) + "\r\n"))
-                .contains("400");
+        assertThat(statusOf(HEALTH + "Padding: " + "x".repeat(32 << 10) + "\r\n"))
+                .contains("431");
         assertThat(statusOf("POST /v1/tables/orders/changes HTTP/1.1\r\nHost: localhost\r\nContent-Length: "
                         + ((16 << 20) + 1) + "\r\n"))
                 .contains("413");
