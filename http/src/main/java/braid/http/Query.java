@@ -115,7 +115,7 @@ record Query(
 
     /** People type a time's zone without escaping its plus sign, which then arrives as a space. */
     private static String withZoneSign(String from) {
-        return from.replaceFirst("(:[\\d.]+) (\\d\\d(:\\d\\d)?)$", "$1+$2");
+        return from.replaceFirst("(:[\\d.]+) (\\d\\d(:?\\d\\d)?)$", "$1+$2");
     }
 
     ReadOptions readOptions(Start start) {

@@ -6,6 +6,7 @@ import braid.json.ChangeLines;
 import braid.json.Receipt;
 import braid.link.Futures;
 import braid.model.BraidException;
+import braid.model.ChangeFormat;
 import braid.model.ErrorCode;
 import braid.protocol.ReadProtocol.Edge;
 import braid.protocol.ReadProtocol.Locate;
@@ -81,7 +82,8 @@ final class WriteRoutes {
     private CompletableFuture<List<Saved>> writePlainly(Exchange exchange, List<ChangeInput> changes) {
         List<CompletableFuture<Saved>> writes = new ArrayList<>();
         try {
-            for (ChangeInput change : changes) {
+            for (ChangeInput input : changes) {
+                ChangeFormat change = input.decode();
                 writes.add(exchange.client()
                         .writer()
                         .write(exchange.name(), change.key(), change.value(), change.headers()));

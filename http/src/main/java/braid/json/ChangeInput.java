@@ -34,7 +34,8 @@ public record ChangeInput(Bytes encoded) {
         return encoded.length();
     }
 
-    private ChangeFormat decode() {
+    /** Returns all its parts at the cost of one. */
+    public ChangeFormat decode() {
         ChangeFormat change = new ChangeFormat();
         change.read(encoded.reader());
         return change;

@@ -4,10 +4,8 @@ import braid.client.Start;
 import braid.model.BraidException;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
-import braid.server.Values;
+import braid.server.Times;
 import java.time.Instant;
-import java.time.OffsetDateTime;
-import java.time.format.DateTimeParseException;
 import java.util.Optional;
 
 /** Where to start reading, as users write it. */
@@ -27,10 +25,8 @@ public final class Starts {
             return Optional.of(Start.earliest());
         } else if (text.equals("latest")) {
             return Optional.of(Start.latest());
-        } else if (text.matches("\\d+[a-z]{0,2}")) {
-            return Optional.of(Start.at(Instant.now().minus(Values.duration(text))));
-        } else if (text.matches("\\d{1,4}[-/.:]\\d.{0,38}")) {
-            return Optional.of(Start.at(time(text)));
+        } else if (text.matches("\\d.{0,39}")) {
+            return Optional.of(Start.at(Times.moment(text, Instant.now())));
         }
         if (text.matches("(?!B)[\\p{L}\\d :-]{0,24}")) { // Every cursor starts with B.
             throw new BraidException(
@@ -44,17 +40,6 @@ public final class Starts {
             return Cursor.parse(text);
         } catch (BraidException damaged) {
             throw new BraidException(damaged.code(), damaged.getMessage() + " A start is " + CHOICES + ".");
-        }
-    }
-
-    private static Instant time(String text) {
-        try {
-            return OffsetDateTime.parse(text.replaceFirst(" ", "T")).toInstant();
-        } catch (DateTimeParseException e) {
-            throw new BraidException(
-                    ErrorCode.INVALID_ARGUMENT,
-                    "'" + text + "' is not a time with a zone. Write it like 2027-01-05T09:30:00Z or"
-                            + " 2027-01-05T10:30:00+01:00.");
         }
     }
 }

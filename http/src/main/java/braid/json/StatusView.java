@@ -1,5 +1,6 @@
 package braid.json;
 
+import braid.model.ClusterSettings;
 import braid.protocol.AdminProtocol.ClusterStatus;
 import braid.protocol.AdminProtocol.NodeStatus;
 import braid.protocol.AdminProtocol.ShardStatus;
@@ -15,7 +16,8 @@ public record StatusView(
         boolean healthy,
         List<NodeView> nodes,
         List<ShardStatus> shards,
-        List<String> problems) {
+        List<String> problems,
+        @Nullable ClusterSettings settings) {
     /** A node; {@code local} is set only where its process can be seen. */
     public record NodeView(
             @JsonUnwrapped NodeStatus node,
@@ -37,6 +39,7 @@ public record StatusView(
                         .map(node -> new NodeView(node, node.neededBy().isEmpty(), locally.apply(node)))
                         .toList(),
                 status.shards(),
-                status.problems());
+                status.problems(),
+                status.settings());
     }
 }

@@ -14,6 +14,12 @@ final class ExpiredStartTest extends DoorFixture {
     }
 
     @Test
+    void statusShowsTheRetention() {
+        assertThat(curl.get("/v1/status").ok().at("/settings/retention_millis").asLong())
+                .isEqualTo(1000);
+    }
+
+    @Test
     void aGroupIsNotMadeAtAStartThatHasExpired() throws InterruptedException {
         String read = changes + "?stream=0&wait=0s&from=";
         while (curl.get(read + "1h").status() == 200) {
