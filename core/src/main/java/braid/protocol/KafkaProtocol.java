@@ -39,9 +39,10 @@ public final class KafkaProtocol implements Vocabulary.Protocol {
     @Tag(210)
     public record FindBrokers() implements Request<Brokers> {}
 
-    /** The broker of each section, and the tick of the write path. */
+    /** The broker of each section, the tick of the write path, and the retention: {@code Long.MAX_VALUE} if none. */
     @Tag(211)
-    public record Brokers(long cluster, List<Broker> bySection, long tickMicros) implements Message {}
+    public record Brokers(long cluster, List<Broker> bySection, long tickMicros, long retentionMillis)
+            implements Message {}
 
     /** A node, and the address of its Kafka door, or empty if it has none. */
     @Tag(212)

@@ -39,7 +39,7 @@ public final class LogMarks {
     }
 
     /** Returns where the log ended when all its replicas last started from their disks. */
-    long coldStartAfter() {
+    public long coldStartAfter() {
         return coldStartAfter;
     }
 

@@ -59,6 +59,7 @@ public final class Shard implements StateMachine {
     private boolean writtenSinceSeal;
     private long stampToClose = Stamps.NONE;
     private long ledTerm;
+    private boolean awaitsIntakes;
     /** Counts the times that the state was replaced, which outdates the seals under way. */
     private int generation;
 
@@ -142,8 +143,19 @@ public final class Shard implements StateMachine {
         }
     }
 
-    /** Throws {@code OVERLOADED} if the shard should take no more writes for now. */
+    /** Says whether writers must wait while this leader fetches older writes from the intakes of Kafka's producers. */
+    public void awaitIntakes(boolean waiting) {
+        awaitsIntakes = waiting;
+    }
+
+    /** Throws if the shard should take no more writes for now. */
     void requireRoom() {
+        if (awaitsIntakes) {
+            throw new BraidException(
+                    ErrorCode.UNAVAILABLE,
+                    "Shard " + id()
+                            + " has just started, and first needs the writes that Kafka producers had under way.");
+        }
         if (logs.isBackedUp()) {
             throw new BraidException(
                     ErrorCode.OVERLOADED, "Node " + context.self() + " is behind with writing history.");

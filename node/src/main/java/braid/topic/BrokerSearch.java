@@ -46,7 +46,11 @@ final class BrokerSearch {
                 // It would name itself for everything, and its clients would take the silence for an idle topic.
                 throw new BraidException(ErrorCode.UNAVAILABLE, "Node " + self.node() + " reaches no other node.");
             }
-            return new Brokers(catalog.cluster(), found, context.tickMicros());
+            return new Brokers(
+                    catalog.cluster(),
+                    found,
+                    context.tickMicros(),
+                    context.catalog().retentionMillis());
         });
     }
 

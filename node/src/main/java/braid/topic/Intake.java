@@ -19,9 +19,11 @@ import braid.protocol.WriteProtocol.Batch;
 import braid.shard.Registers.Put;
 import braid.shard.Registers.Register;
 import braid.shard.Shard;
+import braid.topic.TopicProtocol.Backlog;
 import braid.wire.Records;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -72,8 +74,13 @@ final class Intake {
      */
     private record Head(long number, long uptime, int recoveries) {}
 
-    /** Its number is below those of its batches, and above those of earlier rounds. */
-    private record Round(long number, List<Batch> batches) {
+    /**
+     * What one entry adds.
+     *
+     * @param number below those of its batches, and above those of earlier rounds
+     * @param madeAfter the stamp that the shard had closed by then
+     */
+    private record Round(long number, List<Batch> batches, long madeAfter) {
         String key() {
             return ROUNDS + "%019d".formatted(number);
         }
@@ -106,6 +113,10 @@ final class Intake {
     private final ArrayDeque<OpenRound> open = new ArrayDeque<>();
     private final List<Round> finished = new ArrayList<>();
     private final Loop.Timer tidier;
+
+    /** The shards that this leader has told of the intake. */
+    private final BitSet introduced = new BitSet();
+
     private Producers producers;
     private Head head;
     private long waitingBytes;
@@ -167,6 +178,18 @@ final class Intake {
         }
     }
 
+    Backlog backlogFor(int target, int recoveries) {
+        advance();
+        if (hasLoss() || head.recoveries < recoveries) {
+            throw recovering();
+        }
+        return new Backlog(storedRounds().stream()
+                .filter(round -> round.madeAfter < shard.marks().coldStartAfter())
+                .flatMap(round -> round.batches.stream())
+                .filter(part -> part.shard() == target)
+                .toList());
+    }
+
     void resend() {
         forwarder.resend();
     }
@@ -174,7 +197,11 @@ final class Intake {
     void close() {
         closed = true;
         tidier.cancel();
-        refuseAll(new BraidException(ErrorCode.NOT_LEADER, "The intake of shard " + shard.id() + " has moved.", 10));
+        refuseAll(moved());
+    }
+
+    private BraidException moved() {
+        return new BraidException(ErrorCode.NOT_LEADER, "The intake of shard " + shard.id() + " has moved.", 10);
     }
 
     private void load() {
@@ -217,14 +244,18 @@ final class Intake {
             List<Batch> kept = round.batches.stream()
                     .filter(part -> !own && !recovered.test(part.shard()))
                     .toList();
-            puts.add(new Round(round.number, kept).toPut());
+            puts.add(new Round(round.number, kept, round.madeAfter).toPut());
         }
         long number = Math.max(head.number, FIRST_NUMBER + recoveries * NUMBERS_PER_RECOVERY)
                 + (behind ? NUMBERS_PER_RECOVERY : 0);
         behind = false;
-        refuseAll(
-                new BraidException(ErrorCode.UNAVAILABLE, "The intake of shard " + shard.id() + " is recovering.", 10));
+        introduced.clear();
+        refuseAll(recovering());
         commit(puts, number, recoveries, List.of(), this::load);
+    }
+
+    private BraidException recovering() {
+        return new BraidException(ErrorCode.UNAVAILABLE, "The intake of shard " + shard.id() + " is recovering.", 10);
     }
 
     /** Rounds finish in order, so a repeat is answered only after the round that holds its first copy. */
@@ -264,11 +295,26 @@ final class Intake {
         waitingBytes -= bytes;
 
         Round round = new Round(
-                number, splitter.finish().stream().map(this::withRecoveries).toList());
+                number, splitter.finish().stream().map(this::withRecoveries).toList(), shard.closedStamp());
         List<Put> puts = new ArrayList<>();
         puts.add(round.toPut());
         producers.takeChanges(puts, uptime());
-        commit(puts, number + round.batches.size(), head.recoveries, submissions, () -> forward(round, submissions));
+        long lastNumber = number + round.batches.size();
+        committing = true;
+        Futures.whenDone(
+                context.loop(),
+                introduceTo(round.batches),
+                done -> commit(puts, lastNumber, head.recoveries, submissions, () -> forward(round, submissions)),
+                refusal -> startOver(submissions, refusal));
+    }
+
+    private CompletableFuture<?> introduceTo(List<Batch> parts) {
+        return CompletableFuture.allOf(parts.stream()
+                .map(Batch::shard)
+                .filter(target -> !introduced.get(target))
+                .distinct()
+                .map(target -> ColdStart.introduce(context, shard.id(), target).thenRun(() -> introduced.set(target)))
+                .toArray(CompletableFuture<?>[]::new));
     }
 
     /** Lets a shard refuse a part from before a recovery, which may still be on its way or with a deposed leader. */
@@ -313,7 +359,7 @@ final class Intake {
         committing = true;
         Futures.whenDone(
                 context.loop(),
-                shard.update(puts),
+                closed ? CompletableFuture.failedFuture(moved()) : shard.update(puts),
                 stamp -> {
                     committing = false;
                     head = next;

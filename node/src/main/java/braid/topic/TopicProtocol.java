@@ -5,6 +5,8 @@ import braid.peer.ToShard;
 import braid.protocol.KafkaProtocol.Broker;
 import braid.protocol.KafkaProtocol.Produced;
 import braid.protocol.KafkaProtocol.ProducerBatch;
+import braid.protocol.WriteProtocol.Batch;
+import braid.wire.Message;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;
 import java.util.List;
@@ -18,4 +20,12 @@ public final class TopicProtocol implements Vocabulary.Protocol {
     /** Hands batches to the intake in a shard. */
     @Tag(226)
     public record Submit(int shard, List<ProducerBatch> batches) implements ToShard<Produced> {}
+
+    /** Asks the intake in a shard for its parts for another, which knows of so many forced recoveries. */
+    @Tag(227)
+    public record ReadBacklog(int shard, int target, int recoveries) implements ToShard<Backlog> {}
+
+    /** The parts that were committed before the intake's shard last started from its disks, in order. */
+    @Tag(228)
+    public record Backlog(List<Batch> parts) implements Message {}
 }

@@ -17,6 +17,7 @@ import braid.protocol.WriteProtocol.Batch;
 import braid.shard.Shard;
 import braid.shard.Shards;
 import braid.topic.TopicProtocol.GetBroker;
+import braid.topic.TopicProtocol.ReadBacklog;
 import braid.topic.TopicProtocol.Submit;
 import java.util.Map;
 import java.util.TreeMap;
@@ -37,6 +38,10 @@ public final class TopicService implements Shards.Observer {
         TopicService topics = new TopicService(context, gateway);
         shards.observe(topics);
         shards.serve(Submit.class, (shard, submit) -> topics.intakeOf(shard).submit(submit.batches()));
+        shards.serve(
+                ReadBacklog.class,
+                (shard, read) -> CompletableFuture.completedFuture(
+                        topics.intakeOf(shard).backlogFor(read.target(), read.recoveries())));
         gateway.onOwnAnswer(topics::onAnswer);
         context.peers().onLost(node -> topics.intakes.values().forEach(Intake::resend));
 
@@ -53,6 +58,9 @@ public final class TopicService implements Shards.Observer {
         Intake earlier = intakes.remove(shard.id());
         if (earlier != null) {
             earlier.close();
+        }
+        if (leading) {
+            ColdStart.catchUp(context, shard);
         }
         if (leading && Intake.existsIn(shard)) {
             intakeOf(shard);

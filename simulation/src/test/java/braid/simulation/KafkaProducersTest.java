@@ -146,13 +146,7 @@ class KafkaProducersTest {
         world.network().blackHoleConnections(survivor.name());
         world.network().heal();
         // The catalog needs the intake's nodes, so they run while their batches are held back.
-        world.network().intercept((from, to, envelope, forward) -> {
-            if (!(from.startsWith("node")
-                    && envelope.message() instanceof WriteProtocol.Write write
-                    && write.batches().stream().anyMatch(part -> part.sparse() && part.shard() == 1))) {
-                forward.accept(envelope, 0);
-            }
-        });
+        holdBackPartsForShardOne();
         intake.forEach(SimNode::restart);
         world.runFor(Duration.ofSeconds(3));
         world.await(cluster.operator.admin().recover(1));
@@ -212,6 +206,41 @@ class KafkaProducersTest {
     }
 
     @Test
+    void batchThatWasUnderWayInABackupIsNotSavedAfterNewerWrites() {
+        start(1, 6);
+        assertThat(produce(0, 1, 0, "kept")).isEmpty();
+        holdBackPartsForShardOne();
+        var answer = door.call(new Produce(0, List.of(batch(1, SHARDS, "under way"))));
+        world.runFor(Duration.ofSeconds(1));
+        List<SimDisk.Image> backup = backUp(cluster.nodes);
+        world.network().intercept(null);
+        assertThat(world.await(answer).outcomes().get(0).refusal()).isNull();
+
+        holdBackPartsForShardOne();
+        restore(cluster.nodes, backup);
+        world.await(cluster.client(cluster.newHost("writer")).writer().put("orders", keyIn(1), "newer"));
+        world.network().intercept(null);
+        world.runFor(Duration.ofSeconds(5));
+
+        assertThat(valuesIn(1)).containsExactly("kept", "under way", "newer");
+    }
+
+    @Test
+    void shardTakesWritesAfterAPowerCutThoughAnIntakeNeverReturns() {
+        start(1, 6);
+        assertThat(produce(0, 1, 0, "before")).isEmpty();
+        world.await(door.writer().put("orders", keyIn(1), "before")); // Looking the table up needs the catalog.
+        world.runFor(Duration.ofSeconds(5)); // Every node stores its copy of it.
+        List<SimNode> returning = cluster.replicasOf(1);
+        cluster.nodes.forEach(node -> node.host.crash());
+        returning.forEach(SimNode::restart);
+        var saved = door.writer().put("orders", keyIn(1), "after");
+
+        world.runFor(Duration.ofSeconds(40));
+        assertThat(saved).isCompleted();
+    }
+
+    @Test
     void intakeWhoseCopyIsOlderThanTheOtherShardsNeverCallsABatchSavedThatTheyRefuse() {
         start(1, 6);
         long producer = newProducer();
@@ -241,6 +270,15 @@ class KafkaProducersTest {
 
     private void awaitHealth() {
         cluster.await("health", cluster::isHealthy, cluster::toString);
+    }
+
+    private void holdBackPartsForShardOne() {
+        world.network().intercept((from, to, envelope, forward) -> {
+            if (!(envelope.message() instanceof WriteProtocol.Write write
+                    && write.batches().stream().anyMatch(part -> part.sparse() && part.shard() == 1))) {
+                forward.accept(envelope, 0);
+            }
+        });
     }
 
     private void stepClocks(Duration offset) {
