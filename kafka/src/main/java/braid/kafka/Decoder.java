@@ -36,10 +36,6 @@ final class Decoder {
     private final ByteWriter headers = new ByteWriter();
     private final ByteWriter nullHeaders = new ByteWriter();
 
-    Decoded decode(@Nullable BaseRecords records) {
-        return decode(records, 0);
-    }
-
     /** Decodes what a producer sent for a partition of a table's topic. */
     Decoded decode(@Nullable BaseRecords records, Feed table, int partition) {
         return decode(
