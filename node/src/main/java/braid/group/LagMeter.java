@@ -38,6 +38,8 @@ final class LagMeter {
     private static final long NOW = Long.MAX_VALUE;
     private static final long PRECISION = Stamps.ofMillis(500);
 
+    private static final int TABLES_A_STEP = 32_768;
+
     /** How far a group has come in one stream: to a cursor, or if it is of Kafka clients, to an offset. */
     private record Place(
             long feedIdentity, int stream, @Nullable Cursor cursor, long offset) {}
@@ -58,8 +60,29 @@ final class LagMeter {
     }
 
     CompletableFuture<GroupStatus> measure(GroupStatus status) {
-        return Futures.all(status.streams().stream().map(this::measure).toList())
+        return measureFrom(status.streams(), new ArrayList<>())
                 .thenApply(streams -> new GroupStatus(status.group(), streams));
+    }
+
+    /** Takes the streams in steps, a turn of the loop apart, since each costs time and memory for each of its tables. */
+    private CompletableFuture<List<StreamStatus>> measureFrom(List<StreamStatus> all, List<StreamStatus> done) {
+        int end = done.size();
+        for (int tables = 0; end < all.size() && tables < TABLES_A_STEP; end++) {
+            Feed feed = context.catalog().feed(all.get(end).feed());
+            tables += feed == null ? 1 : feed.tables().size();
+        }
+        return Futures.all(all.subList(done.size(), end).stream()
+                        .map(this::measure)
+                        .toList())
+                .thenCompose(step -> {
+                    done.addAll(step);
+                    if (done.size() == all.size()) {
+                        return CompletableFuture.completedFuture(done);
+                    }
+                    CompletableFuture<Void> nextTurn = new CompletableFuture<>();
+                    context.loop().schedule(0, () -> nextTurn.complete(null));
+                    return nextTurn.thenCompose(now -> measureFrom(all, done));
+                });
     }
 
     private CompletableFuture<StreamStatus> measure(StreamStatus stream) {
