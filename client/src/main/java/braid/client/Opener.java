@@ -62,7 +62,10 @@ final class Opener {
     /** Describes the feed, and refuses unless the cursors are its own and it has these streams. */
     CompletableFuture<Described> describe(List<Integer> streams) {
         Describe describe = new Describe(options.feed, false, knownIdentity());
-        return switchboard.nodes.call(describe, options.via).thenCompose(described -> {
+        CompletableFuture<Described> asked = options.firstLayout
+                ? switchboard.describeShared(describe, options.via)
+                : switchboard.nodes.call(describe, options.via);
+        return asked.thenCompose(described -> {
             Feed feed = described.feed();
             options.start.cursors.forEach(cursor -> Intake.checkFeedOf(cursor, feed));
             for (int stream : streams) {
