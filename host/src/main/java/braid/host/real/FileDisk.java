@@ -16,6 +16,8 @@ import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -31,10 +33,10 @@ public final class FileDisk implements Disk, Closeable {
     private final FolderLock lock;
     private final Set<OpenFile> open = ConcurrentHashMap.newKeySet();
 
-    /** Makes the folder if need be and locks it, or throws {@code FOLDER_IN_USE}. */
+    /** Makes the folder if need be, for its owner alone, and locks it, or throws {@code FOLDER_IN_USE}. */
     public FileDisk(Path folder) throws IOException {
         this.folder = folder.toAbsolutePath();
-        createDurably(this.folder);
+        createDurably(this.folder, ownerOnly(this.folder));
         this.store = Files.getFileStore(folder);
         this.lock = FolderLock.acquire(folder);
     }
@@ -104,12 +106,21 @@ public final class FileDisk implements Disk, Closeable {
         return full ? new FullException("The disk of " + folder + " is full") : failure;
     }
 
+    /** The files hold every change, which the machine's other users must not read. */
+    private static FileAttribute<?>[] ownerOnly(Path path) {
+        return path.getFileSystem().supportedFileAttributeViews().contains("posix")
+                ? new FileAttribute<?>[] {
+                    PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"))
+                }
+                : new FileAttribute<?>[0];
+    }
+
     /** A folder's name is in its parent, so without this a power cut could take all the synced files with it. */
-    private static void createDurably(Path path) throws IOException {
+    private static void createDurably(Path path, FileAttribute<?>... attributes) throws IOException {
         Path parent = path.getParent();
         if (parent != null && !Files.isDirectory(path)) {
             createDurably(parent);
-            Files.createDirectories(path);
+            Files.createDirectories(path, attributes);
             sync(parent);
         }
     }
