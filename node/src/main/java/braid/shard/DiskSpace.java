@@ -14,10 +14,14 @@ import java.io.IOException;
 final class DiskSpace {
     private static final long POLL_MICROS = 250_000;
 
+    /** A byte is saved in the journal and in history, and a node follows about two shards for each that it leads. */
+    private static final int DISK_BYTES_PER_ADMITTED_BYTE = 6;
+
     private final Host host;
     private final Storage storage;
     private final long neededBytes;
-    private boolean low;
+    private long freeBytes = Long.MAX_VALUE;
+    private long admittedBytes;
 
     DiskSpace(Host host, Storage storage, long neededBytes) {
         this.host = host;
@@ -27,25 +31,39 @@ final class DiskSpace {
     }
 
     boolean isFull() {
-        return low || storage.isWaitingForRoom();
+        return freeBytes < neededBytes || storage.isWaitingForRoom();
+    }
+
+    /**
+     * Counts a write against the free space, or returns false if those since the last poll may have used that up. When
+     * a little room appears, all waiting writers send at once. Unchecked, they would also fill the journal's spare
+     * files, and leave no room for the entry that trims.
+     */
+    boolean admit(long bytes) {
+        if (admittedBytes > freeBytes / DISK_BYTES_PER_ADMITTED_BYTE) {
+            return false;
+        }
+        admittedBytes += bytes;
+        return true;
     }
 
     private void poll() {
         Futures.whenDone(
                 host.loop(),
-                host.worker("disk-space").submit(this::isLow),
+                host.worker("disk-space").submit(this::readFreeBytes),
                 answer -> {
-                    low = answer;
+                    freeBytes = answer;
+                    admittedBytes = 0;
                     host.loop().schedule(POLL_MICROS, this::poll);
                 },
                 host.loop()::fail);
     }
 
-    private boolean isLow() {
+    private long readFreeBytes() {
         try {
-            return host.disk().freeBytes() < neededBytes;
+            return host.disk().freeBytes();
         } catch (IOException unknown) {
-            return false; // The next write will tell.
+            return Long.MAX_VALUE; // The next write will tell.
         }
     }
 }

@@ -75,6 +75,7 @@ public final class Shards {
     private final Map<Integer, Shard> byId = new TreeMap<>();
     private final List<Observer> observers = new ArrayList<>();
     private final Replicas replicas;
+    private final DiskSpace diskSpace;
 
     /** Replays the journal, and starts every replica in it. */
     public Shards(NodeContext context, Storage storage, Fetcher fetcher, Outlets outlets) throws IOException {
@@ -96,8 +97,9 @@ public final class Shards {
         replicas.removedShards().forEach(shard -> storage.open(shard, null).delete());
         new JournalExpiry(context.loop(), context.catalog(), this).start();
         // A window takes about half its size on disk.
-        replicas.watchDisk(
-                new DiskSpace(context.host(), storage, context.config().tuning().windowBytes() / 2)::isFull);
+        this.diskSpace =
+                new DiskSpace(context.host(), storage, context.config().tuning().windowBytes() / 2);
+        replicas.watchDisk(diskSpace::isFull);
         context.counters().add("elections_total", replicas::electionsWon);
         context.peers().onLost(replicas::onPeerLost);
         context.loop().every(RAISE_AGAIN_MICROS, () -> all().forEach(Shard::askToClose));
@@ -150,7 +152,7 @@ public final class Shards {
         for (Batch batch : batches) {
             try {
                 Shard shard = led(batch.shard());
-                requireDiskSpace(shard);
+                requireDiskSpace(shard, batch);
                 shard.requireRoom();
                 Lineages.requireCurrent(batch, context.catalog());
                 admission.admit(batch);
@@ -170,7 +172,7 @@ public final class Shards {
     }
 
     /** A full leader of a shard that can do without it is about to hand over, so its writers need not hear of the disk. */
-    private void requireDiskSpace(Shard shard) {
+    private void requireDiskSpace(Shard shard, Batch batch) {
         List<Integer> full = replicas.fullDisksStalling(shard.id());
         if (!full.isEmpty()) {
             throw new BraidException(
@@ -181,6 +183,9 @@ public final class Shards {
         }
         if (replicas.isDiskFull()) {
             throw leading.notLeader(shard.id());
+        }
+        if (!diskSpace.admit(batch.changes().length())) {
+            throw new BraidException(ErrorCode.OVERLOADED, "The disk of node " + context.self() + " is nearly full.");
         }
     }
 

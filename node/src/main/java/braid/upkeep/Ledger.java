@@ -7,6 +7,7 @@ import braid.model.Stamps;
 import braid.peer.NodeContext;
 import braid.shard.Command;
 import braid.shard.Shard;
+import braid.upkeep.UpkeepProtocol.TrimPending;
 import braid.upkeep.UpkeepProtocol.Wish;
 import java.util.Map;
 import java.util.TreeMap;
@@ -63,7 +64,7 @@ final class Ledger {
         }
     }
 
-    void onWish(Shard shard, int node, Wish wish) {
+    void onWish(Shard shard, int node, Wish wish, boolean isStalledByFullDisks) {
         if (!wish.settings().equals(decidedUnder)) {
             decidedUnder = wish.settings();
             follow();
@@ -81,6 +82,9 @@ final class Ledger {
         }
         if (doomedThrough > 0 && now >= trimAtMicros) {
             propose(shard, new Command.Trim(doomedThrough));
+            if (isStalledByFullDisks) {
+                announce(shard, new TrimPending(shard.id(), Math.max(doomedThrough, through)));
+            }
         } else if (shard.logs().lastStamp() > manifest.openStart()
                 && ((wish.endFile() && wish.openStart() == manifest.openStart()) || isOpenFileOld(shard, manifest))) {
             propose(shard, new Command.Seal(true));
@@ -107,6 +111,10 @@ final class Ledger {
         return context.loop().wallMicros() / 1000 - Stamps.toMillis(stamp) > spanMillis
                 || (watchedStart == manifest.openStart()
                         && (context.loop().nowMicros() - watchedSinceMicros) / 1000 > spanMillis);
+    }
+
+    private void announce(Shard shard, TrimPending pending) {
+        shard.replica().members().voters().forEach(node -> context.peers().send(node, pending));
     }
 
     private void propose(Shard shard, Command command) {

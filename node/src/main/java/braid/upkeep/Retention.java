@@ -14,6 +14,7 @@ import braid.shard.Shard;
 import braid.shard.ShardProtocol.Earliest;
 import braid.shard.ShardProtocol.Stamped;
 import braid.shard.Shards;
+import braid.upkeep.UpkeepProtocol.TrimPending;
 import braid.upkeep.UpkeepProtocol.Wish;
 import java.util.List;
 import java.util.Map;
@@ -76,11 +77,25 @@ final class Retention {
         }
     }
 
+    /** A journal without room cannot save the entry that would make room, so the files go first. */
+    void onTrimPending(TrimPending pending) {
+        Shard shard = shards.get(pending.shard());
+        if (shard != null && shards.replicas().isJournalWaitingForRoom()) {
+            shard.logs().history().foreseeTrim(pending.throughStamp());
+            shard.logs().history().deleteTrimmedEarly();
+        }
+    }
+
     /** A replica whose copy of the catalog is behind may go by a retention that has since been raised. */
     void onWish(int node, Wish wish) {
         Shard shard = shards.get(wish.shard());
         if (shard != null && shard.replica().isLeader() && wish.settings().equals(settings())) {
-            ledgerOf(shard).onWish(shard, node, wish);
+            ledgerOf(shard)
+                    .onWish(
+                            shard,
+                            node,
+                            wish,
+                            !shards.replicas().fullDisksStalling(shard.id()).isEmpty());
         }
     }
 

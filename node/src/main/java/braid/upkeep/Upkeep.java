@@ -15,6 +15,7 @@ import braid.upkeep.UpkeepProtocol.GetOutline;
 import braid.upkeep.UpkeepProtocol.GetPiece;
 import braid.upkeep.UpkeepProtocol.Outlined;
 import braid.upkeep.UpkeepProtocol.Piece;
+import braid.upkeep.UpkeepProtocol.TrimPending;
 import braid.upkeep.UpkeepProtocol.Wish;
 import braid.wire.Bytes;
 import java.util.concurrent.CompletableFuture;
@@ -45,6 +46,7 @@ public final class Upkeep implements Shards.Fetcher {
         });
         shards.serve(Earliest.class, retention::earliest);
         shards.serve(FixStart.class, (shard, request) -> retention.fixStart(shard));
+        context.dispatcher().on(TrimPending.class, (link, pending) -> retention.onTrimPending(pending));
         context.dispatcher().on(Wish.class, (link, wish) -> retention.onWish(link.node(), wish));
         context.dispatcher()
                 .serve(

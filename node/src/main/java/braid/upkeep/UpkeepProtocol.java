@@ -33,6 +33,10 @@ public final class UpkeepProtocol implements Vocabulary.Protocol {
     @Tag(111)
     public record EndedFiles(List<StoredFile> files, long nowMillis) implements Message {}
 
+    /** The leader has proposed a trim while a majority's disks are full, so it may never be committed. */
+    @Tag(112)
+    public record TrimPending(int shard, long throughStamp) implements Message {}
+
     /**
      * What a replica would have its leader trim. Sent again and again, but only while there is something.
      *

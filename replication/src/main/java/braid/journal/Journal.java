@@ -168,6 +168,11 @@ public final class Journal {
         return writeRefused || spares.isFull();
     }
 
+    /** Returns whether a sync is held up by a write that found no room. */
+    public boolean isWaitingForRoom() {
+        return writeRefused;
+    }
+
     private void releaseOnceLeft(long segment) {
         if (header.number() == segment) {
             turnOver();

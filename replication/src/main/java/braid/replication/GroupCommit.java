@@ -89,6 +89,10 @@ final class GroupCommit {
         return journal.isFull() || isDiskFull.getAsBoolean();
     }
 
+    boolean isWaitingForRoom() {
+        return journal.isWaitingForRoom();
+    }
+
     void watchDisk(BooleanSupplier isFull) {
         isDiskFull = isFull;
     }

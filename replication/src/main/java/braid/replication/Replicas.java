@@ -172,6 +172,11 @@ public final class Replicas {
         return commits.isFull();
     }
 
+    /** Returns whether nothing can be saved, because the journal's last write found no room. */
+    public boolean isJournalWaitingForRoom() {
+        return commits.isWaitingForRoom();
+    }
+
     /** Returns the voters whose disks are full, unless the reachable others are a majority. */
     public List<Integer> fullDisksStalling(int shard) {
         HostedReplica replica = byShard.get(shard);

@@ -186,7 +186,7 @@ public final class History {
      * Deletes trimmed files without waiting for a checkpoint, which itself waits for a seal that has no room. After a
      * crash they will seem to be missing, so reads of them are refused, until the log has replayed the trim.
      */
-    void deleteTrimmedEarly() {
+    public void deleteTrimmedEarly() {
         inventory.deleteTrimmed(trimmedThrough(), durable.openStart());
     }
 
