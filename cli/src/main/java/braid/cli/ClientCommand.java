@@ -7,6 +7,7 @@ import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.server.Values;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 
@@ -62,12 +63,20 @@ abstract class ClientCommand extends BraidCommand {
     }
 
     private static boolean mayAnswer(Address server) {
+        try {
+            return server.resolveAll().stream().anyMatch(ClientCommand::mayAnswerAt);
+        } catch (BraidException unknown) {
+            return false;
+        }
+    }
+
+    private static boolean mayAnswerAt(InetSocketAddress address) {
         try (Socket socket = new Socket()) {
-            socket.connect(server.resolve(), KNOCK_MILLIS);
+            socket.connect(address, KNOCK_MILLIS);
             return true;
         } catch (SocketTimeoutException slow) {
             return true;
-        } catch (IOException | BraidException absent) {
+        } catch (IOException absent) {
             return false;
         }
     }

@@ -18,6 +18,7 @@ import braid.protocol.AdminProtocol.Stalled;
 import braid.replication.Replica;
 import braid.replication.ReplicaStatus;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,6 +26,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Compares what the nodes report with what the catalog wants, and says what differs. */
@@ -56,11 +58,12 @@ final class Assessment {
         Map<Integer, List<Stalled>> byShard = new HashMap<>();
         for (Feed feed : feeds) {
             Map<Integer, List<Integer>> streams = new HashMap<>();
+            List<BitSet> shardsOf =
+                    Stream.generate(BitSet::new).limit(feed.streams()).toList();
+            feed.markShards(feed.layout(), shardsOf::get);
             for (int stream = 0; stream < feed.streams(); stream++) {
-                Set<Integer> shards =
-                        new TreeSet<>(feed.partitionsOf(stream, feed.layout()).keySet());
-                shards.add(feed.homes().get(stream));
-                for (int shard : shards) {
+                shardsOf.get(stream).set(feed.homes().get(stream));
+                for (int shard : shardsOf.get(stream).stream().toArray()) {
                     streams.computeIfAbsent(shard, key -> new ArrayList<>()).add(stream);
                 }
             }

@@ -36,6 +36,8 @@ final class Definitions {
     private static final int MAX_DELIMITER_CHARS = 16;
     private static final int MAX_FEED_TABLES = 1024;
     private static final int MAX_PREFIXES = 1024;
+    /** Each stream that is opened hashes every prefix for every table. */
+    private static final int MAX_PREFIX_PARTITIONS = 16_384;
 
     /** A shard's checkpoint has a few bytes for each partition ever written, and must fit in one record. */
     private static final long MAX_PARTITIONS_OF_A_SHARD = 500_000;
@@ -151,6 +153,10 @@ final class Definitions {
                 names.size());
         require(new HashSet<>(names).size() == names.size(), "A table is named twice in %s.", names);
         require(request.prefixes().size() <= MAX_PREFIXES, "A feed has at most %d prefixes.", MAX_PREFIXES);
+        require(
+                names.size() * request.prefixes().size() <= MAX_PREFIX_PARTITIONS,
+                "A feed's tables times its prefixes may come to %d. Divide them among several feeds.",
+                MAX_PREFIX_PARTITIONS);
         List<Table> tables = names.stream().map(this::table).toList();
         List<String> prefixes = request.prefixes().stream().distinct().toList();
         tables.forEach(table -> prefixes.forEach(prefix -> checkPrefix(table, prefix)));
@@ -163,8 +169,9 @@ final class Definitions {
         long partitions = tables.stream()
                 .mapToLong(table -> prefixes.isEmpty() ? table.partitions() : prefixes.size())
                 .sum();
-        return Feed.create(
-                id, context.loop().random().nextLong(), name, tables, prefixes, streamsOf(wantedStreams, partitions));
+        int streams = streamsOf(wantedStreams, partitions);
+        Layouts.checkPrefixes(streams, prefixes.size());
+        return Feed.create(id, context.loop().random().nextLong(), name, tables, prefixes, streams);
     }
 
     private int streamsOf(int wanted, long partitions) {

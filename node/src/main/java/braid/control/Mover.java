@@ -34,6 +34,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -90,30 +91,39 @@ final class Mover {
     }
 
     private CompletableFuture<Reshaped> reshape(Feed feed, Reshape request) {
-        Reshaped earlier = request.preview() ? null : outcomeOf(feed.id(), request.ticket(), List.of());
+        CompletableFuture<Reshaped> earlier =
+                request.preview() ? null : outcomeOf(feed.id(), request.ticket(), List.of());
         if (earlier != null) {
-            return completedFuture(earlier);
+            return earlier;
         }
-        return measure(feed, request.shape()).thenCompose(measured -> {
-            Layout layout = layoutFor(feed, request.shape(), measured);
-            Transition transition = new Transition(feed, feed.layout(), layout);
-            if (request.preview() || transition.changesNothing()) {
-                return completedFuture(
-                        new Reshaped(feed, Stamps.NONE, transition.partitionsMoved(), transition.streams(measured)));
-            }
-            Proposal proposal = new Proposal(feed.id(), feed.settled() + 1, layout, request.ticket());
-            // A shard that is known to be down would hold up the other streams until the deadline, on every retry.
-            // The last step sees to it that a write sent after the answer follows the new layout, whatever the clocks
-            // say.
-            Set<Integer> needed = new TreeSet<>(transition.shards());
-            needed.addAll(transition.fences().keySet());
-            return close(needed, Stamps.NONE)
-                    .thenCompose(alive -> editor.edit(draft -> propose(draft, feed, proposal)))
-                    .thenCompose(recorded -> settle(proposal))
-                    .thenApply(settled -> requireCommitted(feed, request.ticket(), measured))
-                    .thenCompose(outcome ->
-                            close(transition.shards(), outcome.stamp()).handle((closed, down) -> outcome));
-        });
+        return measure(feed, request.shape())
+                .thenCompose(measured -> calculate(() -> layoutFor(feed, request.shape(), measured))
+                        .thenCompose(layout -> calculate(() -> new Transition(feed, feed.layout(), layout))
+                                .thenCompose(transition -> carryOut(feed, request, measured, layout, transition))));
+    }
+
+    private CompletableFuture<Reshaped> carryOut(
+            Feed feed, Reshape request, List<Grain> measured, Layout layout, Transition transition) {
+        if (request.preview() || transition.changesNothing()) {
+            return completedFuture(
+                    new Reshaped(feed, Stamps.NONE, transition.partitionsMoved(), transition.streams(measured)));
+        }
+        Proposal proposal = new Proposal(feed.id(), feed.settled() + 1, layout, request.ticket());
+        // A shard that is known to be down would hold up the other streams until the deadline, on every retry.
+        // The last step sees to it that a write sent after the answer follows the new layout, whatever the clocks say.
+        Set<Integer> needed = new TreeSet<>(transition.shards());
+        needed.addAll(transition.fences().keySet());
+        return close(needed, Stamps.NONE)
+                .thenCompose(alive -> editor.edit(draft -> propose(draft, feed, proposal)))
+                .thenCompose(recorded -> settle(proposal))
+                .thenCompose(settled -> requireCommitted(feed, request.ticket(), measured))
+                .thenCompose(
+                        outcome -> close(transition.shards(), outcome.stamp()).handle((closed, down) -> outcome));
+    }
+
+    /** Work on a layout grows with its ranges times the feed's tables, and can take seconds. */
+    private <T> CompletableFuture<T> calculate(Callable<T> job) {
+        return context.host().calculator().submit(job);
     }
 
     private CompletableFuture<List<Grain>> measure(Feed feed, Shape shape) {
@@ -161,20 +171,25 @@ final class Mover {
         String name = Committed.name(proposal.feed, proposal.number);
         CompletableFuture<Done> settled = settling.get(name);
         if (settled == null) {
-            settled = fence(proposal).thenCompose(fence -> editor.edit(draft -> decide(draft, proposal, fence)));
+            Feed feed = catalog.feed(proposal.feed);
+            settled = feed == null
+                    ? editor.edit(draft -> decide(draft, proposal, OptionalLong.empty(), List.of()))
+                    : calculate(() -> new Transition(feed, feed.layout(), proposal.layout))
+                            .thenCompose(transition -> fence(feed, proposal, transition)
+                                    .thenCompose(fence ->
+                                            editor.edit(draft -> decide(draft, proposal, fence, transition.homes()))));
             settling.put(name, settled);
         }
         return settled;
     }
 
     /** Completes with the highest fence, or with nothing if not all stand by the deadline. */
-    private CompletableFuture<OptionalLong> fence(Proposal proposal) {
+    private CompletableFuture<OptionalLong> fence(Feed feed, Proposal proposal, Transition transition) {
         CompletableFuture<OptionalLong> highest = new CompletableFuture<>();
-        Feed feed = catalog.feed(proposal.feed);
         context.loop().schedule(DEADLINE_MICROS, () -> highest.complete(OptionalLong.empty()));
         Futures.whenDone(
                 context.loop(),
-                feed == null ? completedFuture(List.<Stamped>of()) : placeFences(feed, proposal),
+                placeFences(feed, proposal, transition),
                 all -> highest.complete(all.stream().mapToLong(Stamped::stamp).max()),
                 refusal -> highest.complete(OptionalLong.empty()));
         return highest;
@@ -184,8 +199,7 @@ final class Mover {
      * Returns the stamps that the move must not lie below. Once the fences stand, no reader can take the present end of
      * those streams. One that has done so must get all that was acknowledged by then, so the giving shards count too.
      */
-    private CompletableFuture<List<Stamped>> placeFences(Feed feed, Proposal proposal) {
-        Transition transition = new Transition(feed, feed.layout(), proposal.layout);
+    private CompletableFuture<List<Stamped>> placeFences(Feed feed, Proposal proposal, Transition transition) {
         List<CompletableFuture<Stamped>> fences = new ArrayList<>();
         transition
                 .fences()
@@ -200,7 +214,7 @@ final class Mover {
                                 Stream.concat(placed.stream(), ends.stream()).toList()));
     }
 
-    private void decide(Draft draft, Proposal proposal, OptionalLong fence) {
+    private void decide(Draft draft, Proposal proposal, OptionalLong fence, List<Integer> newHomes) {
         Proposal open = catalog.get(PROPOSAL, proposal.feed);
         if (open == null || open.number != proposal.number) {
             return; // Another leader has decided it.
@@ -217,7 +231,7 @@ final class Mover {
             Layout layout = new Layout(proposal.number, stamp, wanted.streams(), wanted.starts(), wanted.owners());
             draft.put(
                     Schema.LAYOUT, Committed.name(feed.id(), proposal.number), new Committed(layout, proposal.ticket));
-            homes = new Transition(feed, feed.layout(), layout).homes();
+            homes = newHomes;
         } else {
             LOG.warn("Aborting move {} of feed {}: not every shard answered in time", proposal.number, feed.name());
         }
@@ -225,8 +239,8 @@ final class Mover {
         draft.put(Schema.FEED, feed.id(), definition.settling(proposal.number, homes));
     }
 
-    private Reshaped requireCommitted(Feed feed, long ticket, List<Grain> measured) {
-        Reshaped outcome = outcomeOf(feed.id(), ticket, measured);
+    private CompletableFuture<Reshaped> requireCommitted(Feed feed, long ticket, List<Grain> measured) {
+        CompletableFuture<Reshaped> outcome = outcomeOf(feed.id(), ticket, measured);
         if (outcome == null) {
             throw new BraidException(
                     ErrorCode.UNAVAILABLE,
@@ -238,7 +252,7 @@ final class Mover {
     }
 
     /** Describes the layout that a ticket has committed, if any. */
-    private @Nullable Reshaped outcomeOf(int id, long ticket, List<Grain> measured) {
+    private @Nullable CompletableFuture<Reshaped> outcomeOf(int id, long ticket, List<Grain> measured) {
         Feed feed = catalog.feed(id);
         if (feed == null) {
             return null;
@@ -249,8 +263,10 @@ final class Mover {
             if (requireNonNull(catalog.get(Schema.LAYOUT, Committed.name(id, layout.version())))
                             .ticket()
                     == ticket) {
-                Transition transition = new Transition(feed, layouts.get(i - 1), layout);
-                return new Reshaped(feed, layout.since(), transition.partitionsMoved(), transition.streams(measured));
+                Layout before = layouts.get(i - 1);
+                return calculate(() -> new Transition(feed, before, layout))
+                        .thenApply(transition -> new Reshaped(
+                                feed, layout.since(), transition.partitionsMoved(), transition.streams(measured)));
             }
         }
         return null;

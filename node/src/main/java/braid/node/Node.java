@@ -62,7 +62,7 @@ public final class Node {
         districts = new Districts(context);
         Storage storage = new Storage(host, config.tuning().windowsPerFile());
         Upkeep upkeep = new Upkeep(context);
-        Outlets outlets = new Outlets(dispatcher);
+        Outlets outlets = new Outlets(dispatcher, host.heapBytes());
         Inlets inlets = new Inlets(context);
         new Locator(context);
         shards = new Shards(context, storage, upkeep, outlets);
