@@ -2,6 +2,10 @@ package braid.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.client.Batch;
+import braid.client.ReadOptions;
+import braid.client.Reader;
+import braid.client.Start;
 import braid.link.LinkProtocol.Failure;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
@@ -65,6 +69,33 @@ class FencesTest extends Story {
     }
 
     @Test
+    void aMergerThatHasMissedADropStillWaitsOnceTheFencesAreGone() {
+        Cursor before = openReader().lastCursor();
+        moveUnheard(0);
+        world.await(cluster.operator.admin().dropFeed("changes"));
+        int home = changes.homes().get(3);
+        // The home's next leader hears of the drop and sweeps, while the reader's node still knows nothing.
+        keepInTheDark(List.of("node5"), 0);
+        node(5).host.kill();
+        await(() ->
+                SimCluster.shardOn(node(3), home).registers().under("fence/").isEmpty());
+        node(5).restart();
+        awaitHealth();
+
+        Reader reader = world.await(cluster.client(cluster.newHost("late"))
+                .openReader(ReadOptions.feed("changes").via(node(5).address()).from(Start.after(before))));
+        save(own);
+        pass(4);
+
+        for (Batch batch = reader.poll(); batch != null; batch = reader.poll()) {
+            assertThat(batch).isEmpty();
+        }
+        network.intercept(null);
+        pass(15);
+        assertRefused(ErrorCode.NOT_FOUND, reader::poll);
+    }
+
+    @Test
     void aSecondMoveIsRefusedUntilTheFirstIsSettledAndThenBuildsOnIt() {
         List<ErrorCode> refusals = new ArrayList<>();
         network.intercept((from, to, envelope, forward) -> {
@@ -97,17 +128,21 @@ class FencesTest extends Story {
 
     /** Moves the partition. With a delay, each request for a fence arrives a second time, that much later. */
     private void moveUnheard(long repeatAfterMicros) {
+        keepInTheDark(IN_THE_DARK, repeatAfterMicros);
+        world.await(move(gained, 3));
+    }
+
+    private void keepInTheDark(List<String> nodes, long repeatAfterMicros) {
         network.intercept((from, to, envelope, forward) -> {
             boolean isCatalogNews =
                     CATALOG_NEWS.contains(envelope.message().getClass().getSimpleName());
-            if (!isCatalogNews || !IN_THE_DARK.contains(to)) {
+            if (!isCatalogNews || !nodes.contains(to)) {
                 forward.accept(envelope, 0);
             }
             if (envelope.message() instanceof Fence && repeatAfterMicros > 0) {
                 forward.accept(envelope, repeatAfterMicros);
             }
         });
-        world.await(move(gained, 3));
     }
 
     private void assertWaitsAtTheMove(SimReader reader) {
