@@ -59,6 +59,12 @@ A node that returns with an old copy of the catalog may hold a limit that was li
 A change names the settings that it replaces. With a ticket instead, a late repeat of a forced shortening could undo a
 later raise.
 
+## Full disks
+
+The remedy for full disks used to be a line in a file, and is now an entry in the catalog, so I tested it with every disk
+full. The change committed, but 10 of 12 shards never trimmed. The writers' backlog filled the journal as soon as there was room.
+`FullClusterTest` holds that case.
+
 ## For later
 
 The record is `settings/`, and readers go through `Catalog.settings()` and `retentionMillis()`. A retention for each table
