@@ -38,9 +38,10 @@ final class TopicAdmin {
 
     static CompletableFuture<CreateTopicsResponseData> create(Call<CreateTopicsRequestData> call) {
         call.requireFew(call.request().topics());
-        return Futures.all(call.request().topics().stream()
-                        .map(topic -> create(call, topic))
-                        .toList())
+        return settings(call)
+                .thenCompose(settings -> Futures.all(call.request().topics().stream()
+                        .map(topic -> create(call, topic, settings))
+                        .toList()))
                 .thenApply(results -> {
                     CreateTopicsResponseData reply = new CreateTopicsResponseData();
                     reply.topics().addAll(results);
@@ -50,9 +51,10 @@ final class TopicAdmin {
 
     static CompletableFuture<DescribeConfigsResponseData> describeConfigs(Call<DescribeConfigsRequestData> call) {
         call.requireFew(call.request().resources());
-        return Futures.all(call.request().resources().stream()
-                        .map(resource -> describe(call.caller(), resource))
-                        .toList())
+        return settings(call)
+                .thenCompose(settings -> Futures.all(call.request().resources().stream()
+                        .map(resource -> describe(call.caller(), resource, settings))
+                        .toList()))
                 .thenApply(new DescribeConfigsResponseData()::setResults);
     }
 
@@ -63,8 +65,12 @@ final class TopicAdmin {
                 .setErrorMessage("Braid has no ACLs. Rights belong to tokens; see 'braid token list'."));
     }
 
+    private static CompletableFuture<TopicSettings> settings(Call<?> call) {
+        return call.broker().directory.refresh().thenApply(cluster -> new TopicSettings(cluster.retentionMillis()));
+    }
+
     private static CompletableFuture<CreatableTopicResult> create(
-            Call<CreateTopicsRequestData> call, CreatableTopic topic) {
+            Call<CreateTopicsRequestData> call, CreatableTopic topic, TopicSettings settings) {
         CreatableTopicResult result = new CreatableTopicResult()
                 .setName(topic.name())
                 .setErrorMessage(null)
@@ -83,7 +89,7 @@ final class TopicAdmin {
                     .setErrorMessage("Braid keeps " + COPIES + " copies. Ask for at most so many, or -1."));
         }
         for (CreatableTopicConfig setting : topic.configs()) {
-            Optional<String> refusal = TopicSettings.refusalOf(topic.name(), setting.name(), setting.value());
+            Optional<String> refusal = settings.refusalOf(topic.name(), setting.name(), setting.value());
             if (refusal.isPresent()) {
                 return completedFuture(
                         result.setErrorCode(Errors.INVALID_CONFIG.code()).setErrorMessage(refusal.get()));
@@ -119,7 +125,8 @@ final class TopicAdmin {
                 why -> why.code() == ErrorCode.NOT_FOUND ? result : refusal(result, why));
     }
 
-    private static CompletableFuture<DescribeConfigsResult> describe(Caller caller, DescribeConfigsResource resource) {
+    private static CompletableFuture<DescribeConfigsResult> describe(
+            Caller caller, DescribeConfigsResource resource, TopicSettings settings) {
         DescribeConfigsResult result = new DescribeConfigsResult()
                 .setResourceType(resource.resourceType())
                 .setResourceName(resource.resourceName());
@@ -127,14 +134,16 @@ final class TopicAdmin {
             return completedFuture(result);
         }
         return Refusals.orElse(
-                caller.topic(resource.resourceName()).thenApply(feed -> result.setConfigs(settingsOf(resource))),
+                caller.topic(resource.resourceName())
+                        .thenApply(feed -> result.setConfigs(entriesOf(resource, settings))),
                 why -> result.setErrorCode(Refusals.ofTopic(why).code()).setErrorMessage(why.getMessage()));
     }
 
     /** They are all marked as defaults, so that MirrorMaker does not impose them on its copy. */
-    private static List<DescribeConfigsResourceResult> settingsOf(DescribeConfigsResource topic) {
+    private static List<DescribeConfigsResourceResult> entriesOf(
+            DescribeConfigsResource topic, TopicSettings settings) {
         List<String> asked = topic.configurationKeys();
-        return TopicSettings.of(topic.resourceName()).entrySet().stream()
+        return settings.of(topic.resourceName()).entrySet().stream()
                 .filter(setting -> asked == null || asked.isEmpty() || asked.contains(setting.getKey()))
                 .map(setting -> new DescribeConfigsResourceResult()
                         .setName(setting.getKey())

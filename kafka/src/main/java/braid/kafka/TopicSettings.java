@@ -54,11 +54,17 @@ final class TopicSettings {
     private static final Pattern REPARTITIONS =
             Pattern.compile(".+-repartition|.+-subscription-(registration|response).*-topic", Pattern.CASE_INSENSITIVE);
 
-    private TopicSettings() {}
+    private final long retentionMillis;
+
+    /** Takes the cluster's retention, which is {@code Long.MAX_VALUE} if it has none. */
+    TopicSettings(long retentionMillis) {
+        this.retentionMillis = retentionMillis == Long.MAX_VALUE ? -1 : retentionMillis;
+    }
 
     /** Returns the settings to report. MirrorMaker would refuse its own topics for their policy, so they have none. */
-    static SortedMap<String, String> of(String topic) {
+    SortedMap<String, String> of(String topic) {
         SortedMap<String, String> settings = new TreeMap<>(FIXED);
+        settings.put(RETENTION, Long.toString(retentionMillis));
         if (MIRROR_MAKERS.matcher(topic).matches()) {
             settings.remove(CLEANUP);
         }
@@ -66,13 +72,14 @@ final class TopicSettings {
     }
 
     /** Returns why a new topic cannot have this setting, if it cannot. */
-    static Optional<String> refusalOf(String topic, String name, @Nullable String value) {
+    Optional<String> refusalOf(String topic, String name, @Nullable String value) {
         if (WITHOUT_EFFECT.contains(name) || (value != null && accepts(topic, name, value.strip()))) {
             return Optional.empty();
         }
         String why = switch (name) {
             case CLEANUP -> "Braid cannot compact a topic: every record goes with the cluster's retention.";
-            case RETENTION -> "Every topic has the cluster's retention.";
+            case RETENTION ->
+                "Every topic has the cluster's retention, " + retentionMillis + " ms. See 'braid cluster set'.";
             default ->
                 FIXED.containsKey(name)
                         ? "Every topic of Braid has " + FIXED.get(name) + "."
@@ -81,11 +88,12 @@ final class TopicSettings {
         return Optional.of("Topic " + topic + " cannot have " + name + "=" + value + ". " + why);
     }
 
-    private static boolean accepts(String topic, String name, String value) {
-        return value.equals(FIXED.get(name))
+    private boolean accepts(String topic, String name, String value) {
+        return value.equals(of(topic).get(name))
                 || switch (name) {
                     case CLEANUP ->
-                        value.equals("compact") && MIRROR_MAKERS.matcher(topic).matches();
+                        (value.equals("compact") || value.equals("delete"))
+                                && MIRROR_MAKERS.matcher(topic).matches();
                     case RETENTION ->
                         value.equals("-1") && REPARTITIONS.matcher(topic).matches();
                     case IN_SYNC -> value.equals("1");

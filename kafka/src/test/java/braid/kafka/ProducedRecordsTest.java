@@ -147,6 +147,7 @@ class ProducedRecordsTest extends ClusterFixture {
     @CsvSource({
         "plain, cleanup.policy, delete",
         "tuned, segment.bytes, 52428800",
+        "daily, retention.ms, 86400000",
         "safe, min.insync.replicas, 2",
         "stamped, message.timestamp.type, CreateTime",
         "app-byCity-repartition, retention.ms, -1",
@@ -191,6 +192,9 @@ class ProducedRecordsTest extends ClusterFixture {
             assertThat(settings.get("cleanup.policy"))
                     .extracting(ConfigEntry::value)
                     .isEqualTo("delete");
+            assertThat(settings.get("retention.ms"))
+                    .extracting(ConfigEntry::value)
+                    .isEqualTo("86400000");
             assertThat(settings.entries()).allMatch(ConfigEntry::isDefault);
         }
     }
