@@ -24,6 +24,11 @@ however small the batch. With all output in one buffer the window means nothing,
 The fuzzer found one fault in its first run, in the part that was still Kafka's: a batch length near 2<sup>31</sup> overflows
 in its iterator, and comes out as an `IllegalArgumentException`. The decoder now checks that length itself.
 
+**A split is a reordering.** Kafka limits a batch after compression and Braid before, so Braid refuses some that Kafka takes.
+That seemed harmless, as the Java client then splits the batch and sends it again. A test of it passed, and on a busy
+machine failed: without idempotence, the next batch was already in flight and was saved first. Such batches pass no intake, so
+they may now hold 8 MiB, and beyond that the refusal is one that no client retries.
+
 ## Timestamps
 
 | Option | Why not |

@@ -31,7 +31,12 @@ final class Decoder {
     /** A record batch as {@code count} changes in {@link ChangeFormat}. */
     record Decoded(RecordBatch batch, int count, Bytes changes) {}
 
-    private final Decompressor decompressor = new Decompressor(KafkaProtocol.PRODUCE_BYTES);
+    /** The limits of a batch that passes no intake. Kafka's megabyte holds fewer records, unless it is compressed. */
+    private static final int MAX_BYTES = 8 << 20;
+
+    private static final int MAX_RECORDS = 150_000;
+
+    private final Decompressor decompressor = new Decompressor(MAX_BYTES);
     private final ChangeFormat change = new ChangeFormat();
     private final ByteWriter headers = new ByteWriter();
     private final ByteWriter nullHeaders = new ByteWriter();
@@ -49,15 +54,13 @@ final class Decoder {
         }
         try {
             DefaultRecordBatch batch = onlyBatchOf(memory);
-            Bytes body = decompressor.decompress(codecOf(batch), bodyOf(memory));
-            ByteWriter changes =
-                    new ByteWriter(Math.min(body.length() + body.length() / 8, KafkaProtocol.PRODUCE_BYTES));
+            Bytes body = decompressor.decompress(codecOf(batch), bodyOf(memory)).orElseThrow(() -> tooLarge(batch));
+            ByteWriter changes = new ByteWriter(body.length() + body.length() / 8);
             int count = 0;
             for (ByteReader in = body.reader(); in.hasRemaining(); count++) {
                 add(present(field(in)).reader(), batch.baseTimestamp(), partitionWithoutKey, changes);
-                if (ProducerBatch.weightOf(count + 1, changes.size()) > KafkaProtocol.PRODUCE_BYTES) {
-                    throw new BraidException(
-                            ErrorCode.TOO_LARGE, "A batch may hold 1.5 MiB before compression. Lower batch.size.");
+                if (!fits(batch, count + 1, changes.size())) {
+                    throw tooLarge(batch);
                 }
             }
             if (count == 0 || count != batch.countOrNull() || count != batch.lastOffset() - batch.baseOffset() + 1) {
@@ -67,6 +70,24 @@ final class Decoder {
         } catch (KafkaException | MalformedException damaged) {
             throw invalid("The batch is damaged: " + damaged.getMessage());
         }
+    }
+
+    private static boolean fits(RecordBatch batch, int count, int bytes) {
+        return batch.hasProducerId()
+                ? ProducerBatch.weightOf(count, bytes) <= KafkaProtocol.PRODUCE_BYTES
+                : count <= MAX_RECORDS && bytes <= MAX_BYTES;
+    }
+
+    /**
+     * The Java client answers {@code TOO_LARGE} by splitting the batch and sending it again. Without sequence numbers
+     * its later batches would be saved first, so such a producer gets a refusal that is final.
+     */
+    private static BraidException tooLarge(RecordBatch batch) {
+        return batch.hasProducerId()
+                ? new BraidException(
+                        ErrorCode.TOO_LARGE,
+                        "An idempotent producer's batch may hold 1.5 MiB before compression. Lower batch.size.")
+                : invalid("A batch may hold 8 MiB before compression, and 150,000 records. Lower batch.size.");
     }
 
     private static DefaultRecordBatch onlyBatchOf(MemoryRecords records) {

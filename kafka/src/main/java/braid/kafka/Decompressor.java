@@ -1,7 +1,5 @@
 package braid.kafka;
 
-import braid.model.BraidException;
-import braid.model.ErrorCode;
 import braid.wire.ByteReader;
 import braid.wire.Bytes;
 import braid.wire.MalformedException;
@@ -12,6 +10,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.util.Optional;
 import java.util.zip.GZIPInputStream;
 import org.apache.kafka.common.compress.Lz4BlockInputStream;
 import org.apache.kafka.common.record.internal.CompressionType;
@@ -42,65 +41,54 @@ final class Decompressor {
         buffer = new byte[maxBytes];
     }
 
-    /** Returns bytes that last until the next call. Throws {@link MalformedException} or {@code TOO_LARGE}. */
-    Bytes decompress(CompressionType codec, Bytes in) {
+    /** Returns bytes that last until the next call, or nothing if they do not fit. Throws {@link MalformedException}. */
+    Optional<Bytes> decompress(CompressionType codec, Bytes in) {
         try {
             return switch (codec) {
-                case NONE -> in;
+                case NONE -> Optional.of(in);
                 case GZIP -> drain(new GZIPInputStream(new ByteArrayInputStream(in.array(), in.offset(), in.length())));
                 case LZ4 -> drain(new Lz4BlockInputStream(wrap(in), lz4Buffers, false));
                 case SNAPPY -> snappy(in);
                 case ZSTD -> zstd(in);
             };
-        } catch (BraidException tooLarge) {
-            throw tooLarge;
         } catch (IOException | RuntimeException e) { // The libraries throw many kinds for bad input.
             throw new MalformedException("It is not valid " + codec.name + ": " + e.getMessage(), e);
         }
     }
 
-    private Bytes drain(InputStream stream) throws IOException {
+    private Optional<Bytes> drain(InputStream stream) throws IOException {
         try (stream) {
             int length = stream.readNBytes(buffer, 0, buffer.length);
-            if (stream.read() >= 0) {
-                throw tooLarge();
-            }
-            return new Bytes(buffer, 0, length);
+            return stream.read() < 0 ? filled(length) : Optional.empty();
         }
     }
 
-    private Bytes snappy(Bytes in) {
-        if (!in.startsWith(SNAPPY_MAGIC)) {
-            return new Bytes(buffer, 0, snappyBlock(in, 0));
-        }
+    private Optional<Bytes> snappy(Bytes in) {
         ByteReader blocks = in.reader();
-        blocks.skip(SNAPPY_MAGIC.length() + 2 * Integer.BYTES);
+        boolean framed = in.startsWith(SNAPPY_MAGIC);
+        blocks.skip(framed ? SNAPPY_MAGIC.length() + 2 * Integer.BYTES : 0);
         int length = 0;
         while (blocks.hasRemaining()) {
-            length += snappyBlock(blocks.readRaw((int) blocks.readFixed(Integer.BYTES)), length);
+            Bytes block = blocks.readRaw(framed ? (int) blocks.readFixed(Integer.BYTES) : blocks.remaining());
+            int room = buffer.length - length;
+            if (block.reader().readVarint() > room) {
+                return Optional.empty();
+            }
+            length += snappy.decompress(block.array(), block.offset(), block.length(), buffer, length, room);
         }
-        return new Bytes(buffer, 0, length);
+        return filled(length);
     }
 
-    private int snappyBlock(Bytes block, int at) {
-        if (block.reader().readVarint() > buffer.length - at) {
-            throw tooLarge();
-        }
-        return snappy.decompress(block.array(), block.offset(), block.length(), buffer, at, buffer.length - at);
-    }
-
-    private Bytes zstd(Bytes in) {
+    private Optional<Bytes> zstd(Bytes in) {
         Bytes frame = withSmallWindow(in);
         try {
-            return new Bytes(
-                    buffer,
-                    0,
-                    zstd.decompress(frame.array(), frame.offset(), frame.length(), buffer, 0, buffer.length));
+            return filled(zstd.decompress(frame.array(), frame.offset(), frame.length(), buffer, 0, buffer.length));
         } catch (RuntimeException e) {
             zstd = new ZstdDecompressor(); // A table that was read in part must not serve the next batch.
-            throw e instanceof MalformedInputException && e.toString().contains("Output buffer too small")
-                    ? tooLarge()
-                    : e;
+            if (e instanceof MalformedInputException && e.toString().contains("Output buffer too small")) {
+                return Optional.empty();
+            }
+            throw e;
         }
     }
 
@@ -120,9 +108,7 @@ final class Decompressor {
         return ByteBuffer.wrap(bytes.array(), bytes.offset(), bytes.length());
     }
 
-    private BraidException tooLarge() {
-        return new BraidException(
-                ErrorCode.TOO_LARGE,
-                "A batch may hold " + buffer.length + " bytes before compression. Lower batch.size.");
+    private Optional<Bytes> filled(int length) {
+        return Optional.of(new Bytes(buffer, 0, length));
     }
 }

@@ -29,22 +29,21 @@ class DeclaredSizesTest {
 
     @ParameterizedTest
     @CsvSource(textBlock = """
-                    bare-snappy-block, SNAPPY, f0ffffff07 00 61, MESSAGE_TOO_LARGE
-                    framed-snappy-block, SNAPPY, 82534e4150505900 00000001 00000001 00000007 f0ffffff07 00 61, MESSAGE_TOO_LARGE
-                    snappy-frame, SNAPPY, 82534e4150505900 00000001 00000001 1fffffff 00, INVALID_RECORD
-                    zstd-window, ZSTD, 28b52ffd 00 a0 090000 61, INVALID_RECORD
-                    zstd-content, ZSTD, 28b52ffd a0 f0ffff7f 090000 61, INVALID_RECORD
-                    lz4-block, LZ4, 04224d18 60 70 73 f0ffff7f 00, INVALID_RECORD
-                    record, NONE, e0ffffff0f 00 00 00, INVALID_RECORD
-                    key, NONE, 10 00 00 00 e0ffffff0f, INVALID_RECORD
-                    headers, NONE, 16 00 00 00 02 6b 01 e0ffffff0f, INVALID_RECORD
+                    bare-snappy-block, SNAPPY, f0ffffff07 00 61
+                    framed-snappy-block, SNAPPY, 82534e4150505900 00000001 00000001 00000007 f0ffffff07 00 61
+                    snappy-frame, SNAPPY, 82534e4150505900 00000001 00000001 1fffffff 00
+                    zstd-window, ZSTD, 28b52ffd 00 a0 090000 61
+                    zstd-content, ZSTD, 28b52ffd a0 f0ffff7f 090000 61
+                    lz4-block, LZ4, 04224d18 60 70 73 f0ffff7f 00
+                    record, NONE, e0ffffff0f 00 00 00
+                    key, NONE, 10 00 00 00 e0ffffff0f
+                    headers, NONE, 16 00 00 00 02 6b 01 e0ffffff0f
                     """)
-    void sizeThatABatchOnlyDeclaresIsRefused(String topic, CompressionType codec, String body, Errors refusal)
-            throws Exception {
+    void sizeThatABatchOnlyDeclaresIsRefused(String topic, CompressionType codec, String body) throws Exception {
         cluster.createTable(topic, 1);
         byte[] bytes = HexFormat.of().parseHex(body.replace(" ", ""));
         try (Wire wire = new Wire(cluster.nodes.kafkaAddress(0))) {
-            assertThat(wire.produce(topic, Batches.of(codec, 1, bytes))).isEqualTo(refusal);
+            assertThat(wire.produce(topic, Batches.of(codec, 1, bytes))).isEqualTo(Errors.INVALID_RECORD);
             assertThat(wire.produce(topic, Wire.batch(wire.newProducer(), 0, 0, "value")))
                     .isEqualTo(Errors.NONE);
         }

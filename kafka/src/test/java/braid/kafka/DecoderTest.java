@@ -60,16 +60,18 @@ class DecoderTest {
                 .isEqualTo(decoder.decode(plain, 0).changes());
     }
 
-    /** On this refusal, and on no other, the Java client splits its batch and tries again. */
+    /** On {@code TOO_LARGE} the Java client splits its batch, which keeps the order only if it is idempotent. */
     @ParameterizedTest
     @MethodSource("codecs")
-    void batchThatSwellsIsRefusedAsTooLarge(Compression codec) {
-        SimpleRecord[] records = new SimpleRecord[20];
+    void batchThatSwellsIsTooLargeIfItMayBeSplitAndElseInvalid(Compression codec) {
+        SimpleRecord[] records = new SimpleRecord[90];
         Arrays.fill(records, new SimpleRecord(new byte[1], new byte[100_000]));
-        MemoryRecords batch = MemoryRecords.withRecords(codec, records);
-        assertThatThrownBy(() -> decoder.decode(batch, 0))
-                .isInstanceOfSatisfying(
-                        BraidException.class, why -> assertThat(why.code()).isEqualTo(ErrorCode.TOO_LARGE));
+        SimpleRecord[] some = Arrays.copyOf(records, 20);
+        assertThat(decoder.decode(MemoryRecords.withRecords(codec, some), 0).count())
+                .isEqualTo(20);
+        assertRefused(MemoryRecords.withRecords(codec, records), ErrorCode.INVALID_ARGUMENT);
+        assertRefused(MemoryRecords.withIdempotentRecords(codec, 1, (short) 0, 0, some), ErrorCode.TOO_LARGE);
+        assertRefused(MemoryRecords.withIdempotentRecords(codec, 1, (short) 0, 0, records), ErrorCode.TOO_LARGE);
     }
 
     @Test
@@ -101,6 +103,13 @@ class DecoderTest {
         } finally {
             fuzz.destroyForcibly();
         }
+    }
+
+    private void assertRefused(MemoryRecords batch, ErrorCode code) {
+        assertThatThrownBy(() -> decoder.decode(batch, 0))
+                .hasMessageContaining("Lower batch.size")
+                .isInstanceOfSatisfying(
+                        BraidException.class, why -> assertThat(why.code()).isEqualTo(code));
     }
 
     private int checksumOf(long timestamp, String value) {

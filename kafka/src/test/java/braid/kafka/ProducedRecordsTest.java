@@ -105,10 +105,10 @@ class ProducedRecordsTest extends ClusterFixture {
         assertThat(places.get(0).values().stream().distinct()).hasSize(partitions);
     }
 
-    /** A megabyte of tiny records is within Kafka's limit, and beyond Braid's. */
+    /** A megabyte of tiny records is within Kafka's limit, and beyond that of Braid's intake. */
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void batchBeyondTheLimitIsSplitByItsProducerAndKeepsItsOrder(boolean idempotent) throws Exception {
+    void largestBatchesKeepTheirOrderAndAreSplitOnlyIfIdempotent(boolean idempotent) throws Exception {
         String topic = "split-" + idempotent;
         create(new NewTopic(topic, 1, (short) 3));
         long[] times = LongStream.range(0, 200_000)
@@ -122,7 +122,8 @@ class ProducedRecordsTest extends ClusterFixture {
             producer.flush();
             assertThat(producer.metrics().values())
                     .filteredOn(metric -> metric.metricName().name().equals("batch-split-total"))
-                    .anyMatch(metric -> (Double) metric.metricValue() > 0);
+                    .isNotEmpty()
+                    .allMatch(metric -> ((Double) metric.metricValue() > 0) == idempotent);
         }
         assertThat(Arrays.mismatch(
                         cluster.readAll(topic).stream()
