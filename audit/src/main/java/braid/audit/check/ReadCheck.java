@@ -34,6 +34,7 @@ final class ReadCheck {
     private final Map<String, BitSet> seen = new HashMap<>();
 
     private final Map<List<?>, Got> lastOfKey = new HashMap<>();
+    private final Map<List<?>, Long> lastSequences = new HashMap<>();
     private final Set<String> stoppedReaders = new HashSet<>();
     private final Set<String> strayedGroups = new HashSet<>();
     private final Set<List<?>> lossyPartitions = new HashSet<>();
@@ -118,6 +119,9 @@ final class ReadCheck {
         placesOf(got.reader()).put(got.stream(), mayRepeat && passed < 0 ? before : after);
         noteCursor(got, after);
         checkKeyOrder(got, place);
+        if (isAmongTrimmed(opened)) {
+            checkPartitionIsUnbroken(got);
+        }
     }
 
     /** Shards that lost nothing go on until the recovery, and so may a stream that has only their partitions by then. */
@@ -128,13 +132,29 @@ final class ReadCheck {
 
     /** Counts the changes that are owed before this index. The count is negative for a repeat. */
     private long countPassedOver(Opened opened, Stream stream, Place place, int index) {
-        if (place.isStarted()) {
+        if (place.isStarted() && !(isAmongTrimmed(opened) && index > place.next())) {
             return (long) index - place.next();
         }
         Log log = history.log(stream);
-        return IntStream.range(0, index)
+        return IntStream.range(Math.max(0, place.next()), index)
                 .filter(earlier -> isOwedFromStart(opened, log.idAt(earlier)))
                 .count();
+    }
+
+    /** Shards are trimmed to different points, so a reader from earliest gets some changes that are past retention. */
+    private boolean isAmongTrimmed(Opened opened) {
+        return opened.role() == Role.EARLIEST && history.retentionMillis.isPresent();
+    }
+
+    /** Whatever a reader from earliest may pass over, it is never in the middle of a partition. */
+    private void checkPartitionIsUnbroken(Got got) {
+        Long last = lastSequences.put(List.of(got.reader(), got.content().table(), got.partition()), got.sequence());
+        boolean hasWholePartitions =
+                got.stream().kind() != Stream.Kind.STREAM && got.stream().kind() != Stream.Kind.PREFIX_FEED;
+        verdict.expect(
+                Promise.EARLIEST,
+                last == null || !hasWholePartitions || got.sequence() == last + 1,
+                () -> got + " follows sequence number " + last);
     }
 
     private boolean isOwedFromStart(Opened opened, int id) {
@@ -182,7 +202,9 @@ final class ReadCheck {
             place = placeAt(opened, reached.stream(), place.next());
             placesOf(reached.reader()).put(reached.stream(), place);
         }
-        cursors.onCursor(reached.stream(), reached.cursor(), place);
+        if (!isAmongTrimmed(opened)) {
+            cursors.onCursor(reached.stream(), reached.cursor(), place);
+        }
     }
 
     private void onStopped(Stopped stopped) {
@@ -223,7 +245,7 @@ final class ReadCheck {
             case RESUMED -> cursors.placeOf(stream, opened.from());
             case TIMED -> placeAt(opened, stream, history.countShownBefore(stream, Long.parseLong(opened.from())));
             case LATEST -> placeAt(opened, stream, Place.NOT_STARTED);
-            case EARLIEST -> placeAt(opened, stream, history.retentionMillis.isPresent() ? Place.NOT_STARTED : 0);
+            case EARLIEST -> placeAt(opened, stream, isAmongTrimmed(opened) ? Place.NOT_STARTED : 0);
             case REFERENCE, FOLLOWER, EXACT, GROUP -> placeAt(opened, stream, 0);
         };
     }
@@ -273,7 +295,7 @@ final class ReadCheck {
         long missed = IntStream.range(Math.max(0, place.next()), log.size())
                 .map(log::idAt)
                 .filter(id -> history.acknowledgedAt(id) < opened.askedAt())
-                .filter(id -> place.isStarted() || isOwedFromStart(opened, id))
+                .filter(id -> (place.isStarted() && !isAmongTrimmed(opened)) || isOwedFromStart(opened, id))
                 .count();
         verdict.expect(
                 Promise.UNTIL_NOW,

@@ -136,10 +136,16 @@ final class HttpClients {
         Scene.await(Duration.ofDays(1), () -> scene.streamsEver.get() > number);
         Stream stream = Stream.ofFeed(number);
         String group = scene.feed + "-" + name;
+        String cursor = "";
         while (scene.isReading(name)) {
             JsonNode page = call(random, changes(stream) + "wait=1s&limit=10000&group=" + group, null);
             ObjectNode commit = JSON.createObjectNode().put("feed", scene.feed);
-            commit.put("cursor", record(name, stream, page));
+            String previous = cursor;
+            cursor = record(name, stream, page);
+            if (page.hasNonNull("hand_off") && !cursor.equals(previous)) {
+                scene.lastHandOffAt = scene.now();
+            }
+            commit.put("cursor", cursor);
             call(random, "/v1/groups/" + group + "/checkpoints", commit.toString());
             Scene.sleep(100);
         }

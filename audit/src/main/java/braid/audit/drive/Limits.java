@@ -12,23 +12,28 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Random;
 
-/** Writes the largest change through each door, and ones that are a byte larger. Then it reads through every door. */
+/** Writes the largest change through each door, and ones that are just larger. Then it reads through every door. */
 record Limits(Recorder recorder, LocalCluster cluster) {
     private static final int KEY_BYTES = 16 << 10;
     private static final int VALUE_BYTES = 1 << 20;
+    /** Kafka limits only a record's whole size. Its key may have what the value and the framing leave of 1,120 KiB. */
+    private static final int KAFKA_FRAMING_BYTES = 64;
+
+    private static final int KAFKA_KEY_BYTES = (96 << 10) - KAFKA_FRAMING_BYTES;
     private static final String TOO_LARGE = "TOO_LARGE";
 
     void run(Random random) throws IOException, InterruptedException {
         Login login = Login.to(cluster);
-        String key = text(KEY_BYTES, random);
         String value = text(VALUE_BYTES, random);
         try (BraidClient client = login.connect(cluster.servers(), Probe.TIMEOUT)) {
             for (Door door : Door.values()) {
                 Probe writer = new Probe(cluster, random.nextInt(cluster.size()), door);
+                String key = text(door == Door.KAFKA ? KAFKA_KEY_BYTES : KEY_BYTES, random);
                 String table = "largest-" + door;
                 Probe.createTable(client, table);
                 Mark mark = Probe.save(client, table, "first");
-                expect(writer + " writes a longer key", TOO_LARGE, writer.write(table, key + "x", "", login));
+                String longer = key + "x".repeat(door == Door.KAFKA ? KAFKA_FRAMING_BYTES : 1);
+                expect(writer + " writes a longer key", TOO_LARGE, writer.write(table, longer, value, login));
                 expect(writer + " writes a longer value", TOO_LARGE, writer.write(table, "key", value + "x", login));
                 expect(writer + " writes the largest", Probe.SAVED, writer.write(table, key, value, login));
                 for (Door other : Door.values()) {

@@ -213,6 +213,7 @@ final class Run {
             awaitEnd(scene.spawn("describe", random -> operator.describe(client)), 1);
             Scene.await(PATIENCE, scene::isAllDelivered);
             floods.forEach(Flood::awaitRead);
+            Scene.await(PATIENCE, () -> scene.now() - scene.lastHandOffAt > QUIET_MILLIS);
             scene.step("quiet");
             Scene.sleep(QUIET_MILLIS);
             operator.quiet = true;

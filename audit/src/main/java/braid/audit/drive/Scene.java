@@ -96,6 +96,9 @@ final class Scene {
 
     final Bookmarks offsets = new Bookmarks();
 
+    /** When an HTTP group last came to a hand-off. One that is behind reads on, though it has had every change. */
+    volatile long lastHandOffAt;
+
     volatile boolean writing = true;
     volatile boolean reading = true;
     volatile boolean faulty;

@@ -17,12 +17,14 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Reads from {@code earliest} when one shard has been trimmed beyond changes that the others still keep. */
 record UnevenHistory(Recorder recorder, LocalCluster cluster) {
     private static final String TABLE = "uneven";
     private static final Duration AHEAD = Duration.ofDays(2);
     private static final int KEYS = 100;
+    private static final int LARGE_VALUES = 200;
 
     /** Node 0's clock is ahead for some writes. Nobody reads, since a reader would carry its stamps to every shard. */
     void trimChangesFromTheFuture(Hosts hosts) throws IOException, InterruptedException {
@@ -69,7 +71,7 @@ record UnevenHistory(Recorder recorder, LocalCluster cluster) {
             Mark beforeFlood =
                     new Mark(TABLE, Event.UNKNOWN, all.get(KEYS).cursor().toString(), KEYS + 1);
             byte[] bytes = new byte[300_000];
-            for (int i = 0; i < 200; i++) {
+            for (int i = 0; i < LARGE_VALUES; i++) {
                 random.nextBytes(bytes);
                 client.await(
                         client.writer().put(TABLE, "hot", Base64.getEncoder().encodeToString(bytes)));
@@ -81,8 +83,26 @@ record UnevenHistory(Recorder recorder, LocalCluster cluster) {
                     Boolean.toString(trimmed && !kept.isEmpty()));
         }
         for (Probe probe : Probe.everywhereIn(cluster)) {
-            expectFromEarliest(probe, "with one shard trimmed by size", kept);
+            if (probe.door() == Probe.Door.KAFKA) {
+                expectAllFromFirstOffset(probe);
+            } else {
+                expectFromEarliest(probe, "with one shard trimmed by size", kept);
+            }
         }
+    }
+
+    /** Offsets are dense, so a Kafka partition begins after the last change that any of its shards has trimmed. */
+    private void expectAllFromFirstOffset(Probe probe) throws IOException, InterruptedException {
+        Login login = Login.to(cluster);
+        Mark first = probe.earliest(TABLE, login);
+        String outcome = probe.readAfter(first, login);
+        long got = Stream.of(outcome.split(",", -1))
+                .filter(change -> change.contains(":"))
+                .count();
+        expect(
+                probe + " from offset " + first.offset(),
+                KEYS + 1 + LARGE_VALUES + " passed over or read",
+                outcome.startsWith("[") ? first.offset() + got + " passed over or read" : outcome);
     }
 
     private void expectFromEarliest(Probe probe, String when, List<String> kept)

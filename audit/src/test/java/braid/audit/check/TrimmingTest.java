@@ -80,6 +80,12 @@ final class TrimmingTest {
     }
 
     @Test
+    void earliestLeavesAHoleInAPartitionsOldChanges() {
+        read(Role.EARLIEST, "", OLDEST, KEPT, NEWEST);
+        record.assertBreaks(Promise.EARLIEST);
+    }
+
+    @Test
     void earliestEndsWithNothing() {
         read(Role.EARLIEST, "");
         record.events.add(new Finished("reader", WHOLE));
