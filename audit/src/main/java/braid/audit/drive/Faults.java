@@ -278,16 +278,15 @@ final class Faults {
     }
 
     private void cut(List<Integer> side, boolean fromClients, int millis) {
-        beginCut(side, fromClients, millis);
+        side.forEach(node -> confine(node, side, fromClients, millis));
         Scene.sleep(millis);
     }
 
-    void beginCut(List<Integer> side, boolean fromClients, int millis) {
+    /** From now on and for so long, a node has traffic only with these nodes. */
+    void confine(int node, List<Integer> side, boolean fromClients, int millis) {
         Cut cut = new Cut(side, side.stream().map(cluster::address).toList(), fromClients, millis * 1_000L);
-        for (String address : cut.addresses()) {
-            try (BraidClient client = scene.login.connect(address, PATIENCE)) {
-                client.await(client.call(cut));
-            }
+        try (BraidClient client = scene.login.connect(cluster.address(node), PATIENCE)) {
+            client.await(client.call(cut));
         }
     }
 

@@ -45,34 +45,12 @@ final class HttpClients {
 
     /** Writes as one numbered writer, until it meets a final error. */
     void write(String name, String table, Random random) throws IOException, InterruptedException {
-        NumberedWriter writer = new NumberedWriter(name, table, random);
-        while (scene.writing
-                && writer.send(1 + random.nextInt(10), scene.anyNode(random).http())) {
-            Scene.sleep(30);
-        }
-    }
-
-    final class NumberedWriter {
-        private final String name;
-        private final String table;
-        private final Random random;
-        private final String id;
-        private int number;
-
-        NumberedWriter(String name, String table, Random random) throws IOException, InterruptedException {
-            this.name = name;
-            this.table = table;
-            this.random = random;
-            this.id = call(random, "/v1/tables/" + table + "/writers", "")
-                    .required("writer")
-                    .asText();
-        }
-
-        /** Sends one request, first to this node and then to any. Returns whether it was saved. */
-        boolean send(int count, String node) throws IOException, InterruptedException {
+        String path = "/v1/tables/" + table;
+        String writer = call(random, path + "/writers", "").required("writer").asText();
+        for (int number = 1; scene.writing; number++) {
             List<Write> writes = new ArrayList<>();
             StringBuilder body = new StringBuilder();
-            for (int i = 0; i < count; i++) {
+            for (int i = random.nextInt(10); i >= 0; i--) {
                 Write write = scene.newWrite(name, table, random);
                 ObjectNode line = JSON.createObjectNode().put("key", write.key());
                 line.putObject("headers").put(Scene.ID_HEADER, Integer.toString(write.id()));
@@ -80,15 +58,15 @@ final class HttpClients {
                 body.append('\n');
                 writes.add(write);
             }
-            String path = "/v1/tables/%s/changes?writer=%s&number=%d".formatted(table, id, ++number);
             try {
-                JsonNode answer = attempt(node, path, body.toString(), Scene.TIMEOUT);
-                acknowledge(writes, answer != null ? answer : call(random, path, body.toString()));
-                return true;
+                acknowledge(
+                        writes,
+                        call(random, path + "/changes?writer=" + writer + "&number=" + number, body.toString()));
             } catch (FinalError error) {
                 writes.forEach(write -> scene.failed(write.id(), error.code));
-                return false;
+                return;
             }
+            Scene.sleep(30);
         }
     }
 

@@ -6,7 +6,6 @@ import braid.model.Stamps;
 import braid.protocol.AdminProtocol.ShardStatus;
 import java.util.List;
 import java.util.Random;
-import java.util.concurrent.CountDownLatch;
 import java.util.stream.IntStream;
 
 /** Faults that give up acknowledged changes, and what the docs tell an operator to do then. Each returns the time of day at which its loss began. */
@@ -19,8 +18,6 @@ record Losses(Scene scene, LocalCluster cluster, Faults faults, Random random) {
     /** How far a log that was in step may be behind. What a recovery reports is believed only so far. */
     private static final int MOST_LAG_MILLIS = 3_000;
 
-    private static final int LATE_WRITERS = 8;
-    private static final int LATE_WRITES = 100;
     private static final int TICK_SLACK_MILLIS = 100;
 
     long recoverFromFollower() {
@@ -31,7 +28,10 @@ record Losses(Scene scene, LocalCluster cluster, Faults faults, Random random) {
         return recoverFrom(0);
     }
 
-    /** Cuts a shard's replica from the other nodes, and kills its peers. One returns empty, and one with its disk. */
+    /**
+     * Cuts a shard's replica from its peers, and then kills those. One returns empty, and one with its disk. Writes
+     * still reach a leader that is cut off so, and its log ends in changes that were never committed.
+     */
     private long recoverFrom(int replica) {
         List<ShardStatus> shards = faults.ask(Admin::awaitReady).shards();
         List<Integer> replicas =
@@ -39,13 +39,14 @@ record Losses(Scene scene, LocalCluster cluster, Faults faults, Random random) {
         int survivor = replicas.get(replica);
         List<Integer> peers = replicas.stream().filter(node -> node != survivor).toList();
         scene.faulty = true;
-        scene.step("node " + survivor + " is cut off, and will survive " + peers);
-        CountDownLatch cut = new CountDownLatch(1);
-        writeThrough(survivor, cut);
+        scene.step("node " + survivor + " is cut from, and will survive, " + peers);
         long cutAt = scene.now();
         long began = System.currentTimeMillis();
-        faults.beginCut(List.of(survivor), false, CUT_MILLIS + GAP_MILLIS);
-        cut.countDown();
+        faults.confine(
+                survivor,
+                cluster.running().stream().filter(node -> !peers.contains(node)).toList(),
+                false,
+                CUT_MILLIS + GAP_MILLIS);
         Scene.sleep(CUT_MILLIS);
         faults.kill(peers, 0);
         long until = gap();
@@ -66,23 +67,6 @@ record Losses(Scene scene, LocalCluster cluster, Faults faults, Random random) {
         from = Math.max(from, cutAt - MOST_LAG_MILLIS) - TICK_SLACK_MILLIS;
         end(from, from, until);
         return began;
-    }
-
-    /** Writes through a node just after it is cut off, so that the logs that it leads end in uncommitted changes. */
-    private void writeThrough(int node, CountDownLatch cut) {
-        HttpClients http = new HttpClients(scene);
-        for (int i = 0; i < LATE_WRITERS; i++) {
-            String name = "http-late-" + i;
-            long delay = i * 50L;
-            scene.spawn(name, own -> {
-                var writer = http.new NumberedWriter(name, scene.tables.get(0), own);
-                writer.send(LATE_WRITES, cluster.httpAddress(node));
-                cut.await();
-                Scene.sleep(delay);
-                writer.send(LATE_WRITES, cluster.httpAddress(node));
-            });
-        }
-        Scene.sleep(GAP_MILLIS);
     }
 
     /** Stops all nodes and copies their folders, lets them work on, and then puts the copies back. */
@@ -119,9 +103,13 @@ record Losses(Scene scene, LocalCluster cluster, Faults faults, Random random) {
 
     private void end(long complete, long from, long until) {
         scene.step("healthy again");
-        // A writer learns of the loss from the first write that it sends to each shard.
-        Scene.sleep(GAP_MILLIS);
-        scene.awaitAnswers(Run.PATIENCE);
+        // A writer learns of the loss when it next writes to each shard, and a Kafka producer over several batches.
+        Scene.await(Run.PATIENCE, () -> {
+            int failures = scene.failures.get();
+            Scene.sleep(GAP_MILLIS);
+            scene.awaitAnswers(Run.PATIENCE);
+            return scene.failures.get() == failures;
+        });
         scene.lost(complete, from, until);
     }
 }

@@ -88,6 +88,9 @@ final class Scene {
     /** The highest number of streams that the feed has had. */
     final AtomicInteger streamsEver = new AtomicInteger(FIRST_STREAMS);
 
+    /** How many writes have met a final error. */
+    final AtomicInteger failures = new AtomicInteger();
+
     /** The latest time that any delivered change has had. */
     final AtomicLong latestTime = new AtomicLong();
 
@@ -238,6 +241,7 @@ final class Scene {
 
     void failed(int id, String code) {
         recorder.add(new Failed(now(), id, code));
+        failures.incrementAndGet();
         unanswered.remove(id);
     }
 

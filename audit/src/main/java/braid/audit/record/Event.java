@@ -135,7 +135,7 @@ public sealed interface Event {
 
     /**
      * A forced recovery or a restore, which may give up what was saved between {@code from} and {@code until}. It was
-     * commanded after that, and by {@code over} the cluster was healthy and had answered the writes that it met.
+     * commanded after that, and by {@code over} the cluster was healthy and refused no more writes.
      *
      * @param complete no later than {@code from}. Every kept log reaches this far, so no cursor before it may fail.
      */
