@@ -24,6 +24,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.util.ArrayDeque;
+import java.util.Map;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     static final int BODY_BYTES = 16 << 20;
 
     private static final int PIPELINED = 16;
+    private static final int FIELD_OVERHEAD_BYTES = 64;
     /** More than the decoder takes of one head. */
     private static final int MOST_HEAD_BYTES = 48 << 10;
     /** How long a connection may go without a whole request. */
@@ -136,6 +138,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private void onHead(HttpRequest request) {
         head = request;
         headBytes = 0;
+        long bytes = request.uri().length();
+        for (Map.Entry<String, String> field : request.headers()) {
+            bytes += field.getKey().length() + field.getValue().length() + FIELD_OVERHEAD_BYTES;
+        }
+        largestHeadBytes = Math.max(largestHeadBytes, bytes);
         if (unwelcome != null) {
             throw unwelcome;
         }
@@ -245,8 +252,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         @Override
         public void channelRead(ChannelHandlerContext context, Object input) {
             headBytes += head == null ? ((ByteBuf) input).readableBytes() : 0;
-            largestHeadBytes = Math.max(largestHeadBytes, Math.min(headBytes, MOST_HEAD_BYTES));
             context.fireChannelRead(input);
+            largestHeadBytes = Math.max(largestHeadBytes, Math.min(headBytes, MOST_HEAD_BYTES));
             account();
         }
     }
