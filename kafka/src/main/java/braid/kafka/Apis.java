@@ -19,6 +19,8 @@ import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DeleteGroupsResponseData;
+import org.apache.kafka.common.message.DescribeAclsRequestData;
+import org.apache.kafka.common.message.DescribeAclsResponseData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeConfigsResponseData;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
@@ -112,6 +114,7 @@ final class Apis {
         add(DeleteGroupsRequestData::new, DeleteGroupsResponseData::new, 0, 2, GroupAdmin::delete);
         add(CreateTopicsRequestData::new, CreateTopicsResponseData::new, 2, 5, TopicAdmin::create);
         add(DescribeConfigsRequestData::new, DescribeConfigsResponseData::new, 1, 4, TopicAdmin::describeConfigs);
+        add(DescribeAclsRequestData::new, DescribeAclsResponseData::new, 1, 3, TopicAdmin::describeAcls);
     }
 
     /** Reads a request's header, or throws if the connection cannot go on. */

@@ -30,6 +30,6 @@ class ApisTest {
                 }
             }
         }
-        assertThat(answered).hasSize(21);
+        assertThat(answered).hasSize(22);
     }
 }
