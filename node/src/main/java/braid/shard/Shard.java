@@ -120,7 +120,9 @@ public final class Shard implements StateMachine {
      * committed before the call, so this is also the way to read the present.
      */
     public CompletableFuture<Long> close(long stamp) {
-        return proposer.wantEntry(stamp);
+        return awaitsIntakes && replica.isLeader()
+                ? CompletableFuture.failedFuture(awaitingIntakes())
+                : proposer.wantEntry(stamp);
     }
 
     /** Sees to it that a stamp gets closed, unless an entry that will do so is on its way. */
@@ -143,7 +145,7 @@ public final class Shard implements StateMachine {
         }
     }
 
-    /** Says whether writers must wait while this leader fetches older writes from the intakes of Kafka's producers. */
+    /** Says whether writers, and readers of the present, must wait while this leader fetches older writes from intakes. */
     public void awaitIntakes(boolean waiting) {
         awaitsIntakes = waiting;
     }
@@ -151,10 +153,7 @@ public final class Shard implements StateMachine {
     /** Throws if the shard should take no more writes for now. */
     void requireRoom() {
         if (awaitsIntakes) {
-            throw new BraidException(
-                    ErrorCode.UNAVAILABLE,
-                    "Shard " + id()
-                            + " has just started, and first needs the writes that Kafka producers had under way.");
+            throw awaitingIntakes();
         }
         if (logs.isBackedUp()) {
             throw new BraidException(
@@ -251,6 +250,12 @@ public final class Shard implements StateMachine {
         }
         watches.refuseAll();
         logs.delete();
+    }
+
+    private BraidException awaitingIntakes() {
+        return new BraidException(
+                ErrorCode.UNAVAILABLE,
+                "Shard " + id() + " has just started, and first needs the writes that Kafka producers had under way.");
     }
 
     private @Nullable BraidException applyUpdate(Update update) {
