@@ -31,6 +31,9 @@ tick from each intake, on a lane that it never forgets, so no answer depends on 
   change of broker any number of batches can pass one that is saved but unanswered. Its retry was refused as a reuse, and
   an audit with killed nodes found 310 records saved twice. Such a retry is now told that it is a duplicate.
 
+What happens when an intake or a shard goes back in time is in [kafka-producer-state.md](kafka-producer-state.md), and
+producers that are not idempotent or that spread a key are in [kafka-key-order.md](kafka-key-order.md).
+
 ## What is left
 
 An intake has at most two rounds of 1.5 MiB open, because a shard's registers hold 6 MiB, and a round ends with its slowest

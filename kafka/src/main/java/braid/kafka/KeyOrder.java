@@ -5,6 +5,7 @@ import braid.model.ChangeFormat;
 import braid.model.ErrorCode;
 import braid.wire.ByteReader;
 import braid.wire.Bytes;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import net.jpountz.xxhash.XXHash64;
 import net.jpountz.xxhash.XXHashFactory;
@@ -36,16 +37,25 @@ final class KeyOrder {
     private final long[] timestamps = new long[SLOTS];
     private final @Nullable Sent[] batches = new Sent[SLOTS];
 
+    // The keys of the batch in hand, which count only if all of them pass.
+    private long[] newHashes = new long[256];
+    private long[] newTimestamps = new long[256];
+
     /**
      * Records a batch's keys and returns null, if it may be saved now. Otherwise returns what it must wait for before it
      * asks again, or throws if it can never be saved in order.
      */
     @Nullable
     CompletableFuture<?> admit(Sent batch, Bytes changes) {
+        int count = 0;
         for (ByteReader in = changes.reader(); in.hasRemaining(); ) {
-            long hash = readKey(in, batch);
+            change.read(in);
+            if (change.keyLength() == 0) {
+                continue; // librdkafka scatters empty keys by default, as it does missing ones.
+            }
+            long hash = HASH.hash(change.array(), change.keyOffset(), change.keyLength(), batch.source);
             int slot = slotOf(hash);
-            Sent earlier = hashes[slot] == hash && change.hasKey() ? batches[slot] : null;
+            Sent earlier = hashes[slot] == hash ? batches[slot] : null;
             if (earlier != null && earlier.partition != batch.partition) {
                 if (change.timestamp() <= timestamps[slot] || !earlier.saved.getNow(true)) {
                     throw new BraidException(
@@ -58,20 +68,20 @@ final class KeyOrder {
                     return earlier.saved;
                 }
             }
+            if (count == newHashes.length) {
+                newHashes = Arrays.copyOf(newHashes, 2 * count);
+                newTimestamps = Arrays.copyOf(newTimestamps, 2 * count);
+            }
+            newHashes[count] = hash;
+            newTimestamps[count++] = change.timestamp();
         }
-        for (ByteReader in = changes.reader(); in.hasRemaining(); ) {
-            long hash = readKey(in, batch);
-            int slot = slotOf(hash);
-            hashes[slot] = hash;
-            timestamps[slot] = change.timestamp();
+        for (int i = 0; i < count; i++) {
+            int slot = slotOf(newHashes[i]);
+            hashes[slot] = newHashes[i];
+            timestamps[slot] = newTimestamps[i];
             batches[slot] = batch;
         }
         return null;
-    }
-
-    private long readKey(ByteReader in, Sent batch) {
-        change.read(in);
-        return HASH.hash(change.array(), change.keyOffset(), change.keyLength(), batch.source);
     }
 
     private static int slotOf(long hash) {

@@ -88,6 +88,16 @@ class ProducerOrderTest extends ClusterFixture {
         }
     }
 
+    @Test
+    void emptyKeyMayGoToAnyPartition() throws Exception {
+        cluster.createTable("empty", 4);
+        try (StockProducer producer = Library.JAVA.open(cluster, "empty", true)) {
+            IntStream.range(0, 100).forEach(i -> producer.send("", i % 4));
+            producer.awaitReports();
+            assertThat(producer.saved).hasSize(100);
+        }
+    }
+
     @ParameterizedTest
     @EnumSource
     void reportNeverNamesAnotherRecordsOffset(Library library) throws Exception {
