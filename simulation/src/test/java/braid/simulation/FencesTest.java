@@ -70,7 +70,7 @@ class FencesTest extends Story {
 
     @Test
     void aMergerThatHasMissedADropStillWaitsOnceTheFencesAreGone() {
-        Cursor before = openReader().lastCursor();
+        Cursor before = readToEnd(reader(3)).lastCursor();
         moveUnheard(0);
         world.await(cluster.operator.admin().dropFeed("changes"));
         int home = changes.homes().get(3);
