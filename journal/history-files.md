@@ -7,8 +7,8 @@ These were decided by argument and by failing tests. The alternatives were not b
 Applying an entry needs each partition's sequence number at once. It could be rebuilt from the open file's header and
 directories, which would make the checkpoint a few bytes. But then one flipped bit in that file stops the replica until
 another can repair it. With the positions in the checkpoint, a node whose history files are all gone still starts and
-applies entries. The price is about 10 bytes a written partition after each 1 MiB window: 3.3 KB for a Tidewell shard,
-and a limit of 500,000 partitions a shard.
+applies entries. The price is about 10 bytes a written partition in each checkpoint: 3.3 KB for a Tidewell shard,
+and a limit of 500,000 partitions a shard. [Idle costs](idle-costs.md) is about how often that is paid.
 
 A week of Tidewell is some 3,700 files a shard, too many to list after each window. So a file is named by the last stamp
 of the one before, and a trim is one stamp. Opening takes 0.1 ms with 500 files and 0.3 ms with 5,000. Listing the folder
@@ -33,7 +33,7 @@ Tests found two holes in this:
 The plain rule is that a file is old when a majority of clocks are `retention` past its last stamp. One wrong clock
 defeats it. A slow leader writes stamps that every right clock calls old at once; a fast one leaves stamps that none
 calls old for a year. So each replica writes its own clock into a file's trailer, and compares only with that. A copied
-file gets the receiver's time, or one slow clock would become two votes. With the plain rule put back, three of
+file cannot take the sender's time, or one slow clock would become two votes ([erasure](erasure.md) says what it takes). With the plain rule put back, three of
 `RetentionTest`'s tests fail; with one vote in place of a majority, two do.
 
 The size limit takes from the largest shard, not the oldest file, for the same reason: "oldest" across shards needs a
