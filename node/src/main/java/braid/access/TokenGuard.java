@@ -14,7 +14,9 @@ import braid.model.Right;
 import braid.model.Right.Level;
 import braid.model.Token;
 import braid.peer.NodeContext;
+import braid.protocol.AdminProtocol.ClusterStatus;
 import braid.protocol.AdminProtocol.Feeds;
+import braid.protocol.AdminProtocol.ShardStatus;
 import braid.protocol.GroupProtocol.DropGroup;
 import braid.protocol.GroupProtocol.GroupList;
 import braid.protocol.GroupProtocol.GroupStatus;
@@ -41,7 +43,7 @@ import java.util.function.Function;
  * known tokens work while the catalog is down. Each change of the copy ends the links whose token it revokes.
  */
 final class TokenGuard implements Access {
-    private record Client(Token token, Writes writes) {}
+    private record Client(Token token, Writes writes, KafkaGroups kafkaGroups) {}
 
     private final NodeContext context;
     private final Tokens tokens;
@@ -84,7 +86,7 @@ final class TokenGuard implements Access {
         } else if (token.revoked()) {
             throw revoked(token);
         } else {
-            clients.put(link, new Client(token, new Writes(context.catalog(), token)));
+            clients.put(link, new Client(token, new Writes(context.catalog(), token), new KafkaGroups(token)));
             link.onClosed(reason -> clients.remove(link));
         }
     }
@@ -117,6 +119,7 @@ final class TokenGuard implements Access {
         Client client = clientOf(link);
         return rights.check(client.token, request)
                 .thenCompose(allowed -> confirm(link, request))
+                .thenCompose(allowed -> client.kafkaGroups.check(request, handler))
                 .thenCompose(allowed -> request instanceof Produce produce
                         ? client.writes.screen(produce, handler).thenApply(Message.class::cast)
                         : handler.apply(request).thenApply(reply -> visibleTo(client.token, reply)));
@@ -175,7 +178,31 @@ final class TokenGuard implements Access {
                             .filter(stream -> token.may(Level.READ, stream.feed()))
                             .toList());
         }
+        if (reply instanceof ClusterStatus status && !token.mayEverywhere(Level.SEE)) {
+            return new ClusterStatus(
+                    status.cluster(),
+                    status.available(),
+                    status.healthy(),
+                    status.nodes(),
+                    status.shards().stream()
+                            .map(shard -> withVisibleStalls(token, shard))
+                            .toList(),
+                    status.problems(),
+                    status.settings());
+        }
         return reply;
+    }
+
+    private static ShardStatus withVisibleStalls(Token token, ShardStatus shard) {
+        return new ShardStatus(
+                shard.shard(),
+                shard.leader(),
+                shard.replicas(),
+                shard.movingTo(),
+                shard.waitingFor(),
+                shard.stalls().stream()
+                        .filter(stalled -> token.may(Level.SEE, stalled.feed()))
+                        .toList());
     }
 
     private Client clientOf(Link link) {
