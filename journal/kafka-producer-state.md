@@ -30,6 +30,13 @@ least one, so five epochs are refused. That costs an idle producer five needless
 after the recovery. The alternative was to report as saved once what is saved twice. Counting batches instead of epochs
 would fail fewer, but counts a batch twice if an answer is lost.
 
+I had taken librdkafka's renumbering to be harmless, because every partition is fenced after a recovery. The audit showed
+otherwise: with six shards recovered one after another, 56 records were saved twice. A partition that had passed its
+fence saved a batch whose answer timed out, an error in another partition raised the epoch, and the batch came again as
+number 0. So any new epoch that begins with one of the last five batches is fenced. That checksum covers the timestamps,
+or a producer of equal records could fail in two partitions by turns for ever. The batch is refused and not called saved,
+since it may yet be another with the same bytes. The simulated producer now renumbers in either client's way.
+
 Targets could make this exact by keeping each producer's last number. That is the lane for each producer and partition that
 the intake exists to avoid.
 
@@ -67,5 +74,8 @@ lags when leaders change, which only makes forgetting later.
 
 A forgotten producer leaves a hash of the batch that it would send next: 8 bytes instead of about 110, for the last 32,768.
 It goes on at once if its batch matches, and nothing else is adopted. One whose hash has gone too gets the error for a gap.
+
+The count of epochs assumes that each refusal reaches the producer. librdkafka can also leave an epoch because of another
+partition while that answer is lost, so enough lost answers during one fence can still let a batch through twice.
 
 What still rests on time: a retry is assumed to come within 15 minutes. Kafka assumes a day.

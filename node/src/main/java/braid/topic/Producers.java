@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Where it cannot tell whether a batch is saved, it <em>fences</em> the producer's epoch: every batch of it fails for
  * good. A stock client reports that, takes the next epoch, and sends the rest of its unanswered batches with new
- * numbers. Those may be saved too, so the next epochs are fenced in turn until none can be left.
+ * numbers. Those may be saved too, so the next epochs are fenced in turn until none can be left. librdkafka
+ * renumbers in every partition after an error in any, so a new epoch that begins with a known batch is always fenced.
  *
  * <p>Times are the intake's uptime, which no clock's step changes.
  */
@@ -36,6 +37,7 @@ final class Producers {
     /** As many as a producer may have in flight on one connection. */
     private static final int RECENT_BATCHES = 5;
 
+    private static final long[] NONE = {};
     private static final int FEW_MARKS = 1024;
     private static final int MAX_MARKS = 16_384;
     private static final long IDLE_MICROS = 86_400_000_000L;
@@ -55,8 +57,9 @@ final class Producers {
      * @param next the sequence number that is expected
      * @param recent for each of the last batches, its first number and then its checksum
      * @param fences how many epochs are still to be refused at most, counting this one
+     * @param contents for each of the last batches, a checksum that covers its timestamps too
      */
-    private record Mark(long producer, int epoch, int next, long[] recent, long usedAt, int fences) {}
+    private record Mark(long producer, int epoch, int next, long[] recent, long usedAt, int fences, long[] contents) {}
 
     /** A producer whose id counts at least {@code recoveries} began after the loss. */
     private record Loss(long at, int recoveries) {}
@@ -99,6 +102,7 @@ final class Producers {
         String key = MARKS + batch.table() + "/" + batch.stream() + "/" + Long.toString(batch.producer(), 36);
         Mark mark = markOf(key, batch, now);
         int checksum = ChangeFormat.checksumWithoutTimestamps(batch.changes());
+        int content = batch.changes().checksum();
         long print = ((long) batch.sequence() << 32) | Integer.toUnsignedLong(checksum);
         if (mark.fences > 0 && batch.epoch() <= mark.epoch) {
             throw fenced();
@@ -111,21 +115,21 @@ final class Producers {
         }
         if (batch.epoch() < mark.epoch || batch.sequence() != (sameEpoch ? mark.next : 0)) {
             if (gaps.isLasting(key, batch, now)) {
-                throw batch.epoch() < mark.epoch ? fenced() : fence(key, batch, mark.recent, fencesFor(mark), now);
+                throw batch.epoch() < mark.epoch ? fenced() : fence(key, batch, mark.contents, fencesFor(mark), now);
             }
             throw new BraidException(
                     ErrorCode.OUT_OF_ORDER,
                     "The batch with epoch %d and sequence number %d is not the producer's next."
                             .formatted(batch.epoch(), batch.sequence()));
         }
-        if (mark.fences > 1 && mayHaveTaken(mark, checksum)) {
-            throw fence(key, batch, mark.recent, mark.fences - 1, now);
+        int fences = (mark.fences > 0 ? mark.fences : fencesFor(mark)) - 1;
+        if (!sameEpoch && fences > 0 && mayHaveTaken(mark, content)) {
+            throw fence(key, batch, mark.contents, fences, now);
         }
-        int kept = sameEpoch ? Math.min(mark.recent.length, RECENT_BATCHES - 1) : 0;
-        long[] recent = Arrays.copyOfRange(mark.recent, mark.recent.length - kept, mark.recent.length + 1);
-        recent[kept] = print;
+        long[] recent = append(sameEpoch ? mark.recent : NONE, print);
+        long[] contents = append(sameEpoch ? mark.contents : NONE, content);
         int next = (batch.sequence() + batch.count()) & Integer.MAX_VALUE;
-        put(key, new Mark(batch.producer(), batch.epoch(), next, recent, now, 0));
+        put(key, new Mark(batch.producer(), batch.epoch(), next, recent, now, 0, contents));
         return true;
     }
 
@@ -149,20 +153,20 @@ final class Producers {
         Register lostMarks = shard.registers().get(LOST_MARKS);
         if (stored == null) {
             if (isRecent(lostMarks, now) && recoveriesBefore(batch.producer()) < lossIn(lostMarks).recoveries) {
-                throw fence(key, batch, new long[0], RECENT_BATCHES, now);
+                throw fence(key, batch, NONE, RECENT_BATCHES, now);
             }
             boolean goesOn = batch.sequence() > 0 && forgotten.expects(key, batch.epoch(), batch.sequence());
-            return new Mark(batch.producer(), batch.epoch(), goesOn ? batch.sequence() : 0, new long[0], now, 0);
+            return new Mark(batch.producer(), batch.epoch(), goesOn ? batch.sequence() : 0, NONE, now, 0, NONE);
         }
         Mark mark = markIn(stored);
         // However late a repeat comes, it must not be called saved.
         boolean repeats = batch.epoch() == mark.epoch && isBefore(batch.sequence(), mark.next);
         if (isAfter(lostMarks, stored) && (repeats || isRecent(lostMarks, now))) {
-            throw fence(key, batch, new long[0], RECENT_BATCHES, now);
+            throw fence(key, batch, NONE, RECENT_BATCHES, now);
         }
         Register lostChanges = shard.registers().get(LOST_CHANGES);
         if (isAfter(lostChanges, stored) && (repeats || isRecent(lostChanges, now))) {
-            throw fence(key, batch, mark.recent, fencesFor(mark), now);
+            throw fence(key, batch, mark.contents, fencesFor(mark), now);
         }
         return mark;
     }
@@ -187,18 +191,25 @@ final class Producers {
 
     /** One epoch for the batch that finds the fence, and one for each that may come again with a new number. */
     private static int fencesFor(Mark mark) {
-        return Math.max(mark.fences, 1 + mark.recent.length);
+        return mark.contents.length == 0 ? Math.max(mark.fences, 1) : 1 + RECENT_BATCHES;
     }
 
-    /** A fenced mark has no recent batches if they were lost, and then any batch may be one of them. */
-    private static boolean mayHaveTaken(Mark mark, int checksum) {
-        return mark.recent.length == 0 || Arrays.stream(mark.recent).anyMatch(print -> (int) print == checksum);
+    /** A fenced mark has no contents if they were lost, and then any batch may be one of them. */
+    private static boolean mayHaveTaken(Mark mark, int content) {
+        return mark.contents.length == 0 || Arrays.stream(mark.contents).anyMatch(earlier -> earlier == content);
     }
 
-    private BraidException fence(String key, ProducerBatch batch, long[] recent, int fences, long now) {
+    private static long[] append(long[] earlier, long last) {
+        long[] recent =
+                Arrays.copyOfRange(earlier, Math.max(0, earlier.length + 1 - RECENT_BATCHES), earlier.length + 1);
+        recent[recent.length - 1] = last;
+        return recent;
+    }
+
+    private BraidException fence(String key, ProducerBatch batch, long[] contents, int fences, long now) {
         Mark known = find(key);
         int epoch = known == null ? batch.epoch() : Math.max(known.epoch, batch.epoch());
-        put(key, new Mark(batch.producer(), epoch, 0, recent, now, fences));
+        put(key, new Mark(batch.producer(), epoch, 0, NONE, now, fences, contents));
         return fenced();
     }
 

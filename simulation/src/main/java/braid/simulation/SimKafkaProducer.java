@@ -25,10 +25,11 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An idempotent Kafka producer that behaves as the Java client does, and reports each write to the history.
+ * An idempotent Kafka producer that behaves as a stock client does, and reports each write to the history.
  *
  * <p>It has up to five batches of a partition in flight, each through any node, so that they overtake each other. It
- * retries them one at a time. When one fails for good, it takes a new epoch and numbers the others again.
+ * retries them one at a time. When one fails for good, it takes a new epoch and numbers the others again. Java's
+ * client does that in the one partition. librdkafka waits for all its answers, and then does it in every partition.
  */
 final class SimKafkaProducer {
     private static final int PARTITIONS = 3;
@@ -57,6 +58,8 @@ final class SimKafkaProducer {
     private final List<BraidClient> doors;
     private final Map<TopicPartition, Partition> partitions = new LinkedHashMap<>();
     private Consumer<ErrorCode> onRefused = code -> check(false, "A good batch was refused for good", code);
+    private final boolean likeLibrdkafka;
+    private boolean draining;
     private long id = NO_ID;
     private int highestEpoch;
     private int unanswered;
@@ -65,6 +68,7 @@ final class SimKafkaProducer {
         this.cluster = cluster;
         this.host = cluster.newHost("producer");
         this.doors = List.of(cluster.client(host), cluster.client(host));
+        this.likeLibrdkafka = cluster.random().nextBoolean();
         askForId();
     }
 
@@ -106,6 +110,16 @@ final class SimKafkaProducer {
                 refusal -> host.loop().schedule(BACKOFF_MICROS, this::askForId));
     }
 
+    private void renumberAllIfDrained() {
+        if (partitions.values().stream()
+                .flatMap(each -> each.inFlight.stream())
+                .noneMatch(batch -> batch.awaitingAnswer)) {
+            draining = false;
+            partitions.values().forEach(Partition::renumber);
+            partitions.values().forEach(Partition::send);
+        }
+    }
+
     private final class Partition {
         final ArrayDeque<Write> unsent = new ArrayDeque<>();
         private final TopicPartition name;
@@ -122,6 +136,10 @@ final class SimKafkaProducer {
         }
 
         void send() {
+            if (draining) {
+                renumberAllIfDrained();
+                return;
+            }
             if (!inFlight.isEmpty() && !inFlight.peek().awaitingAnswer) {
                 attempt(inFlight.peek());
             }
@@ -137,6 +155,12 @@ final class SimKafkaProducer {
                 inFlight.add(batch);
                 attempt(batch);
             }
+        }
+
+        void renumber() {
+            epoch = highestEpoch;
+            nextSequence = 0;
+            inFlight.forEach(this::number);
         }
 
         private void number(Batch batch) {
@@ -176,9 +200,11 @@ final class SimKafkaProducer {
             } else {
                 failed.addAll(batch.writes);
                 onRefused.accept(refusal.code());
-                epoch = ++highestEpoch;
-                nextSequence = 0;
-                inFlight.forEach(this::number);
+                highestEpoch++;
+                draining = likeLibrdkafka;
+                if (!draining) {
+                    renumber();
+                }
             }
             send();
         }

@@ -114,6 +114,19 @@ class KafkaProducersTest {
         assertThat(valuesIn(0)).containsExactly("across", "after");
     }
 
+    /** librdkafka does this in every partition after an error in any. */
+    @Test
+    void savedBatchThatComesAgainInANewEpochIsNotSavedTwice() {
+        start(1, 3);
+        assertThat(produce(0, 1, 0, "first")).isEmpty();
+        assertThat(produce(0, 1, SHARDS, "second")).isEmpty();
+
+        assertThat(produce(0, batch(1, 1, 0, "first"))).contains(ErrorCode.WRITER_FORGOTTEN);
+        assertThat(produce(0, batch(1, 2, 0, "second"))).contains(ErrorCode.WRITER_FORGOTTEN);
+        assertThat(produce(0, batch(1, 3, 0, "third"))).isEmpty();
+        assertThat(valuesIn(0)).containsExactly("first", "second", "third");
+    }
+
     @Test
     void newProducerWritesAfterTheIntakeLostItsLastRounds() {
         start(1, 6);
@@ -210,7 +223,7 @@ class KafkaProducersTest {
         start(1, 6);
         assertThat(produce(0, 1, 0, "kept")).isEmpty();
         holdBackPartsForShardOne();
-        var answer = door.call(new Produce(0, List.of(batch(1, SHARDS, "under way"))));
+        var answer = door.call(new Produce(0, List.of(batch(1, 0, SHARDS, "under way"))));
         world.runFor(Duration.ofSeconds(1));
         List<SimDisk.Image> backup = backUp(cluster.nodes);
         world.network().intercept(null);
@@ -375,7 +388,7 @@ class KafkaProducersTest {
     private void introduce(long firstId, int count) {
         for (long id = firstId; id < firstId + count; id += 2_000) {
             List<ProducerBatch> batches = LongStream.range(id, Math.min(id + 2_000, firstId + count))
-                    .mapToObj(producer -> batch(producer, 0, "other"))
+                    .mapToObj(producer -> batch(producer, 0, 0, "other"))
                     .toList();
             assertThat(world.await(door.call(new Produce(0, batches))).outcomes())
                     .allMatch(outcome -> outcome.refusal() == null);
@@ -384,17 +397,21 @@ class KafkaProducersTest {
 
     /** Returns the refusal, if any. */
     private Optional<ErrorCode> produce(int section, long producer, int sequence, String value) {
-        var produced = world.await(door.call(new Produce(section, List.of(batch(producer, sequence, value)))));
+        return produce(section, batch(producer, 0, sequence, value));
+    }
+
+    private Optional<ErrorCode> produce(int section, ProducerBatch batch) {
+        var produced = world.await(door.call(new Produce(section, List.of(batch))));
         return Optional.ofNullable(produced.outcomes().get(0).refusal()).map(Failure::code);
     }
 
     /** Returns a batch with one change for each shard. */
-    private ProducerBatch batch(long producer, int sequence, String value) {
+    private ProducerBatch batch(long producer, int epoch, int sequence, String value) {
         ByteWriter changes = new ByteWriter();
         for (int shard = 0; shard < SHARDS; shard++) {
             ChangeFormat.write(changes, Bytes.utf8(keyIn(shard)), Bytes.utf8(value), List.of());
         }
-        return new ProducerBatch(orders.id(), 0, producer, 0, sequence, SHARDS, changes.view());
+        return new ProducerBatch(orders.id(), 0, producer, epoch, sequence, SHARDS, changes.view());
     }
 
     private String keyIn(int shard) {
