@@ -88,7 +88,10 @@ final class WriteCheck {
         for (Got got : whole.changes) {
             Sent write = history.sent.get(got.content().id());
             Acknowledged answer = history.acknowledged.get(got.content().id());
-            if (write == null || answer == null || settings.floorKey(answer.at()) == null) {
+            if (write == null
+                    || answer == null
+                    || settings.floorKey(answer.at()) == null
+                    || history.mayBeSavedAgain(write)) {
                 continue;
             }
             Clocks clocks = settings.floorEntry(answer.at()).getValue();

@@ -34,7 +34,7 @@ final class Links implements Closeable {
 
     private Links() {}
 
-    /** Restarts the cluster behind relays. */
+    /** Founds the cluster anew, behind relays. */
     static Links between(LocalCluster cluster, Hosts hosts) throws IOException {
         Links links = new Links();
         List<Integer> nodes = cluster.running();
@@ -49,6 +49,8 @@ final class Links implements Closeable {
                         URI.create("//" + cluster.address(to)).getPort());
             }
             advertiseByName(cluster, from);
+            // A node that remembered the direct addresses would dial those first, and keep the connections.
+            cluster.wipeDisk(from);
         }
         nodes.parallelStream().forEach(cluster::start);
         cluster.awaitReady();

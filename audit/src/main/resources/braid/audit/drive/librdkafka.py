@@ -8,7 +8,10 @@ import os
 import sys
 import threading
 
-from confluent_kafka import OFFSET_BEGINNING, Consumer, KafkaException, Producer, TopicPartition
+from confluent_kafka import OFFSET_BEGINNING, Consumer, KafkaError, KafkaException, Producer, TopicPartition
+
+# The client goes on by itself after these.
+UNREACHABLE = {KafkaError._TRANSPORT, KafkaError._ALL_BROKERS_DOWN, KafkaError._TIMED_OUT}
 
 
 def emit(**fields):
@@ -52,7 +55,7 @@ def consume(settings):
         consumer.subscribe([job["topic"]])
     while True:
         message = consumer.poll(1)
-        if message is None:
+        if message is None or (message.error() and message.error().code() in UNREACHABLE):
             continue
         if message.error():
             emit(error=message.error().name(), message=message.error().str())

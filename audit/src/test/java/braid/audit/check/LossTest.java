@@ -3,14 +3,18 @@ package braid.audit.check;
 import static braid.audit.check.TestingRecord.TOPIC;
 import static braid.audit.record.Event.KAFKA_REFUSAL;
 import static braid.audit.record.Event.Stream.WHOLE;
+import static braid.audit.record.Event.UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.audit.check.TestingRecord.Change;
+import braid.audit.record.Event;
+import braid.audit.record.Event.Acknowledged;
 import braid.audit.record.Event.Failed;
 import braid.audit.record.Event.Loss;
 import braid.audit.record.Event.Reached;
 import braid.audit.record.Event.Role;
 import braid.audit.record.Event.Sent;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -74,6 +78,24 @@ final class LossTest {
     void aLostWriteIsSavedAgain() {
         record.keep(AFTERWARDS, FIRST, SECOND, SPARED, NEW, new Change(LOST.id(), 5, 41_000, JUMP + 4));
         record.assertBreaks(Promise.STAYS_LOST, Promise.KEY_ORDER, Promise.TIMES);
+    }
+
+    @Test
+    void aKafkaWriteThatABackupHeldMayBeSavedAgainButOnlyInItsOrder() {
+        Change held = new Change(9, 4, 22_000, JUMP + 3);
+        record.events.add(new Sent(9_000, "kafka", held.content(), 0));
+        record.events.add(new Acknowledged(15_000, held.id(), UNKNOWN, UNKNOWN));
+        record.events.removeIf(event -> event instanceof Acknowledged answer && answer.id() == NEW.id());
+        record.events.add(new Acknowledged(NEW.time(), NEW.id(), UNKNOWN, UNKNOWN));
+        List<Event> sound = List.copyOf(record.events);
+
+        record.keep(AFTERWARDS, FIRST, SECOND, SPARED, held, new Change(NEW.id(), 5, NEW.time(), JUMP + 4));
+        record.assertBreaks();
+
+        record.events.clear();
+        record.events.addAll(sound);
+        record.keep(AFTERWARDS, FIRST, SECOND, SPARED, NEW, new Change(held.id(), 5, 41_000, JUMP + 4));
+        record.assertBreaks(Promise.KEY_ORDER);
     }
 
     @Test
