@@ -3,6 +3,8 @@
 The simulation and the benchmark were written with the system, and the simulation has neither the Kafka door's clients nor
 the HTTP door. The audit was written from the docs and the client API, without reading either checker.
 
+[Losses, retention and cuts in one direction](auditing-losses.md) have a page of their own.
+
 ## One reference, checked against the writes
 
 The audit could have computed each stream from the layouts, as the nodes do, but would then share their mistakes. It reads

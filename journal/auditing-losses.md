@@ -1,0 +1,61 @@
+# Auditing losses under load
+
+[The audit](audit.md) passed 0.3.0, which saved lost writes again, hung Kafka producers and accepted cursors of changes that were gone.
+It had tried a forced recovery with one write on an idle cluster, and no restore at all. Each of those faults needs a write in flight.
+
+## What a loss may excuse
+
+The audit checks every read against one final read. After a loss, honest readers have seen changes that the final read lacks.
+
+| Option | Why not, or why |
+| --- | --- |
+| More probes with known answers | They are exact, but find only the case that was thought of. They remain for `earliest` on uneven history, which needs a cluster that nobody reads. |
+| A second checker for losses | It would repeat the walk along streams, and lack the checks of order, time and offsets, which found the writes that were saved again. |
+| Ignore the seconds around the loss | The faults are in those seconds. |
+| **One checker, told the span** | A reader that leaves the final read within the span is *astray*, and so are its cursors. It must get an error before any newer change. |
+
+Only the chosen one was built. The span's ends lie in the middle of pauses of 3 s, so no answer is near them. A recovery's own report of
+where its log ends is believed for at most 3 s before the cut. A scenario fails unless some reader went astray and some write was at stake.
+
+## Making the old release fail
+
+| Scenario on 0.3.0 | Result |
+| --- | --- |
+| The survivor cut from all nodes, 4 runs | 1 to 112 lost writes saved again, and 26,000 to 39,000 Kafka writes never answered. No cursor was wrongly accepted. |
+| The survivor cut from its two peers only, 12 nodes | The same, and 1,658 deliveries after a lost change, and 190 at an offset that had named another record. |
+| A restore | 433,692 deliveries after a lost change, 108,170 at a reused offset, and 35,737 writes never answered. |
+| Retention under load | 3 Kafka searches for a time before retention got the rest. |
+| Probes | `earliest` gave 9 of 100 changes after a wrong clock, and 0 of 61 with one shard trimmed. kcat's million records were saved as 1,028,234. |
+
+The first row was a wrong guess. A leader that is cut from everybody gets no writes, so its log hardly passes its commit. Resuming
+from hundreds of cursors near the cut did not help, nor did eight writers aimed at the leader's own HTTP port, which were removed again.
+Cut from its peers only, it appends for 0.7 s more.
+
+## Cuts in one direction
+
+The nodes' fault switch cuts both directions. Teaching it one would have changed the product in order to test it, and could not run on the
+old release. A firewall needs root. So the audit relays each link: all nodes advertise `localhost`, and each node's hosts file maps that to
+another loopback address, where the audit listens. Clients and TLS are untouched. The relays cost time, so only this scenario has them.
+
+The first version restarted a formed cluster behind the relays, and passed. A check that each cut had held up some traffic then failed: nodes
+had dialled the addresses that they remembered, and kept those connections. The cluster is now founded behind the relays.
+
+## Where the checker was wrong
+
+| It demanded | But |
+| --- | --- |
+| No new change for a reader that is astray | A move can leave its stream with sound shards only, and those go on until the recovery. It still may get none from a partition that lost some, and must fail afterwards. |
+| That a cursor resumes if its change is in the backup | Shards stop at different stamps. The changes between those are first read after the restart, so their cursors are from after the backup. |
+| An unbroken run of changes from `earliest` | Each shard now leaves out only what it has trimmed. All that is within retention must come, and no partition may have a hole. |
+| That a lost Kafka write is never saved again | One that the backup holds unfinished is, and the promise allows that if it keeps its order. |
+| No reads once every change is delivered | A group that starts late has had every change while some of its streams are still passing hand-offs. |
+| That writes succeed 1.5 s after a recovery | A fenced producer is refused several batches in turn. The loss is over when none has failed for 1.5 s, and none may fail in the 13 s after that. |
+
+## What it found in the fixes
+
+| What clients saw | Outcome |
+| --- | --- |
+| `earliest` was right for the library and HTTP, but a Kafka consumer got 7 of 100 changes after a wrong clock. | Fixed: the shards' stamps are kept together. |
+| With one shard trimmed by size, a Kafka consumer got none of the 61 changes that the other shards kept. | Not changed. Offsets are dense, so a partition begins after its last trimmed change. The audit checks that. |
+| After a recovery from a survivor that had restarted, a Kafka offset from before the loss failed. | Fixed: the journal keeps the commit index. |
+| After a restore, 46 acknowledged Kafka writes were saved again, 3 of them after newer writes to their keys. | Fixed: a shard saves those before any new write. |
