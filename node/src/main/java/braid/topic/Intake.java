@@ -72,7 +72,12 @@ final class Intake {
      * @param uptime for how many microseconds the intake has had a leader
      * @param recoveries how many of the cluster's forced recoveries it has dealt with
      */
-    private record Head(long number, long uptime, int recoveries) {}
+    private record Head(long number, long uptime, int recoveries) {
+        /** Release 0.3.0 did not count recoveries. */
+        boolean isUncounted() {
+            return number > 0 && number < FIRST_NUMBER;
+        }
+    }
 
     /**
      * What one entry adds.
@@ -220,14 +225,15 @@ final class Intake {
     }
 
     private boolean hasLoss() {
-        return behind || context.catalog().recoveries().size() > head.recoveries;
+        return behind || head.isUncounted() || context.catalog().recoveries().size() > head.recoveries;
     }
 
     /** Commits the rounds without the parts that must not be saved now, and starts again from them. */
     private void recordLoss() {
         List<Recovery> all = context.catalog().recoveries();
         int recoveries = Math.max(head.recoveries, all.size());
-        List<Recovery> news = all.stream().skip(head.recoveries).toList();
+        List<Recovery> news =
+                all.stream().skip(head.recoveries).filter(this::mayBeNews).toList();
         IntPredicate recovered = id -> news.stream().anyMatch(recovery -> recovery.concerns(id));
         boolean own = behind || recovered.test(shard.id());
         List<Put> puts = new ArrayList<>();
@@ -243,6 +249,7 @@ final class Intake {
         for (Round round : storedRounds()) {
             List<Batch> kept = round.batches.stream()
                     .filter(part -> !own && !recovered.test(part.shard()))
+                    .map(part -> withRecoveries(part, recoveries))
                     .toList();
             puts.add(new Round(round.number, kept, round.madeAfter).toPut());
         }
@@ -252,6 +259,11 @@ final class Intake {
         introduced.clear();
         refuseAll(recovering());
         commit(puts, number, recoveries, List.of(), this::load);
+    }
+
+    /** Without a count, a recovery is taken to be past, unless it is this shard's and no round has followed it. */
+    private boolean mayBeNews(Recovery recovery) {
+        return !head.isUncounted() || (recovery.concerns(shard.id()) && recovery.keptIn(shard.id()) >= headStamp);
     }
 
     private BraidException recovering() {
@@ -295,7 +307,11 @@ final class Intake {
         waitingBytes -= bytes;
 
         Round round = new Round(
-                number, splitter.finish().stream().map(this::withRecoveries).toList(), shard.closedStamp());
+                number,
+                splitter.finish().stream()
+                        .map(part -> withRecoveries(part, head.recoveries))
+                        .toList(),
+                shard.closedStamp());
         List<Put> puts = new ArrayList<>();
         puts.add(round.toPut());
         producers.takeChanges(puts, uptime());
@@ -318,7 +334,7 @@ final class Intake {
     }
 
     /** Lets a shard refuse a part from before a recovery, which may still be on its way or with a deposed leader. */
-    private Batch withRecoveries(Batch part) {
+    private static Batch withRecoveries(Batch part, int recoveries) {
         return new Batch(
                 part.shard(),
                 part.lane(),
@@ -327,7 +343,7 @@ final class Intake {
                 part.acknowledged(),
                 part.changes(),
                 part.sparse(),
-                head.recoveries);
+                recoveries);
     }
 
     private Outcome admit(ProducerBatch batch, Splitter splitter) {
