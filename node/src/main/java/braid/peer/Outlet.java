@@ -15,6 +15,7 @@ public abstract class Outlet {
     private long credit;
     private long awaited = Stamps.NONE;
     private @Nullable Runnable unregister;
+    private Runnable onBlocked = () -> {};
 
     protected Outlet(Link link, int id, int credit) {
         this.link = link;
@@ -41,7 +42,14 @@ public abstract class Outlet {
     }
 
     public final boolean canSend() {
-        return isOpen() && credit > 0 && link.isWritable();
+        if (!isOpen() || credit <= 0) {
+            return false;
+        }
+        boolean writable = link.isWritable();
+        if (!writable) {
+            onBlocked.run();
+        }
+        return writable;
     }
 
     /** Returns the stamp up to which the receiver wants to hear of all progress, even with no change to show. */
@@ -66,7 +74,8 @@ public abstract class Outlet {
         link.send(message);
     }
 
-    final void opened(Runnable onClose) {
+    final void opened(Runnable whenBlocked, Runnable onClose) {
+        onBlocked = whenBlocked;
         unregister = onClose;
     }
 

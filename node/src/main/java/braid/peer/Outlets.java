@@ -10,8 +10,10 @@ import braid.protocol.ReadProtocol.Credit;
 import braid.protocol.ReadProtocol.Unsubscribe;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** Leads a receiver's messages, and the fate of its link, to its {@link Outlet}s. */
@@ -21,13 +23,12 @@ public final class Outlets {
     /** Several times what a subscription of its own view takes, with its flow and its merger. */
     private static final int HEAP_BYTES_FOR_ONE = 8 << 10;
 
-    private final Map<Link, Map<Integer, Outlet>> byLink = new HashMap<>();
+    /** A link's outlets, and those of them that have found it full, in the order of their turns. */
+    private record OfLink(Map<Integer, Outlet> outlets, Set<Outlet> blocked) {}
+
+    private final Map<Link, OfLink> byLink = new HashMap<>();
     private final long maxForClients;
     private int ofClients;
-
-    public Outlets(Dispatcher dispatcher) {
-        this(dispatcher, 1L << 30);
-    }
 
     public Outlets(Dispatcher dispatcher, long heapBytes) {
         maxForClients = heapBytes / HEAP_BYTES_FOR_ONE;
@@ -41,7 +42,8 @@ public final class Outlets {
      * never refused: it is on behalf of clients that were admitted, and the link also carries replication.
      */
     public void open(Outlet outlet) {
-        Map<Integer, Outlet> outlets = byLink.computeIfAbsent(outlet.link(), this::follow);
+        OfLink ofLink = byLink.computeIfAbsent(outlet.link(), this::follow);
+        Map<Integer, Outlet> outlets = ofLink.outlets;
         with(outlet.link(), outlet.id(), Outlet::close);
         boolean toClient = outlet.link().node() == LinkProtocol.CLIENT;
         if (toClient && outlets.size() >= MAX_FOR_A_LINK) {
@@ -50,7 +52,8 @@ public final class Outlets {
         }
         outlets.put(outlet.id(), outlet);
         ofClients += toClient ? 1 : 0;
-        outlet.opened(() -> {
+        outlet.opened(() -> ofLink.blocked.add(outlet), () -> {
+            ofLink.blocked.remove(outlet);
             outlets.remove(outlet.id());
             ofClients -= toClient ? 1 : 0;
         });
@@ -63,25 +66,27 @@ public final class Outlets {
         }
     }
 
-    private Map<Integer, Outlet> follow(Link link) {
+    private OfLink follow(Link link) {
         Map<Integer, Outlet> outlets = new LinkedHashMap<>();
+        Set<Outlet> blocked = new LinkedHashSet<>();
         link.onWritable(() -> {
-            for (Outlet outlet : List.copyOf(outlets.values())) {
-                if (outlet.canSend()) {
-                    outlets.put(outlet.id(), outlets.remove(outlet.id())); // To the back, so that all get their turn.
-                    outlet.pump();
-                }
+            // One that fills the link again goes to the back, so that all get their turn.
+            for (int left = blocked.size(); left > 0 && !blocked.isEmpty() && link.isWritable(); left--) {
+                Outlet next = blocked.iterator().next();
+                blocked.remove(next);
+                next.pump();
             }
         });
         link.onClosed(reason -> {
             byLink.remove(link);
             List.copyOf(outlets.values()).forEach(Outlet::close);
         });
-        return outlets;
+        return new OfLink(outlets, blocked);
     }
 
     private void with(Link link, int id, Consumer<Outlet> action) {
-        Outlet outlet = byLink.getOrDefault(link, Map.of()).get(id);
+        OfLink ofLink = byLink.get(link);
+        Outlet outlet = ofLink == null ? null : ofLink.outlets.get(id);
         if (outlet != null) {
             action.accept(outlet);
         }
