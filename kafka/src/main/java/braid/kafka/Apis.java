@@ -7,6 +7,7 @@ import braid.model.BraidException;
 import braid.model.ErrorCode;
 import java.nio.ByteBuffer;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -71,6 +72,11 @@ import org.apache.kafka.common.protocol.types.Schema;
  */
 final class Apis {
     static final short PRODUCE = new ProduceRequestData().apiKey();
+
+    /** The requests whose answers wait for as long as clients choose. */
+    static final Set<Short> PARKING = Set.of(
+            new FetchRequestData().apiKey(), new JoinGroupRequestData().apiKey(), new SyncGroupRequestData().apiKey());
+
     static final short API_VERSIONS = new ApiVersionsRequestData().apiKey();
 
     private record Api<Q extends ApiMessage, R extends ApiMessage>(

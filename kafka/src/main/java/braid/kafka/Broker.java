@@ -33,6 +33,7 @@ final class Broker {
     final Coordinator coordinator;
 
     final MemoryBudget budget;
+    final Lookups lookups;
     final Callers<Caller> callers;
     private final @Nullable Caller anyone;
     private final int maxConnections;
@@ -44,6 +45,7 @@ final class Broker {
         this.apis = new Apis(secured);
         this.loop = loop;
         this.budget = context.budget();
+        this.lookups = new Lookups(budget);
         this.startedAt = loop.nowMicros();
         this.complaints = new Complaints(loop);
         this.directory = new Directory(loop, own, context.nodeId());

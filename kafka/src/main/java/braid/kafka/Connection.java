@@ -37,6 +37,9 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
     private static final int REQUEST_OVERHEAD_BYTES = 1 << 10;
 
+    /** About what a request's field takes once it is an object, with its part of the reply. */
+    private static final int FIELD_BYTES = 64;
+
     /** How often a connection that waits for memory looks again. */
     private static final long RECHECK_MILLIS = 20;
 
@@ -75,8 +78,10 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     private final AtomicLong backlogBytes = new AtomicLong();
     private final MemoryBudget.Share unfinished;
 
-    /** Whole requests, except writes that have started. A client decides how long a fetch or a join waits. */
+    /** Whole requests that have not started or are parked. A client decides how long a fetch or a join waits. */
     private final MemoryBudget.Share unanswered;
+
+    private final MemoryBudget.Share remembered;
 
     private @Nullable Exchange exclusive;
     private Runnable closeListener = () -> {};
@@ -98,6 +103,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         this.budget = broker.budget;
         this.unfinished = budget.newShare(channel.eventLoop(), () -> evict("its request was unfinished"));
         this.unanswered = budget.newShare(channel.eventLoop(), () -> evict("its requests were waiting"));
+        this.remembered = budget.newShare(channel.eventLoop(), () -> evict("it had asked for many partitions"));
         this.frames = new FrameReader(unfinished, REQUEST_BYTES);
         if (!login.isDone()) {
             channel.pipeline().addLast(login.limit(this, broker.loop));
@@ -125,6 +131,11 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     void letNextStart() {
         exclusive = null;
         advance();
+    }
+
+    /** Counts what is kept for the partitions that this connection has asked for. */
+    void onClaims(long bytes) {
+        remembered.set(bytes);
     }
 
     /** Leaves the present request unanswered, as its sender expects. */
@@ -219,6 +230,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     private void onClosed() {
         broker.forget(this);
         login.end();
+        remembered.close();
         closeListener.run();
         advance();
     }
@@ -255,11 +267,11 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         boolean writes = frame.remaining() >= Short.BYTES && frame.getShort(0) == Apis.PRODUCE;
         return (started.isEmpty() || (writes && exclusive == null))
                 && (channel.isWritable() || !isOpen())
-                && (!writes || hasMemoryFor(frame));
+                && hasMemoryFor(frame.capacity(), writes);
     }
 
-    private boolean hasMemoryFor(ByteBuffer write) {
-        boolean admitted = budget.admits(write.capacity());
+    private boolean hasMemoryFor(int requestBytes, boolean writes) {
+        boolean admitted = writes ? budget.admits(requestBytes) : broker.lookups.admits(requestBytes);
         if (!admitted && !awaitingMemory) {
             awaitingMemory = true;
             broker.loop.schedule(RECHECK_MILLIS * 1000, () -> {
@@ -273,13 +285,13 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     private void start(ByteBuffer frame) {
         Exchange exchange = new Exchange(broker.apis.readHead(frame), frame.capacity() + REQUEST_OVERHEAD_BYTES);
         started.add(exchange);
+        remembered.onProgress();
         exclusive = exchange;
         closeListener = () -> {};
         RequestReader body = new RequestReader(frame);
         CompletableFuture<? extends ApiMessage> answer = broker.apis.answer(broker, this, exchange.head, body);
-        Runnable release = account(exchange, body.decodedBytes());
+        account(exchange, body.fields(), answer);
         var unused = answer.whenComplete((reply, failure) -> {
-            release.run();
             if (failure != null) {
                 discardWaiting();
                 drop(Futures.cause(failure).toString());
@@ -293,16 +305,21 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         });
     }
 
-    /** Counts a request that has started, and returns what ends that. A write goes on if its connection is closed. */
-    private Runnable account(Exchange exchange, int decodedBytes) {
-        int bytes = exchange.bytes + decodedBytes;
-        if (exchange.head.key() != Apis.PRODUCE) {
-            unanswered.add(decodedBytes);
-            return () -> unanswered.add(-bytes);
+    /** Counts a request that has started until its answer. Only one that is parked ends with its connection. */
+    private void account(Exchange exchange, int fields, CompletableFuture<?> answer) {
+        long bytes = exchange.bytes + (long) fields * FIELD_BYTES;
+        if (Apis.PARKING.contains(exchange.head.key())) {
+            unanswered.add(bytes - exchange.bytes);
+            var unused = answer.whenComplete((reply, failure) -> unanswered.add(-bytes));
+            return;
         }
-        budget.addWork(bytes);
         unanswered.add(-exchange.bytes);
-        return () -> budget.addWork(-bytes);
+        if (exchange.head.key() == Apis.PRODUCE) {
+            budget.addWork(bytes);
+            var unused = answer.whenComplete((reply, failure) -> budget.addWork(-bytes));
+        } else {
+            broker.lookups.countUntil(answer, bytes + (long) fields * Lookups.CALL_BYTES / 2); // A partition has two.
+        }
     }
 
     private void sendReplies() {

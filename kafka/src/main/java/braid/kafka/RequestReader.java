@@ -16,18 +16,15 @@ final class RequestReader extends ByteBufferAccessor {
     /** Room for a fetch of the most partitions, each in a topic of its own. */
     private static final int MAX_FIELDS = 16 * MAX_ELEMENTS;
 
-    /** About what a field takes once it is an object, with its part of the reply. */
-    private static final int FIELD_BYTES = 64;
-
     private int fields;
 
     RequestReader(ByteBuffer request) {
         super(request);
     }
 
-    /** Returns about how much memory the objects take that were made so far. */
-    int decodedBytes() {
-        return fields * FIELD_BYTES;
+    /** Returns how many fields were read so far. */
+    int fields() {
+        return fields;
     }
 
     /** The generated classes use this only to refuse a list that declares more elements. */
