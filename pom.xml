@@ -9,24 +9,25 @@
     <description>A change feed: every change of a partitioned database, through a few merged streams.</description>
 
     <modules>
-        <module>core</module>
-        <module>host</module>
-        <module>testing</module>
+        <module>protocol</module>
+        <module>runtime</module>
+        <module>testing/harness</module>
         <module>client</module>
-        <module>replication</module>
+        <module>raft</module>
         <module>storage</module>
-        <module>node</module>
-        <module>server</module>
-        <module>authority</module>
-        <module>local</module>
-        <module>http</module>
-        <module>kafka</module>
-        <module>simulation</module>
-        <module>bench</module>
-        <module>bench-kafka</module>
-        <module>cli</module>
+        <module>broker</module>
+        <module>controller</module>
+        <module>server/process</module>
+        <module>server/authority</module>
+        <module>server/local</module>
+        <module>frontends/http</module>
+        <module>frontends/kafka</module>
+        <module>testing/simulation</module>
+        <module>bench/driver</module>
+        <module>bench/kafka</module>
+        <module>server/cli</module>
         <module>examples</module>
-        <module>audit</module>
+        <module>testing/audit</module>
     </modules>
 
     <properties>
@@ -179,7 +180,7 @@
         <profile>
             <id>peers</id>
             <modules>
-                <module>kafka-peers</module>
+                <module>testing/kafka-peers</module>
             </modules>
         </profile>
         <!-- The formatter check, Error Prone and NullAway. -Dquick leaves them out. -->

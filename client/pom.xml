@@ -12,12 +12,12 @@
     <dependencies>
         <dependency>
             <groupId>braid</groupId>
-            <artifactId>braid-core</artifactId>
+            <artifactId>braid-protocol</artifactId>
             <version>${project.version}</version>
         </dependency>
         <dependency>
             <groupId>braid</groupId>
-            <artifactId>braid-host</artifactId>
+            <artifactId>braid-runtime</artifactId>
             <version>${project.version}</version>
         </dependency>
         <dependency>

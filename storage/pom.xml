@@ -12,7 +12,7 @@
     <dependencies>
         <dependency>
             <groupId>braid</groupId>
-            <artifactId>braid-core</artifactId>
+            <artifactId>braid-protocol</artifactId>
             <version>${project.version}</version>
         </dependency>
         <dependency>
@@ -23,7 +23,7 @@
         </dependency>
         <dependency>
             <groupId>braid</groupId>
-            <artifactId>braid-host</artifactId>
+            <artifactId>braid-runtime</artifactId>
             <version>${project.version}</version>
             <scope>test</scope>
         </dependency>

@@ -3,7 +3,7 @@
  * them are state machines that one {@link braid.host.Loop} owns, and that neither block nor read a system clock, so a
  * simulation can run them.
  *
- * <p>May use: core, host.real, host.tls.
+ * <p>May use: protocol, host.real, host.tls.
  */
 @NullMarked
 package braid.client;

@@ -1,7 +1,7 @@
 /**
  * Programs to copy from, written as a user of the client library would.
  *
- * <p>May use: core, client.
+ * <p>May use: protocol, client.
  */
 @NullMarked
 package braid.examples;

@@ -6,7 +6,7 @@
  * <p>{@link braid.history.History} and {@link braid.history.Copies} belong to the loop. They hand immutable values to
  * the classes that touch files, each of which belongs to one worker.
  *
- * <p>May use: core, readiness.
+ * <p>May use: protocol, readiness.
  */
 @NullMarked
 package braid.history;

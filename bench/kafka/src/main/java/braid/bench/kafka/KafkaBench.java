@@ -1,0 +1,111 @@
+package braid.bench.kafka;
+
+import braid.bench.cluster.LocalNodes;
+import braid.bench.crew.Crew;
+import braid.bench.run.Report;
+import braid.bench.run.Run;
+import braid.bench.run.RunOptions;
+import braid.bench.workload.Workload;
+import braid.model.BraidException;
+import java.io.OutputStream;
+import java.io.PrintStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The command that {@code bench/kafka/run} starts. */
+@Command(
+        name = "bench/kafka/run",
+        description = "Run a workload file against new Kafka brokers on this machine, and check every delivery.",
+        footer = "%nExample: bench/kafka/run workloads/tidewell.json --tuned-for wait --fsync --report out.json",
+        sortOptions = false)
+public final class KafkaBench implements Callable<Integer> {
+    @Mixin
+    RunOptions run = new RunOptions();
+
+    @Option(names = "--tuned-for", paramLabel = "wait|cores|rate", description = "Default: wait.")
+    Tuning.Goal goal = Tuning.Goal.WAIT;
+
+    @Option(names = "--fsync", description = "Sync every append on every replica, as Braid does.")
+    boolean fsync;
+
+    @Option(
+            names = "--kafka",
+            paramLabel = "PART.NAME=VALUE",
+            description = "A setting of broker, topic, producer, consumer or java, such as producer.linger.ms=5.")
+    Map<String, String> overrides = new LinkedHashMap<>();
+
+    @Option(
+            names = "--braid-door",
+            paramLabel = "read|write|both|http",
+            description =
+                    "Start Braid instead, and use the same Kafka clients for this part of the work, or read over HTTP.")
+    DoorTarget.@Nullable Use door;
+
+    @Option(names = "--node-set", paramLabel = "NAME=VALUE", description = "A setting for every Braid node.")
+    Map<String, String> nodeSettings = new LinkedHashMap<>();
+
+    @Option(names = "--node-java", paramLabel = "OPTION", description = "An option for every Braid node's JVM.")
+    List<String> nodeOptions = new ArrayList<>();
+
+    @Option(names = "--dir", description = "Where to make the brokers' temporary folder.")
+    Path dir = Path.of(System.getProperty("java.io.tmpdir"));
+
+    @Option(names = "--port", description = "The first of the brokers' ports. Default: ${DEFAULT-VALUE}.")
+    int port = 10_800;
+
+    @Option(names = "--help", usageHelp = true, description = "Show this help.")
+    boolean help;
+
+    public static void main(String[] arguments) {
+        System.exit(new CommandLine(new KafkaBench())
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .execute(arguments));
+    }
+
+    @Override
+    public Integer call() throws Exception {
+        try {
+            Workload workload = run.workload();
+            KafkaTarget.validate(workload);
+            if (Rehearsal.isNeededFor(workload)) {
+                System.err.println("Rehearsing, so that the generator's JVM is warm...");
+                Report unused = conduct(Rehearsal.of(workload), new PrintStream(OutputStream.nullOutputStream()));
+            }
+            Report report = conduct(workload, System.err);
+            run.save(report);
+            System.out.println(report.summary());
+            return report.isOk() ? 0 : 1;
+        } catch (BraidException refusal) {
+            System.err.println("error " + refusal.code() + ": " + refusal.getMessage());
+            return 1;
+        }
+    }
+
+    private Report conduct(Workload workload, PrintStream progress) throws Exception {
+        Tuning tuning = new Tuning(goal, fsync, workload.nodes(), overrides);
+        if (door != null) {
+            var options =
+                    new LocalNodes.Options(Files.createTempDirectory(dir, "braid-"), port, nodeSettings, nodeOptions);
+            try (LocalNodes nodes = new LocalNodes(workload, options);
+                    DoorTarget target = new DoorTarget(workload, door, nodes, tuning)) {
+                return Run.conduct(workload, target, Crew.alone(), run.observer(progress));
+            }
+        }
+        try (Brokers brokers = new Brokers(Files.createTempDirectory(dir, "kafka-"), workload.nodes(), port, tuning)) {
+            brokers.start();
+            try (KafkaTarget target = new KafkaTarget(workload, brokers, tuning)) {
+                return Run.conduct(workload, target, Crew.alone(), run.observer(progress));
+            }
+        }
+    }
+}

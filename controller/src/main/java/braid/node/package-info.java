@@ -1,0 +1,10 @@
+/**
+ * Puts the parts of a node together. Start reading at {@link braid.node.Node}.
+ *
+ * <p>May use: protocol, access, catalog, config, control, fanout, gateway, group, merge, monitor, partition, peer, shard,
+ * topic, upkeep.
+ */
+@NullMarked
+package braid.node;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,9 +1,0 @@
-/**
- * Changes and errors as JSON, the same on the command line and over HTTP.
- *
- * <p>May use: core, client, server.
- */
-@NullMarked
-package braid.json;
-
-import org.jspecify.annotations.NullMarked;

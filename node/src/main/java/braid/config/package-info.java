@@ -1,9 +1,0 @@
-/**
- * What a node is told when it starts.
- *
- * <p>May use: core.
- */
-@NullMarked
-package braid.config;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,18 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+    <modelVersion>4.0.0</modelVersion>
+    <parent>
+        <groupId>braid</groupId>
+        <artifactId>braid-parent</artifactId>
+        <version>0.3.0</version>
+    </parent>
+    <artifactId>braid-protocol</artifactId>
+    <description>The model of a change feed, its wire format, and the interfaces to clocks, networks and disks.</description>
+
+    <dependencies>
+        <dependency>
+            <groupId>at.yawk.lz4</groupId>
+            <artifactId>lz4-java</artifactId>
+        </dependency>
+    </dependencies>
+</project>

@@ -1,0 +1,249 @@
+package braid.kafka.peers;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.client.Batch;
+import braid.client.Change;
+import braid.client.ReadOptions;
+import braid.client.Reader;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Stock Debezium under stock Kafka Connect, with the files and the program that the manual shows. */
+class DebeziumTest extends Peers {
+    private static final String ORDERS = "shop.public.orders";
+    private static final String VISITS = "shop.public.visits";
+    private static final String HEARTBEATS = "__debezium-heartbeat.shop";
+    private static final String PYTHON = "/usr/bin/python3";
+
+    private static final Duration OFTEN = Duration.ofMillis(200);
+    private static final Duration NEVER = Duration.ofDays(1);
+
+    /** 64 KB that do not compress, so PostgreSQL stores them outside their row. */
+    private static final String LARGE = "(select string_agg(md5(n::text), '') from generate_series(1, 2000) n)";
+
+    private final ObjectMapper json = new ObjectMapper();
+    private final List<String> events = new ArrayList<>();
+    private Postgres postgres;
+    private Program connect;
+
+    @BeforeEach
+    void startPostgres() throws IOException {
+        postgres = new Postgres(folder);
+    }
+
+    @AfterEach
+    void stopPostgres() throws IOException {
+        postgres.close();
+    }
+
+    @Test
+    void carriesInsertsUpdatesAndDeletesIntoAFeedOnceThroughKilledNodes() throws Exception {
+        postgres.execute("create table orders (id int primary key, state text); insert into orders values (1, 'old')");
+        startConnect(OFTEN);
+        awaitTable(ORDERS);
+        braid.await(braid.admin().createFeed("changes", List.of(ORDERS), 4));
+        Reader feed = braid.reader(ReadOptions.feed("changes"));
+        readUntil(feed, "1 r old");
+
+        postgres.execute("insert into orders values (2, 'placed'); update orders set state = 'payé' where id = 2");
+        postgres.execute("delete from orders where id = 1");
+        readUntil(feed, "2 u payé", "1 deleted");
+        assertThat(eventsOf(1)).containsExactly("1 r old", "1 d", "1 deleted");
+        assertThat(eventsOf(2)).containsExactly("2 c placed", "2 u payé");
+
+        postgres.execute("insert into orders values (3, '0')");
+        for (int step = 1; step <= 60; step++) {
+            postgres.execute("update orders set state = '" + step + "' where id = 3");
+            if (step % 20 == 10) {
+                nodes.kill(step / 20);
+            } else if (step % 20 == 0) {
+                readUntil(feed, "3 u " + step);
+                nodes.start(step / 20 - 1);
+                braid.await(braid.admin().awaitReady());
+            }
+        }
+        List<String> once = IntStream.rangeClosed(0, 60)
+                .mapToObj(step -> (step == 0 ? "3 c " : "3 u ") + step)
+                .toList();
+        assertThat(eventsOf(3)).isEqualTo(once);
+    }
+
+    @Test
+    void copyEndsEqualToTheSourceAndAKeylessTableKeepsItsOrderThroughCrashesOfConnect() throws Exception {
+        postgres.execute("""
+                create table orders (id int primary key, state text, receipt text);
+                insert into orders select n, 'old' from generate_series(1, 100) n;
+                create table visits (page text);
+                insert into visits values ('0')""");
+        startConnect(NEVER);
+        awaitTable(ORDERS);
+        Program replica =
+                start(new ProcessBuilder(PYTHON, example("replica.py").toString(), kafkaServers(), "shop.db", ORDERS));
+        awaitEqualRows(replica);
+        awaitTable(VISITS);
+        readUntil(VISITS, "r 0");
+
+        // With no position stored, Connect takes a new snapshot, which says nothing of the rows that have gone.
+        connect.kill();
+        postgres.execute("delete from orders where id > 90");
+        startConnect(OFTEN);
+        awaitEqualRows(replica);
+        postgres.execute("truncate orders; insert into orders select n, 'new' from generate_series(1, 80) n");
+        String lsn = postgres.query("select pg_current_wal_lsn()").get(0);
+        postgres.execute("update orders set receipt = " + LARGE + " where id <= 2");
+        awaitEqualRows(replica);
+        awaitStoredPosition(lsn);
+
+        connect.kill();
+        startConnect(NEVER);
+        postgres.execute("update orders set state = 'paid' where id = 1; update orders set id = 200 where id = 2");
+        postgres.execute("delete from orders where id between 11 and 20");
+        postgres.execute("insert into orders select n, 'again' from generate_series(11, 15) n");
+        postgres.execute("insert into visits select n::text from generate_series(1, 500) n");
+        postgres.execute("update visits set page = 'home' where page = '1'; delete from visits where page = '2'");
+        awaitEqualRows(replica);
+        readUntil(VISITS, "d 2");
+
+        connect.kill();
+        postgres.execute("insert into orders values (300, 'last'); insert into visits values ('last')");
+        startConnect(NEVER);
+        awaitEqualRows(replica);
+        List<String> changes = Stream.concat(
+                        IntStream.rangeClosed(1, 500).mapToObj(page -> "c " + page), Stream.of("u home", "d 2"))
+                .toList();
+        assertThat(readUntil(VISITS, "c last"))
+                .as("both snapshots, the changes, their replay, and the last change")
+                .isEqualTo(Stream.of(List.of("r 0", "r 0"), changes, changes, List.of("c last"))
+                        .flatMap(List::stream)
+                        .toList());
+
+        try (var heartbeats = consumerOf(kafkaServers(), HEARTBEATS)) {
+            await("a heartbeat", () -> !heartbeats.poll(Duration.ofMillis(100)).isEmpty());
+        }
+    }
+
+    private void startConnect(Duration storeEvery) throws IOException {
+        Path worker = configure(
+                "worker.properties",
+                "bootstrap.servers=" + kafkaServers(),
+                "listeners=http://127.0.0.1:" + freePort(),
+                "plugin.discovery=service_load",
+                "offset.flush.interval.ms=" + storeEvery.toMillis());
+        Path connector = configure("debezium.properties", "database.port=" + postgres.port);
+        connect =
+                start(java("org.apache.kafka.connect.cli.ConnectStandalone", worker.toString(), connector.toString()));
+    }
+
+    /** Copies an example, and adds lines that take the place of its own. */
+    private Path configure(String name, String... lines) throws IOException {
+        return Files.writeString(folder.resolve(name), Files.readString(example(name)) + String.join("\n", lines));
+    }
+
+    private static Path example(String name) throws IOException {
+        Path example = Path.of("../../frontends/kafka/examples", name).toAbsolutePath();
+        assertThat(Files.readString(Path.of("../../docs/debezium.md"))).contains(Files.readString(example));
+        return example;
+    }
+
+    private void awaitTable(String name) throws Exception {
+        await(name, () -> {
+            connect.requireUp();
+            return braid.await(braid.admin().list()).stream()
+                    .anyMatch(feed -> feed.name().equals(name));
+        });
+    }
+
+    /** Connect moves the slot once it has stored a position. */
+    private void awaitStoredPosition(String lsn) throws Exception {
+        String passed = "select slot_name from pg_replication_slots where confirmed_flush_lsn >= '" + lsn + "'";
+        await("a stored position", () -> !postgres.query(passed).isEmpty());
+    }
+
+    private void awaitEqualRows(Program replica) throws Exception {
+        List<JsonNode> source = parse(postgres.query("select row_to_json(orders) from orders order by id"));
+        String print = """
+                import sqlite3
+                for row, in sqlite3.connect("shop.db").execute("select row from rows order by json_extract(row, '$.id')"):
+                    print(row)""";
+        await("a copy that equals the source", () -> {
+            connect.requireUp();
+            replica.requireUp();
+            Process reader = new ProcessBuilder(PYTHON, "-c", print)
+                    .directory(folder.toFile())
+                    .start();
+            return parse(new String(reader.getInputStream().readAllBytes(), UTF_8)
+                            .lines()
+                            .toList())
+                    .equals(source);
+        });
+    }
+
+    private List<JsonNode> parse(List<String> texts) throws IOException {
+        List<JsonNode> parsed = new ArrayList<>();
+        for (String text : texts) {
+            parsed.add(json.readTree(text));
+        }
+        return parsed;
+    }
+
+    /** Reads a keyless table's events from its beginning, all but the tombstones. */
+    private List<String> readUntil(String topic, String wanted) throws Exception {
+        List<String> read = new ArrayList<>();
+        try (var consumer = consumerOf(kafkaServers(), topic)) {
+            await(wanted, () -> {
+                connect.requireUp();
+                for (ConsumerRecord<String, String> record : consumer.poll(Duration.ofMillis(100))) {
+                    assertThat(record.key()).isNull();
+                    if (record.value() != null) {
+                        JsonNode event = json.readTree(record.value());
+                        JsonNode row = event.get(event.hasNonNull("after") ? "after" : "before");
+                        read.add(
+                                event.get("op").asText() + " " + row.get("page").asText());
+                    }
+                }
+                return read.contains(wanted);
+            });
+        }
+        return read;
+    }
+
+    private void readUntil(Reader feed, String... wanted) throws Exception {
+        await(List.of(wanted).toString(), () -> {
+            connect.requireUp();
+            for (Batch batch = feed.poll(); batch != null; batch = feed.poll()) {
+                for (Change change : batch) {
+                    events.add(json.readTree(change.keyText()).get("id") + " " + describe(change));
+                }
+            }
+            return events.containsAll(List.of(wanted));
+        });
+    }
+
+    private String describe(Change change) throws IOException {
+        if (change.value() == null) {
+            return "deleted";
+        }
+        JsonNode event = json.readTree(change.valueText());
+        return (event.get("op").asText() + " "
+                        + event.path("after").path("state").asText())
+                .strip();
+    }
+
+    private List<String> eventsOf(int id) {
+        return events.stream().filter(event -> event.startsWith(id + " ")).toList();
+    }
+}
