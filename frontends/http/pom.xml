@@ -8,7 +8,7 @@
         <relativePath>../../pom.xml</relativePath>
     </parent>
     <artifactId>braid-http</artifactId>
-    <description>The HTTP door, and the JSON form of changes.</description>
+    <description>The HTTP frontend, and the JSON form of changes.</description>
 
     <dependencies>
         <dependency>

@@ -8,7 +8,7 @@
         <relativePath>../../pom.xml</relativePath>
     </parent>
     <artifactId>braid-kafka</artifactId>
-    <description>The Kafka door.</description>
+    <description>The Kafka frontend.</description>
 
     <dependencies>
         <dependency>

@@ -8,7 +8,7 @@
         <relativePath>../../pom.xml</relativePath>
     </parent>
     <artifactId>braid-server</artifactId>
-    <description>One node as a process: its configuration file, its start and its doors.</description>
+    <description>One node as a process: its configuration file, its start and its frontends.</description>
 
     <dependencies>
         <dependency>

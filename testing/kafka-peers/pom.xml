@@ -8,7 +8,7 @@
         <relativePath>../../pom.xml</relativePath>
     </parent>
     <artifactId>braid-kafka-peers</artifactId>
-    <description>Tests of the Kafka door with Debezium, Flink, Kafka Streams, MirrorMaker and Kafka's own tools. A large download, so it is built only with -Ppeers.</description>
+    <description>Tests of the Kafka frontend with Debezium, Flink, Kafka Streams, MirrorMaker and Kafka's own tools. A large download, so it is built only with -Ppeers.</description>
 
     <properties>
         <flink.version>2.2.1</flink.version>

@@ -11,8 +11,8 @@ import java.util.List;
  * @param founders the advertised addresses of nodes 0, 1 and 2, which hold the catalog at first
  * @param clusterSize how many nodes a new cluster waits for before it places its shards
  * @param shards how many shards a new cluster gets; 0 for two a node, and at least 12
- * @param http the advertised address of the HTTP door, or empty
- * @param kafka the advertised address of the Kafka door, or empty
+ * @param http the advertised address of the HTTP frontend, or empty
+ * @param kafka the advertised address of the Kafka frontend, or empty
  */
 public record NodeConfig(
         int id,

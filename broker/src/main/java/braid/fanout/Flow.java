@@ -27,7 +27,7 @@ final class Flow implements PageSource.Sink {
     private static final long MAX_PATIENCE_MICROS = 5_000_000;
 
     final Topic topic;
-    final Convoy convoy;
+    final SharedRead sharedRead;
 
     final Ring ring;
     private final Flows flows;
@@ -46,10 +46,10 @@ final class Flow implements PageSource.Sink {
 
     private long patientUntil = Long.MIN_VALUE;
 
-    Flow(Flows flows, Topic topic, Convoy convoy, Position start, Function<PageSource.Sink, PageSource> sources) {
+    Flow(Flows flows, Topic topic, SharedRead sharedRead, Position start, Function<PageSource.Sink, PageSource> sources) {
         this.flows = flows;
         this.topic = topic;
-        this.convoy = convoy;
+        this.sharedRead = sharedRead;
         this.ring = new Ring(start);
         this.taken = start;
         this.takenAt = flows.now();
@@ -71,7 +71,7 @@ final class Flow implements PageSource.Sink {
     }
 
     boolean isTrailing() {
-        return convoy.flows.size() > 1 && convoy.isPast(ring.head());
+        return sharedRead.flows.size() > 1 && sharedRead.isPast(ring.head());
     }
 
     /** A turn begins with the first page, or flows that all wait for theirs would only replace each other. */
@@ -138,7 +138,7 @@ final class Flow implements PageSource.Sink {
         }
         if (isTrailing()) {
             ring.dropThrough(slowest(), flows.ringBytes(true), Long.MIN_VALUE);
-            if (ring.bytes() > flows.ringBytes(true) || (isPatient() && convoy.isComingTo(ring.start()))) {
+            if (ring.bytes() > flows.ringBytes(true) || (isPatient() && sharedRead.isComingTo(ring.start()))) {
                 return;
             }
         }

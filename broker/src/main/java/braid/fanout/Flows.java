@@ -17,7 +17,7 @@ import java.util.Set;
 /**
  * Shares out what a node has for its readers: places for flows, memory for rings, and the pace of history. A subscriber
  * goes on a flow that covers its position. One that has fallen behind gets a new flow, or waits for its turn or for its
- * {@link Convoy}.
+ * {@link SharedRead}.
  *
  * <p>Memory stays bounded however many readers stall: the rings have a budget, a flow that nobody takes from is closed,
  * and those that trail another of their topic, or wait for a reader to come back, are limited in number.
@@ -35,12 +35,12 @@ final class Flows {
         PageSource create(Feed feed, Topic topic, Position after, PageSource.Sink sink);
     }
 
-    final Courier courier;
+    final PageDispatcher dispatcher;
     final CursorCheck check;
 
     private final NodeContext context;
     private final Sources sources;
-    private final Map<Topic, Convoy> convoys = new HashMap<>();
+    private final Map<Topic, SharedRead> sharedReads = new HashMap<>();
     private final Set<Flow> all = new LinkedHashSet<>();
     /** Subscribers with no flow, longest waiting first. */
     private final Set<Subscriber> queued = new LinkedHashSet<>();
@@ -57,7 +57,7 @@ final class Flows {
     Flows(NodeContext context, Sources sources) {
         this.context = context;
         this.sources = sources;
-        this.courier = new Courier(context);
+        this.dispatcher = new PageDispatcher(context);
         this.check = new CursorCheck(context.catalog(), context.leaders());
         context.loop().every(SWEEP_MICROS, this::sweep);
         context.counters().add("flows", all::size);
@@ -69,15 +69,15 @@ final class Flows {
 
     /** Finds or starts a flow for a subscriber, or queues it. */
     void place(Subscriber subscriber) {
-        Convoy convoy = enqueue(subscriber);
+        SharedRead sharedRead = enqueue(subscriber);
         Position position = subscriber.position();
-        Flow covering = convoy.covering(position);
+        Flow covering = sharedRead.covering(position);
         if (covering != null) {
             board(subscriber, covering);
-        } else if (!convoy.isPast(position)) {
-            start(subscriber, convoy);
-        } else if (hasPlaceFor(subscriber.topic) && !waitsForConvoy(subscriber)) {
-            start(isCrowded(convoy) ? convoy.hindmostFrom(subscriber) : subscriber, convoy);
+        } else if (!sharedRead.isPast(position)) {
+            start(subscriber, sharedRead);
+        } else if (hasPlaceFor(subscriber.topic) && !waitsForSharedRead(subscriber)) {
+            start(isCrowded(sharedRead) ? sharedRead.hindmostFrom(subscriber) : subscriber, sharedRead);
         }
     }
 
@@ -91,16 +91,16 @@ final class Flows {
     void onPage(Flow flow) {
         boolean trails = flow.isTrailing();
         if (trails) {
-            flow.convoy.reachedBy(flow).forEach(subscriber -> board(subscriber, flow));
+            flow.sharedRead.reachedBy(flow).forEach(subscriber -> board(subscriber, flow));
         }
-        flow.convoy.join(flow);
-        courier.onPage(flow, trails);
+        flow.sharedRead.join(flow);
+        dispatcher.onPage(flow, trails);
     }
 
     void forget(Flow flow) {
         all.remove(flow);
         trailing.remove(flow);
-        if (flow.convoy.flows.remove(flow) && flow.convoy.flows.isEmpty()) {
+        if (flow.sharedRead.flows.remove(flow) && flow.sharedRead.flows.isEmpty()) {
             topicsWithFlows--;
         }
         dropIfEmpty(flow.topic);
@@ -109,7 +109,7 @@ final class Flows {
 
     void forget(Subscriber subscriber) {
         if (queued.remove(subscriber)) {
-            convoyOf(subscriber.topic).waiting.remove(subscriber);
+            sharedReadOf(subscriber.topic).waiting.remove(subscriber);
             dropIfEmpty(subscriber.topic);
         }
     }
@@ -152,22 +152,22 @@ final class Flows {
         return all.stream().filter(flow -> !flow.hasSubscribers()).toList();
     }
 
-    private Convoy convoyOf(Topic topic) {
-        return convoys.computeIfAbsent(topic, key -> new Convoy());
+    private SharedRead sharedReadOf(Topic topic) {
+        return sharedReads.computeIfAbsent(topic, key -> new SharedRead());
     }
 
     private void dropIfEmpty(Topic topic) {
-        convoys.computeIfPresent(
-                topic, (key, convoy) -> convoy.flows.isEmpty() && convoy.waiting.isEmpty() ? null : convoy);
+        sharedReads.computeIfPresent(
+                topic, (key, sharedRead) -> sharedRead.flows.isEmpty() && sharedRead.waiting.isEmpty() ? null : sharedRead);
     }
 
-    private Convoy enqueue(Subscriber subscriber) {
-        Convoy convoy = convoyOf(subscriber.topic);
-        convoy.waiting.add(subscriber);
-        if (queued.add(subscriber) && convoy.isPast(subscriber.position())) {
+    private SharedRead enqueue(Subscriber subscriber) {
+        SharedRead sharedRead = sharedReadOf(subscriber.topic);
+        sharedRead.waiting.add(subscriber);
+        if (queued.add(subscriber) && sharedRead.isPast(subscriber.position())) {
             laggards++;
         }
-        return convoy;
+        return sharedRead;
     }
 
     private void board(Subscriber subscriber, Flow flow) {
@@ -176,8 +176,8 @@ final class Flows {
     }
 
     /** Returns whether so many are behind that reading alone would cost each more time than waiting for the others. */
-    private boolean isCrowded(Convoy convoy) {
-        return laggards > MAX_TRAILING || convoy.flows.size() > 2;
+    private boolean isCrowded(SharedRead sharedRead) {
+        return laggards > MAX_TRAILING || sharedRead.flows.size() > 2;
     }
 
     /**
@@ -193,22 +193,22 @@ final class Flows {
                                 < MAX_TRAILING);
     }
 
-    private boolean waitsForConvoy(Subscriber subscriber) {
-        Convoy convoy = convoyOf(subscriber.topic);
-        return isCrowded(convoy) && convoy.isComingTo(subscriber.position());
+    private boolean waitsForSharedRead(Subscriber subscriber) {
+        SharedRead sharedRead = sharedReadOf(subscriber.topic);
+        return isCrowded(sharedRead) && sharedRead.isComingTo(subscriber.position());
     }
 
-    private void start(Subscriber first, Convoy convoy) {
+    private void start(Subscriber first, SharedRead sharedRead) {
         Feed feed = context.catalog().feed(first.topic.view().feed());
         if (feed == null) {
             first.end(new BraidException(ErrorCode.NOT_FOUND, "The feed was dropped."));
             return;
         }
         Position from = first.position();
-        Flow flow = new Flow(this, first.topic, convoy, from, sink -> sources.create(feed, first.topic, from, sink));
+        Flow flow = new Flow(this, first.topic, sharedRead, from, sink -> sources.create(feed, first.topic, from, sink));
         all.add(flow);
-        topicsWithFlows += convoy.flows.isEmpty() ? 1 : 0;
-        convoy.flows.add(flow);
+        topicsWithFlows += sharedRead.flows.isEmpty() ? 1 : 0;
+        sharedRead.flows.add(flow);
         if (flow.isTrailing()) {
             trailing.add(flow);
         }
@@ -239,7 +239,7 @@ final class Flows {
         long placesWanted = placesWantedBy(ready) - (MAX_TRAILING - trailing.size());
         long turnBegan = now() - TURN_MICROS;
         for (Flow flow : List.copyOf(all)) {
-            flow.convoy.join(flow); // On a quiet stream no next page will do it, and each flow holds a place.
+            flow.sharedRead.join(flow); // On a quiet stream no next page will do it, and each flow holds a place.
             flow.trim();
             flow.goOn();
             if (flow.isStalledSince(turnBegan)
@@ -250,10 +250,10 @@ final class Flows {
         placeQueuedSoon();
     }
 
-    /** One place will do for all of a topic who wait, and none for those whose convoy is coming. */
+    /** One place will do for all of a topic who wait, and none for those whose shared read is coming. */
     private long placesWantedBy(List<Subscriber> waiting) {
         return waiting.stream()
-                .filter(subscriber -> !waitsForConvoy(subscriber))
+                .filter(subscriber -> !waitsForSharedRead(subscriber))
                 .map(subscriber -> subscriber.topic)
                 .distinct()
                 .count();

@@ -9,14 +9,14 @@ import braid.model.Lineage;
 import braid.model.Page;
 import braid.model.Position;
 import braid.model.Stamps;
-import braid.peer.Outlet;
+import braid.peer.OutgoingSubscription;
 import braid.protocol.ReadProtocol.Deliver;
 import braid.protocol.ReadProtocol.Subscribe;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** One reader of one view. All that a node holds for it is its position and its credit. */
-final class Subscriber extends Outlet {
+final class Subscriber extends OutgoingSubscription {
     /** It changes only while the subscriber has no flow. */
     Topic topic;
 
@@ -39,7 +39,7 @@ final class Subscriber extends Outlet {
         this.flows = flows;
         this.lineage = request.lineage().at(request.after());
         this.topic = new Topic(request.view(), lineage.earliestAt(), link.node() == LinkProtocol.CLIENT);
-        this.subscribedAt = flows.courier.wallMicros();
+        this.subscribedAt = flows.dispatcher.wallMicros();
         this.position = request.after();
     }
 
@@ -156,7 +156,7 @@ final class Subscriber extends Outlet {
         answered = true;
         lineage = page.lineageFor(position, lineage);
         position = page.to();
-        flows.courier.onDelivered(this, page);
+        flows.dispatcher.onDelivered(this, page);
         send(new Deliver(id(), page), page.weight());
     }
 }

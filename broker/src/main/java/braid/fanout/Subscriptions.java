@@ -11,9 +11,9 @@ import braid.model.Feed;
 import braid.model.Lineage;
 import braid.model.Stamps;
 import braid.model.View;
-import braid.peer.Inlets;
+import braid.peer.IncomingSubscriptions;
 import braid.peer.NodeContext;
-import braid.peer.Outlets;
+import braid.peer.OutgoingSubscriptions;
 import braid.protocol.ReadProtocol.Deliver;
 import braid.protocol.ReadProtocol.Describe;
 import braid.protocol.ReadProtocol.Described;
@@ -23,20 +23,20 @@ import java.util.concurrent.CompletableFuture;
 /** The front of the read path: says where streams are best read, checks each request, and hands it to the flows. */
 public final class Subscriptions {
     private final NodeContext context;
-    private final Outlets outlets;
-    private final Inlets inlets;
+    private final OutgoingSubscriptions outgoingSubscriptions;
+    private final IncomingSubscriptions incomingSubscriptions;
     private final Flows flows;
     private int recoveries;
 
-    public Subscriptions(NodeContext context, Outlets outlets, Inlets inlets, Mergers mergers) {
+    public Subscriptions(NodeContext context, OutgoingSubscriptions outgoingSubscriptions, IncomingSubscriptions incomingSubscriptions, Mergers mergers) {
         this.context = context;
-        this.outlets = outlets;
-        this.inlets = inlets;
+        this.outgoingSubscriptions = outgoingSubscriptions;
+        this.incomingSubscriptions = incomingSubscriptions;
         this.flows = new Flows(
                 context,
                 (feed, topic, after, sink) -> topic.relayed()
                         ? new Upstream(
-                                inlets,
+                                incomingSubscriptions,
                                 context.mergerShard(topic.view(), feed),
                                 topic.view(),
                                 after,
@@ -55,7 +55,7 @@ public final class Subscriptions {
         dispatcher.on(Subscribe.class, this::subscribe);
         dispatcher.on(
                 Deliver.class,
-                (link, deliver) -> inlets.with(link, deliver.id(), Upstream.class, up -> up.onPage(deliver.page())));
+                (link, deliver) -> incomingSubscriptions.with(link, deliver.id(), Upstream.class, up -> up.onPage(deliver.page())));
         recoveries = catalog.recoveries().size();
         catalog.onChange(this::onCatalogChanged);
     }
@@ -72,7 +72,7 @@ public final class Subscriptions {
 
     private void subscribe(Link link, Subscribe request) {
         Subscriber subscriber = new Subscriber(flows, link, request);
-        outlets.open(subscriber);
+        outgoingSubscriptions.open(subscriber);
         Catalog catalog = context.catalog();
         View view = request.view();
         Feed known = catalog.feed(view.feed());

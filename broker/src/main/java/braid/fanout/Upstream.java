@@ -6,22 +6,22 @@ import braid.model.Lineage;
 import braid.model.Page;
 import braid.model.Position;
 import braid.model.View;
-import braid.peer.Inlet;
-import braid.peer.Inlets;
+import braid.peer.IncomingSubscription;
+import braid.peer.IncomingSubscriptions;
 import braid.peer.NodeContext;
 import braid.protocol.ReadProtocol.Subscribe;
 import braid.wire.Message;
 import java.util.List;
 
 /** The pages of a view, relayed from a replica of its home shard, which may be this very node. */
-final class Upstream extends Inlet implements PageSource {
+final class Upstream extends IncomingSubscription implements PageSource {
     private final View view;
     private final Sink sink;
     private Position position;
     private Lineage lineage;
 
-    Upstream(Inlets inlets, int home, View view, Position after, Lineage lineage, Sink sink) {
-        super(inlets, home, WINDOW_BYTES);
+    Upstream(IncomingSubscriptions incomingSubscriptions, int home, View view, Position after, Lineage lineage, Sink sink) {
+        super(incomingSubscriptions, home, WINDOW_BYTES);
         this.view = view;
         this.position = after;
         this.lineage = lineage;

@@ -26,15 +26,15 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Braids the strands of one view into pages. It emits up to the least closed stamp of its shards, and asks the others
- * to close only when it holds a change that has to wait for them.
+ * Braids the shard subscriptions of one view into pages. It emits up to the least closed stamp of its shards, and asks
+ * the others to close only when it holds a change that has to wait for them.
  *
  * <p>It works on one stretch of the stream at a time, from one hand-off to the next, in which the partitions stay the
  * same. The home shard's fence keeps it from running past a hand-off that it has not heard of.
  */
 public final class Merger implements PageSource {
-    private static final int STRAND_BYTES_IN_ALL = 1 << 20;
-    private static final int MIN_STRAND_BYTES = 64 << 10;
+    private static final int SUBSCRIPTION_BYTES_IN_ALL = 1 << 20;
+    private static final int MIN_SUBSCRIPTION_BYTES = 64 << 10;
 
     /** A page of at least this part of the largest is compressed off the loop. For less, the trip costs more. */
     private static final int LARGE_PAGE_DIVISOR = 8;
@@ -54,7 +54,7 @@ public final class Merger implements PageSource {
     private final NodeContext context;
     private final View view;
     private final Sink sink;
-    private final List<Strand> strands = new ArrayList<>();
+    private final List<ShardSubscription> subscriptions = new ArrayList<>();
     /** Runs in stream order that are complete up to {@link #merged}, and not yet in a page. */
     private final ArrayDeque<Run> ready = new ArrayDeque<>();
 
@@ -104,7 +104,7 @@ public final class Merger implements PageSource {
     public void await(long stamp) {
         if (stamp > awaited) {
             awaited = stamp;
-            strands.forEach(strand -> strand.await(stamp));
+            subscriptions.forEach(subscription -> subscription.await(stamp));
             advanceSoon();
         }
     }
@@ -113,7 +113,7 @@ public final class Merger implements PageSource {
     public void close() {
         closed = true;
         mergers.remove(this);
-        dropStrands();
+        dropSubscriptions();
     }
 
     /** Takes up the outcome of a proposal, and returns whether there was one. */
@@ -131,14 +131,14 @@ public final class Merger implements PageSource {
         return true;
     }
 
-    void onStrandFailed(BraidException reason) {
+    void onSubscriptionFailed(BraidException reason) {
         if (reason.code() != ErrorCode.CURSOR_EXPIRED || !view.followsLayouts()) {
             fail(reason);
             return;
         }
         // What was trimmed may belong to a partition that the stream gave away in a move that is not known here yet.
         long settled = feed.settled();
-        dropStrands();
+        dropSubscriptions();
         Consumer<BraidException> failUnlessMoved = why -> {
             if (!onCatalogChanged() && feed.settled() == settled) {
                 fail(why);
@@ -160,7 +160,7 @@ public final class Merger implements PageSource {
     }
 
     private void startStretch() {
-        dropStrands();
+        dropSubscriptions();
         merged = position.completeStamp();
         if (view.followsLayouts() && merged < feed.horizonOf(view.stream())) {
             handOff = null;
@@ -176,21 +176,21 @@ public final class Merger implements PageSource {
         mergers.openings.submit(
                 feed.tables().size() * Math.max(1, feed.prefixes().size()), () -> {
                     if (stretch == stretches) {
-                        openStrands();
+                        openSubscriptions();
                     }
                 });
     }
 
-    private void openStrands() {
+    private void openSubscriptions() {
         SortedMap<Integer, PartitionSet> partitions = view.partitionsAt(feed, end());
         long earliestAt = lineage.at(position).earliestAt();
-        int window = Math.max(MIN_STRAND_BYTES, STRAND_BYTES_IN_ALL / partitions.size());
+        int window = Math.max(MIN_SUBSCRIPTION_BYTES, SUBSCRIPTION_BYTES_IN_ALL / partitions.size());
         partitions.forEach((shard, set) -> {
             Fencing fencing = view.followsLayouts() && shard == view.homeIn(feed)
                     ? new Fencing(feed.id(), view.stream(), feed.settled())
                     : null;
-            Strand strand = new Strand(
-                    mergers.inlets,
+            ShardSubscription subscription = new ShardSubscription(
+                    mergers.incomingSubscriptions,
                     this,
                     new OpenWatch(
                             0,
@@ -202,9 +202,9 @@ public final class Merger implements PageSource {
                             lineage.recoveries(),
                             window,
                             fencing));
-            strands.add(strand);
-            strand.await(awaited);
-            strand.open();
+            subscriptions.add(subscription);
+            subscription.await(awaited);
+            subscription.open();
         });
     }
 
@@ -234,23 +234,26 @@ public final class Merger implements PageSource {
         }
     }
 
-    /** Takes from the strands all that is complete, and asks for the rest. False until every shard has answered. */
+    /**
+     * Takes from the shard subscriptions all that is complete, and asks for the rest. False until every shard has
+     * answered.
+     */
     private boolean merge() {
-        if (strands.isEmpty()) {
+        if (subscriptions.isEmpty()) {
             return false;
         }
         long through = end();
         long needed = handOff == null ? Stamps.NONE : through;
-        for (Strand strand : strands) {
-            if (!strand.hasAnswered()) {
+        for (ShardSubscription subscription : subscriptions) {
+            if (!subscription.hasAnswered()) {
                 return false;
             }
-            through = Math.min(through, strand.through());
-            needed = Math.max(needed, Math.min(strand.lastHeld(), end()));
+            through = Math.min(through, subscription.through());
+            needed = Math.max(needed, Math.min(subscription.lastHeld(), end()));
         }
         List<Run> runs = new ArrayList<>();
-        for (Strand strand : strands) {
-            strand.drainTo(runs, through);
+        for (ShardSubscription subscription : subscriptions) {
+            subscription.drainTo(runs, through);
         }
         askToClose(needed);
         runs.sort(Run.STREAM_ORDER);
@@ -264,10 +267,10 @@ public final class Merger implements PageSource {
             return;
         }
         int asked = 0;
-        for (Strand strand : strands) {
-            asked += strand.askToClose(stamp) ? 1 : 0;
+        for (ShardSubscription subscription : subscriptions) {
+            asked += subscription.askToClose(stamp) ? 1 : 0;
         }
-        if (asked > 0 && strands.size() > MOST_ASKED_FREELY) {
+        if (asked > 0 && subscriptions.size() > MOST_ASKED_FREELY) {
             resting = true;
             context.loop().schedule(asked * REST_MICROS_A_SHARD, () -> {
                 resting = false;
@@ -343,12 +346,12 @@ public final class Merger implements PageSource {
     }
 
     private int epochAt(long stamp) {
-        int[] epochs = new int[strands.size()];
-        Arrays.setAll(epochs, i -> (int) strands.get(i).epochs().at(stamp).value());
+        int[] epochs = new int[subscriptions.size()];
+        Arrays.setAll(epochs, i -> (int) subscriptions.get(i).epochs().at(stamp).value());
         return Lineage.sum(epochs);
     }
 
-    /** The epoch at a hand-off is that of the shards before it, which may not be the strands'. */
+    /** The epoch at a hand-off is that of the shards before it, which may not be the shard subscriptions'. */
     private boolean isAtStartOfLayout() {
         long stamp = position.stamp();
         return view.followsLayouts()
@@ -359,15 +362,15 @@ public final class Merger implements PageSource {
 
     private long endOfEpochAt(long stamp) {
         long end = Long.MAX_VALUE;
-        for (Strand strand : strands) {
-            end = Math.min(end, strand.epochs().endOfStepAt(stamp));
+        for (ShardSubscription subscription : subscriptions) {
+            end = Math.min(end, subscription.epochs().endOfStepAt(stamp));
         }
         return end;
     }
 
-    private void dropStrands() {
-        strands.forEach(Strand::close);
-        strands.clear();
+    private void dropSubscriptions() {
+        subscriptions.forEach(ShardSubscription::close);
+        subscriptions.clear();
         ready.clear();
         packing = false;
         stretches++;

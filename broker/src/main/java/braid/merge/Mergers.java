@@ -4,7 +4,7 @@ import braid.model.Feed;
 import braid.model.Page;
 import braid.model.Position;
 import braid.model.View;
-import braid.peer.Inlets;
+import braid.peer.IncomingSubscriptions;
 import braid.peer.NodeContext;
 import braid.shard.ShardProtocol.News;
 import java.util.LinkedHashSet;
@@ -18,19 +18,19 @@ public final class Mergers {
 
     final NodeContext context;
     final WorkQueue openings;
-    final Inlets inlets;
+    final IncomingSubscriptions incomingSubscriptions;
     private final Set<Merger> running = new LinkedHashSet<>();
     private long pages;
     private long changes;
 
-    public Mergers(NodeContext context, Inlets inlets) {
+    public Mergers(NodeContext context, IncomingSubscriptions incomingSubscriptions) {
         this.context = context;
-        this.inlets = inlets;
+        this.incomingSubscriptions = incomingSubscriptions;
         this.openings = new WorkQueue(context.loop(), TABLES_IN_A_TURN);
         context.dispatcher()
                 .on(
                         News.class,
-                        (link, news) -> inlets.with(link, news.id(), Strand.class, strand -> strand.onNews(news)));
+                        (link, news) -> incomingSubscriptions.with(link, news.id(), ShardSubscription.class, subscription -> subscription.onNews(news)));
         context.catalog().onChange(() -> List.copyOf(running).forEach(Merger::onCatalogChanged));
         // Progress that was not worth a page when it came must not wait for news that may never come.
         context.loop().every(Merger.HEARTBEAT_MICROS, () -> running.forEach(Merger::advanceSoon));

@@ -36,7 +36,10 @@ public record NodeContext(
         return catalog.shards() > MOST_SHARDS_IF_SMALL;
     }
 
-    /** Returns the shard on whose replicas a view is merged. Wide mergers are spread, or one cell would have them all. */
+    /**
+     * Returns the shard on whose replicas a view is merged. Wide mergers are spread, or one replica set would have them
+     * all.
+     */
     public int mergerShard(View view, Feed feed) {
         if (!isWide(view.stream())) {
             return view.homeIn(feed);
@@ -53,7 +56,7 @@ public record NodeContext(
 
     /** Returns how long busy senders batch. */
     public long tickMicros() {
-        return Tempo.tickMicros(config.tuning(), catalog.shards(), catalog.nodes(), beat.tickMicros());
+        return BatchInterval.tickMicros(config.tuning(), catalog.shards(), catalog.nodes(), beat.tickMicros());
     }
 
     /** Returns whether a stream's merger may hear from hundreds of shards. */

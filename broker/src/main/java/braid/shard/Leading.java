@@ -19,7 +19,7 @@ import java.util.Set;
 /**
  * What the leaders on one node share: the moment at which they propose, the stamp of that moment, and their answers.
  *
- * <p>In a small cluster that moment comes when all gateways have been heard. In a large one batches make three stops on
+ * <p>In a small cluster that moment comes when all proxies have been heard. In a large one batches make three stops on
  * the way, and straggle in all through a tick. Each proposal costs a sync and a round of pages, so there it comes once a
  * tick, at the same point on every node.
  */
@@ -39,15 +39,15 @@ final class Leading {
         this.timetable = new Pacer(context.loop(), context.beat()::micros, this::flush);
     }
 
-    /** Flushes a proposer along with what the other gateways bring. */
-    void flushAfterGateways(Proposer proposer, Link gateway) {
+    /** Flushes a proposer along with what the other proxies bring. */
+    void flushAfterProxies(Proposer proposer, Link proxy) {
         due.add(proposer);
         if (context.isLarge()) {
             long tick = context.tickMicros();
             timetable.setTick(tick, tick * PROPOSES_AT_PERCENT / 100);
             timetable.request();
         } else {
-            gather.heard(gateway);
+            gather.heard(proxy);
         }
     }
 
@@ -68,11 +68,11 @@ final class Leading {
         return Stamps.ofMillis((context.beat().micros() / tick + 1) * tick / 1000);
     }
 
-    void answer(Link gateway, Ack ack) {
+    void answer(Link proxy, Ack ack) {
         if (answers.isEmpty()) {
             context.loop().execute(this::sendAnswers);
         }
-        answers.computeIfAbsent(gateway, key -> new ArrayList<>()).add(ack);
+        answers.computeIfAbsent(proxy, key -> new ArrayList<>()).add(ack);
     }
 
     BraidException notLeader(int shard) {
@@ -87,7 +87,7 @@ final class Leading {
     }
 
     private void sendAnswers() {
-        answers.forEach((gateway, acks) -> gateway.send(new Written(acks)));
+        answers.forEach((proxy, acks) -> proxy.send(new Written(acks)));
         answers.clear();
     }
 }

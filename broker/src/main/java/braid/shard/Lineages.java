@@ -7,12 +7,12 @@ import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Stamps;
 import braid.protocol.WriteProtocol.Batch;
-import braid.protocol.WriteProtocol.LaneOpened;
+import braid.protocol.WriteProtocol.SessionOpened;
 import braid.shard.ShardProtocol.ClosePast;
 import braid.shard.ShardProtocol.Epoch;
 import braid.shard.ShardProtocol.ReadColdStart;
 import braid.shard.ShardProtocol.ReadEpoch;
-import braid.shard.ShardProtocol.ReadLaneStart;
+import braid.shard.ShardProtocol.ReadSessionStart;
 import braid.shard.ShardProtocol.Stamped;
 import java.util.concurrent.CompletableFuture;
 
@@ -30,9 +30,9 @@ public final class Lineages {
 
     static void serve(Shards shards, Catalog catalog) {
         shards.serve(
-                ReadLaneStart.class,
+                ReadSessionStart.class,
                 (shard, read) -> completedFuture(
-                        new LaneOpened(shard.closedStamp(), catalog.recoveries().size())));
+                        new SessionOpened(shard.closedStamp(), catalog.recoveries().size())));
         shards.serve(
                 ReadColdStart.class,
                 (shard, read) -> completedFuture(new Stamped(shard.marks().coldStartAfter())));
@@ -57,8 +57,8 @@ public final class Lineages {
      * acknowledged and then lost, which would now be saved after newer writes. Only its writer can tell.
      */
     static void requireCurrent(Batch batch, Catalog catalog) {
-        boolean ofShard = Batch.isPermanent(batch.lane());
-        int sender = ofShard ? (int) (batch.lane() - Batch.permanentLane(0)) : batch.shard();
+        boolean ofShard = Batch.isPermanent(batch.session());
+        int sender = ofShard ? (int) (batch.session() - Batch.permanentSession(0)) : batch.shard();
         if (catalog.wasRecoveredSince(batch.recoveries(), batch.shard())
                 || catalog.wasRecoveredSince(batch.recoveries(), sender)) {
             throw new BraidException(

@@ -51,7 +51,7 @@ final class Proposer {
         if (bytes >= ENTRY_BYTES) {
             flush();
         }
-        leading.flushAfterGateways(this, sender);
+        leading.flushAfterProxies(this, sender);
     }
 
     /** Asks for an entry soon, even an empty one, at or above a stamp. Returns that entry's stamp. */

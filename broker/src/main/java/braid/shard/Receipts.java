@@ -1,13 +1,13 @@
 package braid.shard;
 
-import braid.shard.KnownLanes.Receipt;
+import braid.shard.ProducerStates.Receipt;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The receipts of one lane that its writer may lack, oldest first, and always the last.
+ * The receipts of one session that its writer may lack, oldest first, and always the last.
  *
  * <p>They are rows of numbers in one reused array. A busy shard saves a batch for nearly every change, and objects
  * would cost each a chain of cache misses, and the garbage collector a copy.

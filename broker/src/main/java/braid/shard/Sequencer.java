@@ -33,19 +33,19 @@ final class Sequencer {
      *
      * @return the answer to a batch, by its place in the list; valid until the next call
      */
-    IntFunction<Ack> apply(long stamp, List<Batch> batches, KnownLanes lanes, PartitionLogs logs) {
+    IntFunction<Ack> apply(long stamp, List<Batch> batches, ProducerStates sessions, PartitionLogs logs) {
         Ack[] unsaved = new Ack[batches.size()];
         Receipts[] receipts = new Receipts[batches.size()];
         int[] starts = new int[batches.size() + 1];
         count = 0;
         for (int i = 0; i < batches.size(); i++) {
             Batch batch = batches.get(i);
-            unsaved[i] = lanes.answerWithoutSaving(batch);
+            unsaved[i] = sessions.answerWithoutSaving(batch);
             if (unsaved[i] == null) {
                 // First, since one straight pass brings the bytes into the cache far sooner than hops between changes.
                 int checksum = batch.changes().checksum();
                 collect(batch.changes().reader());
-                receipts[i] = lanes.save(batch, stamp, checksum, count - starts[i]);
+                receipts[i] = sessions.save(batch, stamp, checksum, count - starts[i]);
             }
             starts[i + 1] = count;
         }
@@ -65,7 +65,7 @@ final class Sequencer {
             Batch batch = batches.get(i);
             int saved = answer == null ? i : firstCopy(batch, batches, unsaved);
             long[] own = Arrays.copyOfRange(sequences, starts[saved], starts[saved + 1]);
-            return new Ack(batch.shard(), batch.lane(), batch.number(), stamp, own, null);
+            return new Ack(batch.shard(), batch.session(), batch.number(), stamp, own, null);
         };
     }
 
@@ -73,7 +73,7 @@ final class Sequencer {
     private static int firstCopy(Batch repeat, List<Batch> batches, Ack[] unsaved) {
         int at = 0;
         while (unsaved[at] != null
-                || batches.get(at).lane() != repeat.lane()
+                || batches.get(at).session() != repeat.session()
                 || batches.get(at).number() != repeat.number()) {
             at++;
         }

@@ -41,15 +41,15 @@ public final class Shard implements StateMachine {
 
     /** The state in a checkpoint. */
     private record Saved(
-            Bytes logs, KnownLanes.Saved lanes, List<Registers.Register> registers, LogMarks.@Nullable Saved marks) {}
+            Bytes logs, ProducerStates.Saved sessions, List<Registers.Register> registers, LogMarks.@Nullable Saved marks) {}
 
     private final Shards shards;
     private final NodeContext context;
     private final Replica replica;
     private final PartitionLogs logs;
     private final Proposer proposer;
-    private final Watches watches;
-    private KnownLanes lanes = new KnownLanes(KnownLanes.Saved.NONE);
+    private final MergerSubscriptions watches;
+    private ProducerStates sessions = new ProducerStates(ProducerStates.Saved.NONE);
     private Registers registers = new Registers(List.of());
     private LogMarks marks = new LogMarks(null);
     private long closedStamp = Stamps.NONE;
@@ -69,7 +69,7 @@ public final class Shard implements StateMachine {
         this.replica = replica;
         this.logs = shards.storage.open(replica.shard(), checkpoint == null ? null : load(checkpoint));
         this.proposer = new Proposer(replica, shards.leading);
-        this.watches = new Watches(this, context);
+        this.watches = new MergerSubscriptions(this, context);
     }
 
     public int id() {
@@ -164,11 +164,11 @@ public final class Shard implements StateMachine {
         }
     }
 
-    void write(Link gateway, Batch batch) {
-        proposer.add(gateway, batch);
+    void write(Link proxy, Batch batch) {
+        proposer.add(proxy, batch);
     }
 
-    Watches watches() {
+    MergerSubscriptions watches() {
         return watches;
     }
 
@@ -177,7 +177,7 @@ public final class Shard implements StateMachine {
         check(entry.stamp() > closedStamp, "A stamp went back", id(), closedStamp, entry.stamp());
         if (entry.termStart() != null) {
             marks.onTermStart(closedStamp, entry.termStart());
-            lanes.forgetByCountOnly();
+            sessions.forgetByCountOnly();
         }
         closedStamp = entry.stamp();
         windowBytes += entry.payload().length() + ENTRY_OVERHEAD_BYTES;
@@ -185,7 +185,7 @@ public final class Shard implements StateMachine {
         IntFunction<Ack> acks = null;
         BraidException refusal = null;
         if (command instanceof Append append) {
-            acks = shards.sequencer.apply(entry.stamp(), append.batches(), lanes, logs);
+            acks = shards.sequencer.apply(entry.stamp(), append.batches(), sessions, logs);
         } else if (command instanceof Update update) {
             refusal = applyUpdate(update);
         } else if (command instanceof Trim trim) {
@@ -276,7 +276,7 @@ public final class Shard implements StateMachine {
     private void seal(Entry last, boolean endFile, boolean checkpointAsked) {
         bytesSinceCheckpoint += windowBytes;
         windowBytes = 0;
-        KnownLanes.Saved savedLanes = lanes.toCheckpoint();
+        ProducerStates.Saved savedSessions = sessions.toCheckpoint();
         CompletableFuture<Manifest> sealed = logs.seal(last.stamp(), endFile);
         if (!checkpointAsked && bytesSinceCheckpoint < Replica.LOG_BYTES_PER_CHECKPOINT_BYTE * checkpointBytes) {
             return;
@@ -285,7 +285,7 @@ public final class Shard implements StateMachine {
         List<Registers.Register> savedRegisters = registers.under("");
         LogMarks.Saved savedMarks = marks.toCheckpoint();
         Function<Manifest, Saved> toSave =
-                manifest -> new Saved(manifest.encode(), savedLanes, savedRegisters, savedMarks);
+                manifest -> new Saved(manifest.encode(), savedSessions, savedRegisters, savedMarks);
         unlessReplaced(
                 sealed,
                 manifest -> unlessReplaced(
@@ -317,7 +317,7 @@ public final class Shard implements StateMachine {
     /** Takes over a checkpoint's state, and returns the part that belongs to the partition logs. */
     private Bytes load(Checkpoint checkpoint) {
         Saved saved = Records.decode(Saved.class, checkpoint.state());
-        lanes = new KnownLanes(saved.lanes);
+        sessions = new ProducerStates(saved.sessions);
         registers = new Registers(saved.registers);
         marks = new LogMarks(saved.marks);
         closedStamp = checkpoint.stamp();

@@ -5,7 +5,7 @@ import braid.model.Position;
 import braid.model.Run;
 import braid.model.Stamps;
 import braid.peer.ToShard;
-import braid.protocol.WriteProtocol.LaneOpened;
+import braid.protocol.WriteProtocol.SessionOpened;
 import braid.wire.Message;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;
@@ -118,9 +118,9 @@ public final class ShardProtocol implements Vocabulary.Protocol {
         }
     }
 
-    /** Asks for what a new lane's batches must carry. */
+    /** Asks for what a new session's batches must carry. */
     @Tag(73)
-    public record ReadLaneStart(int shard) implements ToShard<LaneOpened> {}
+    public record ReadSessionStart(int shard) implements ToShard<SessionOpened> {}
 
     /** Gives up what is past retention for new readers, and answers with the stamp since which that has been so. */
     @Tag(74)

@@ -9,7 +9,7 @@ import braid.model.Stamps;
 import braid.model.Words;
 import braid.partition.Storage;
 import braid.peer.NodeContext;
-import braid.peer.Outlets;
+import braid.peer.OutgoingSubscriptions;
 import braid.peer.ToShard;
 import braid.protocol.ReadProtocol.Ended;
 import braid.protocol.WriteProtocol.Ack;
@@ -70,7 +70,7 @@ public final class Shards {
     final Leading leading;
     final Sequencer sequencer = new Sequencer();
     private final Admission admission;
-    private final Outlets outlets;
+    private final OutgoingSubscriptions outgoingSubscriptions;
     private final HistoryPace historyPace;
     private final Map<Integer, Shard> byId = new TreeMap<>();
     private final List<Observer> observers = new ArrayList<>();
@@ -78,11 +78,11 @@ public final class Shards {
     private final DiskSpace diskSpace;
 
     /** Replays the journal, and starts every replica in it. */
-    public Shards(NodeContext context, Storage storage, Fetcher fetcher, Outlets outlets) throws IOException {
+    public Shards(NodeContext context, Storage storage, Fetcher fetcher, OutgoingSubscriptions outgoingSubscriptions) throws IOException {
         this.context = context;
         this.storage = storage;
         this.fetcher = fetcher;
-        this.outlets = outlets;
+        this.outgoingSubscriptions = outgoingSubscriptions;
         this.historyPace =
                 new HistoryPace(context.loop(), context.config().tuning().historyBytesPerSecond());
         this.leading = new Leading(context);
@@ -147,8 +147,8 @@ public final class Shards {
         context.dispatcher().serve(type, (link, request) -> handler.apply(led(request.shard()), request));
     }
 
-    /** Takes a gateway's batches for the next entries of their shards. */
-    public void write(Link gateway, List<Batch> batches) {
+    /** Takes a proxy's batches for the next entries of their shards. */
+    public void write(Link proxy, List<Batch> batches) {
         for (Batch batch : batches) {
             try {
                 Shard shard = led(batch.shard());
@@ -156,9 +156,9 @@ public final class Shards {
                 shard.requireRoom();
                 Lineages.requireCurrent(batch, context.catalog());
                 admission.admit(batch);
-                shard.write(gateway, batch);
+                shard.write(proxy, batch);
             } catch (BraidException refusal) {
-                leading.answer(gateway, Ack.refusing(batch, refusal));
+                leading.answer(proxy, Ack.refusing(batch, refusal));
             }
         }
     }
@@ -249,8 +249,8 @@ public final class Shards {
             link.send(new Ended(request.id(), Failure.of(new BraidException(ErrorCode.UNAVAILABLE, why))));
             return;
         }
-        Watch watch = new Watch(shard, context.loop(), historyPace, link, request);
-        outlets.open(watch);
+        MergerSubscription watch = new MergerSubscription(shard, context.loop(), historyPace, link, request);
+        outgoingSubscriptions.open(watch);
         watch.start();
     }
 }

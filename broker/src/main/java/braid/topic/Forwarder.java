@@ -11,7 +11,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Sends batches until they are saved. To each shard it sends one at a time, as a sparse lane demands. */
+/** Sends batches until they are saved. To each shard it sends one at a time, as a sparse session demands. */
 final class Forwarder {
     private static final long STALL_MICROS = 800_000;
     private static final long MIN_PAUSE_MICROS = 10_000;
@@ -22,12 +22,12 @@ final class Forwarder {
     }
 
     private final Loop loop;
-    private final Consumer<Batch> gateway;
+    private final Consumer<Batch> proxy;
     private final Map<Integer, Queue> byShard = new TreeMap<>();
 
-    Forwarder(Loop loop, Consumer<Batch> gateway) {
+    Forwarder(Loop loop, Consumer<Batch> proxy) {
         this.loop = loop;
-        this.gateway = gateway;
+        this.proxy = proxy;
     }
 
     void add(List<Batch> batches) {
@@ -53,7 +53,7 @@ final class Forwarder {
         if (queue == null) {
             return false;
         }
-        // A shard forgets a permanent lane's answers but not its last number, so that refusal is of a repeat.
+        // A shard forgets a permanent session's answers but not its last number, so that refusal is of a repeat.
         if (ack.failure() != null && ack.failure().code() != ErrorCode.WRITER_FORGOTTEN) {
             sendAfter(
                     queue,
@@ -87,7 +87,7 @@ final class Forwarder {
 
     private void send(Queue queue) {
         sendAfter(queue, STALL_MICROS);
-        gateway.accept(queue.batches.element());
+        proxy.accept(queue.batches.element());
     }
 
     private void sendAfter(Queue queue, long micros) {

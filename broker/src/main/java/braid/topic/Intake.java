@@ -36,7 +36,7 @@ import java.util.stream.IntStream;
  * <p>A shard that is sent only its own keys sees gaps in a producer's numbers, and cannot tell a batch that has
  * overtaken another from the next one. So batches are first put in order here, in <em>rounds</em>. One log entry holds
  * a round's changes, already divided by shard, and the producers' new marks. The leader then forwards the parts on the
- * lane that has this shard's number, and answers once they are all saved. A new leader forwards whatever rounds it
+ * session that has this shard's number, and answers once they are all saved. A new leader forwards whatever rounds it
  * finds, and the shards drop the repeats. A batch is therefore saved whole or not at all, even if its producer dies.
  *
  * <p>A forced recovery ends that. A part for the recovered shard may have been acknowledged and then lost, and to save it
@@ -53,7 +53,7 @@ final class Intake {
     private static final int ROUND_BYTES = KafkaProtocol.PRODUCE_BYTES;
     private static final long WAITING_BYTES = 16 << 20;
 
-    /** A round that is made this long before a tick is committed by the time that the gateways send. */
+    /** A round that is made this long before a tick is committed by the time that the proxies send. */
     private static final long LEAD_MICROS = 1_000;
 
     private static final long TIDY_MICROS = 1_000_000;
@@ -138,10 +138,10 @@ final class Intake {
     private boolean committing;
     private boolean closed;
 
-    Intake(NodeContext context, Shard shard, Consumer<Batch> gateway) {
+    Intake(NodeContext context, Shard shard, Consumer<Batch> proxy) {
         this.context = context;
         this.shard = shard;
-        this.forwarder = new Forwarder(context.loop(), gateway);
+        this.forwarder = new Forwarder(context.loop(), proxy);
         this.pacer = new Pacer(context.loop(), context.beat()::micros, this::commitRound);
         this.producers = new Producers(shard);
         this.head = readHead();
@@ -295,7 +295,7 @@ final class Intake {
         }
         long number = Math.max(head.number + 1, FIRST_NUMBER);
         long oldest = open.isEmpty() ? number : open.peek().round.number;
-        Splitter splitter = new Splitter(context.catalog(), Batch.permanentLane(shard.id()), number, oldest);
+        Splitter splitter = new Splitter(context.catalog(), Batch.permanentSession(shard.id()), number, oldest);
         List<Submission> submissions = new ArrayList<>();
         long bytes = 0;
         while (!waiting.isEmpty() && (submissions.isEmpty() || bytes + waiting.peek().bytes <= ROUND_BYTES)) {
@@ -337,7 +337,7 @@ final class Intake {
     private static Batch withRecoveries(Batch part, int recoveries) {
         return new Batch(
                 part.shard(),
-                part.lane(),
+                part.session(),
                 part.since(),
                 part.number(),
                 part.acknowledged(),

@@ -22,17 +22,17 @@ final class Splitter {
     private static final int PARTITION_ID_BYTES = 6;
 
     private final Catalog catalog;
-    private final long lane;
+    private final long session;
     private final long acknowledged;
     private final ChangeFormat change = new ChangeFormat();
     private final Map<Integer, ByteWriter> open = new TreeMap<>();
     private final List<Batch> batches = new ArrayList<>();
     private long lastNumber;
 
-    /** Makes batches for a lane, numbered above {@code lastNumber}. */
-    Splitter(Catalog catalog, long lane, long lastNumber, long acknowledged) {
+    /** Makes batches for a session, numbered above {@code lastNumber}. */
+    Splitter(Catalog catalog, long session, long lastNumber, long acknowledged) {
         this.catalog = catalog;
-        this.lane = lane;
+        this.session = session;
         this.lastNumber = lastNumber;
         this.acknowledged = acknowledged;
     }
@@ -82,8 +82,8 @@ final class Splitter {
     }
 
     private void end(int shard, ByteWriter changes) {
-        // The lane is permanent, so no shard can have forgotten it since any stamp.
-        batches.add(new Batch(shard, lane, Long.MAX_VALUE, ++lastNumber, acknowledged, changes.view(), true));
+        // The session is permanent, so no shard can have forgotten it since any stamp.
+        batches.add(new Batch(shard, session, Long.MAX_VALUE, ++lastNumber, acknowledged, changes.view(), true));
     }
 
     private Table tableOf(ProducerBatch batch) {

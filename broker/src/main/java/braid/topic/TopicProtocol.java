@@ -11,9 +11,9 @@ import braid.wire.Tag;
 import braid.wire.Vocabulary;
 import java.util.List;
 
-/** What nodes ask of each other for their Kafka doors. Tags 225 to 229. */
+/** What nodes ask of each other for their Kafka frontends. Tags 225 to 229. */
 public final class TopicProtocol implements Vocabulary.Protocol {
-    /** Asks a node for its own door. */
+    /** Asks a node for its own frontend. */
     @Tag(225)
     public record GetBroker() implements Request<Broker> {}
 

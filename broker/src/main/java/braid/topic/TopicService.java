@@ -1,6 +1,6 @@
 package braid.topic;
 
-import braid.gateway.Gateway;
+import braid.proxy.Proxy;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.peer.NodeContext;
@@ -26,23 +26,23 @@ import java.util.concurrent.CompletableFuture;
 /** Answers {@link KafkaProtocol}, and runs the {@link Intake} of each shard that this node leads and that has one. */
 public final class TopicService implements Shards.Observer {
     private final NodeContext context;
-    private final Gateway gateway;
+    private final Proxy proxy;
     private final Map<Integer, Intake> intakes = new TreeMap<>();
 
-    private TopicService(NodeContext context, Gateway gateway) {
+    private TopicService(NodeContext context, Proxy proxy) {
         this.context = context;
-        this.gateway = gateway;
+        this.proxy = proxy;
     }
 
-    public static void start(NodeContext context, Shards shards, Gateway gateway) {
-        TopicService topics = new TopicService(context, gateway);
+    public static void start(NodeContext context, Shards shards, Proxy proxy) {
+        TopicService topics = new TopicService(context, proxy);
         shards.observe(topics);
         shards.serve(Submit.class, (shard, submit) -> topics.intakeOf(shard).submit(submit.batches()));
         shards.serve(
                 ReadBacklog.class,
                 (shard, read) -> CompletableFuture.completedFuture(
                         topics.intakeOf(shard).backlogFor(read.target(), read.recoveries())));
-        gateway.onOwnAnswer(topics::onAnswer);
+        proxy.onOwnAnswer(topics::onAnswer);
         context.peers().onLost(node -> topics.intakes.values().forEach(Intake::resend));
 
         Broker self = new Broker(context.self(), context.config().kafka());
@@ -68,11 +68,11 @@ public final class TopicService implements Shards.Observer {
     }
 
     private Intake intakeOf(Shard shard) {
-        return intakes.computeIfAbsent(shard.id(), id -> new Intake(context, shard, gateway::submit));
+        return intakes.computeIfAbsent(shard.id(), id -> new Intake(context, shard, proxy::submit));
     }
 
     private void onAnswer(Ack ack) {
-        Intake intake = intakes.get((int) (ack.lane() - Batch.permanentLane(0)));
+        Intake intake = intakes.get((int) (ack.session() - Batch.permanentSession(0)));
         if (intake != null) {
             intake.onAnswer(ack);
         }

@@ -1,8 +1,8 @@
 /**
- * What a node does so that its Kafka door can show feeds as topics: it names the brokers, turns offsets into stamps,
- * and saves an idempotent producer's batches once. It knows nothing of Kafka's wire format.
+ * What a node does so that its Kafka frontend can show feeds as topics: it names the brokers, turns offsets into
+ * stamps, and saves an idempotent producer's batches once. It knows nothing of Kafka's wire format.
  *
- * <p>May use: protocol, catalog, config, gateway, peer, shard.
+ * <p>May use: protocol, catalog, config, proxy, peer, shard.
  */
 @NullMarked
 package braid.topic;

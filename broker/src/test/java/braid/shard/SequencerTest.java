@@ -16,7 +16,7 @@ import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 
 class SequencerTest {
-    private final KnownLanes lanes = new KnownLanes(KnownLanes.Saved.NONE);
+    private final ProducerStates sessions = new ProducerStates(ProducerStates.Saved.NONE);
     private final PartitionLogs logs = new Storage(new World(1).host("db"), 4).open(0, null);
     private final Sequencer sequencer = new Sequencer();
 
@@ -40,15 +40,15 @@ class SequencerTest {
 
     private IntFunction<Ack> apply(long stamp, Batch... batches) {
         Bytes entry = Records.encode(Command.class, new Command.Append(List.of(batches)));
-        return sequencer.apply(stamp, ((Command.Append) Records.decode(Command.class, entry)).batches(), lanes, logs);
+        return sequencer.apply(stamp, ((Command.Append) Records.decode(Command.class, entry)).batches(), sessions, logs);
     }
 
-    private static Batch batch(long lane, long number, long... partitions) {
+    private static Batch batch(long session, long number, long... partitions) {
         ByteWriter changes = new ByteWriter();
         for (long partition : partitions) {
             changes.writeVarint(partition);
             ChangeFormat.write(changes, Bytes.utf8("key"), Bytes.utf8("value"), List.of());
         }
-        return new Batch(0, lane, 0, number, 0, changes.view(), false);
+        return new Batch(0, session, 0, number, 0, changes.view(), false);
     }
 }

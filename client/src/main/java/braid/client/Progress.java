@@ -7,7 +7,8 @@ import java.util.Map;
 
 /**
  * Through which links a writer's batches have just been saved. When one shard stalls, this tells a lost leader from a
- * lost gateway. Lanes that took the one for the other would scatter, and each link in use costs its node a message a tick.
+ * lost proxy. Sessions that took the one for the other would scatter, and each link in use costs its node a message a
+ * tick.
  */
 final class Progress {
     private static final long LATELY_MICROS = 400_000;

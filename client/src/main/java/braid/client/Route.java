@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 
-/** Which node a lane, a subscription or a call goes through: the first choice while it works, and else the next. */
+/** Which node a session, a subscription or a call goes through: the first choice while it works, and else the next. */
 final class Route {
     private static final int IMMEDIATE_MOVES = 2;
     private static final long PAUSE_STEP_MICROS = 5_000;

@@ -3,8 +3,8 @@ package braid.client;
 import braid.model.Limits;
 
 /**
- * How much a lane may have on its way to a shard. It grows while answers are quick and shrinks while they are slow, so
- * a backlog waits in its writer, where it costs nothing, and is not refused by a shard and sent again.
+ * How much a session may have on its way to a shard. It grows while answers are quick and shrinks while they are slow,
+ * so a backlog waits in its writer, where it costs nothing, and is not refused by a shard and sent again.
  */
 final class SendWindow {
     private static final int MIN_BYTES = 16 << 10;

@@ -41,7 +41,7 @@ final class Switchboard {
 
     /**
      * Describes a feed to a reader of its first layout, for which an answer that is already on its way will do. The Kafka
-     * door opens thousands at once, and each would otherwise fetch and keep a copy of the whole feed.
+     * frontend opens thousands at once, and each would otherwise fetch and keep a copy of the whole feed.
      */
     CompletableFuture<Described> describeShared(Describe request, List<String> via) {
         describing.values().removeIf(CompletableFuture::isDone);

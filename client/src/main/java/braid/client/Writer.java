@@ -42,7 +42,7 @@ public final class Writer {
     private final Outcomes outcomes;
     private final Beat beat;
     private final Pacer pacer;
-    private final Lanes lanes;
+    private final ProducerSessions sessions;
     private final Map<String, List<PendingWrite>> awaitingTable = new LinkedHashMap<>();
     private int shards;
     private long routesTickMicros;
@@ -56,7 +56,7 @@ public final class Writer {
         this.outcomes = new Outcomes(buffer, waitsForDiskSpace);
         this.beat = new Beat(nodes.loop, () -> nodes.callOnce(new ReadBeat()));
         this.pacer = new Pacer(nodes.loop, beat::micros, this::onTick);
-        this.lanes = new Lanes(nodes, outcomes, pacer::request);
+        this.sessions = new ProducerSessions(nodes, outcomes, pacer::request);
     }
 
     public CompletableFuture<Saved> put(String table, String key, String value) {
@@ -116,7 +116,7 @@ public final class Writer {
         unsent.forEach(outcomes::expect);
         awaitingTable.values().forEach(unsent::addAll);
         awaitingTable.clear();
-        lanes.close(reason);
+        sessions.close(reason);
         outcomes.fail(unsent, reason);
     }
 
@@ -124,7 +124,7 @@ public final class Writer {
         // The beat is not read until the pacer has a tick to wait for, so the first one comes with the routes.
         pacer.setTick(beat.tickMicros() > 0 ? beat.tickMicros() : routesTickMicros, 0);
         boolean busy = WriteBuffer.isBusy(takeNewWrites());
-        lanes.send();
+        sessions.send();
         if (busy) {
             pacer.request();
         }
@@ -138,7 +138,7 @@ public final class Writer {
         Futures.whenDone(
                 nodes.loop,
                 fetchRoutes(),
-                done -> lanes.openAhead(shards),
+                done -> sessions.openAhead(shards),
                 refusal -> routesDue = nodes.loop.nowMicros() + ROUTES_MICROS);
     }
 
@@ -160,7 +160,7 @@ public final class Writer {
             }
             write.placeIn(table);
         }
-        lanes.add(write);
+        sessions.add(write);
     }
 
     private void awaitTable(PendingWrite write) {
@@ -177,7 +177,7 @@ public final class Writer {
                 table -> {
                     tables.put(name, table);
                     shards = table.shards();
-                    lanes.openAhead(shards);
+                    sessions.openAhead(shards);
                     takeBacklog(name).forEach(this::route);
                     pacer.request();
                 },
@@ -190,7 +190,7 @@ public final class Writer {
 
     private CompletableFuture<Void> fetchRoutes() {
         return nodes.call(new GetRoutes()).thenAccept(routes -> {
-            lanes.follow(routes);
+            sessions.follow(routes);
             routesTickMicros = routes.tickMicros();
             routesDue = nodes.loop.nowMicros() + ROUTES_MICROS;
         });

@@ -45,7 +45,7 @@ class ReaderTest {
     private static final long LATEST = 50;
 
     /** A subscription as its node sees it. */
-    private static final class Outlet {
+    private static final class OutgoingSubscription {
         final String node;
         final Link link;
         final Subscribe request;
@@ -53,7 +53,7 @@ class ReaderTest {
         int credit;
         int creditMessages;
 
-        Outlet(String node, Link link, Subscribe request) {
+        OutgoingSubscription(String node, Link link, Subscribe request) {
             this.node = node;
             this.link = link;
             this.request = request;
@@ -72,7 +72,7 @@ class ReaderTest {
         }
     }
 
-    private final List<Outlet> outlets = new ArrayList<>();
+    private final List<OutgoingSubscription> outgoingSubscriptions = new ArrayList<>();
     private final ScriptedCluster cluster = new ScriptedCluster(this::script);
     private final World world = cluster.world;
     private final BraidClient client = cluster.client().build();
@@ -82,13 +82,13 @@ class ReaderTest {
     void aTrimJustAfterTheEarliestPointWasFoundMovesTheStartOfAllStreams() {
         CompletableFuture<Reader> opening =
                 client.openReader(ReadOptions.feed("changes").streams(0, 1));
-        world.runUntil(() -> outlets.size() == 2);
+        world.runUntil(() -> outgoingSubscriptions.size() == 2);
         earliest = 7;
-        outlets.get(0).send(page(Position.START, 3, "before the trim"));
-        outlets.get(1).end(ErrorCode.CURSOR_EXPIRED);
-        world.runUntil(() -> outlets.size() == 4);
-        outlets.get(2).send(page(Position.passed(7), 8, "a"));
-        outlets.get(3).send(page(Position.passed(7), 8, "b"));
+        outgoingSubscriptions.get(0).send(page(Position.START, 3, "before the trim"));
+        outgoingSubscriptions.get(1).end(ErrorCode.CURSOR_EXPIRED);
+        world.runUntil(() -> outgoingSubscriptions.size() == 4);
+        outgoingSubscriptions.get(2).send(page(Position.passed(7), 8, "a"));
+        outgoingSubscriptions.get(3).send(page(Position.passed(7), 8, "b"));
 
         Reader reader = world.await(opening);
         assertThat(reader.start()).extracting(Cursor::position).containsExactly(Position.passed(7), Position.passed(7));
@@ -102,9 +102,9 @@ class ReaderTest {
         CompletableFuture<Reader> opening =
                 client.openReader(ReadOptions.feed("changes").streams(0, 1).from(start.orElse(Start.earliest())));
         for (int attempt = 0; attempt < 2; attempt++) {
-            world.runUntil(() -> outlets.size() == 2);
-            outlets.get(0).end(ErrorCode.CURSOR_EXPIRED);
-            outlets.clear();
+            world.runUntil(() -> outgoingSubscriptions.size() == 2);
+            outgoingSubscriptions.get(0).end(ErrorCode.CURSOR_EXPIRED);
+            outgoingSubscriptions.clear();
         }
 
         assertRefused(ErrorCode.CURSOR_EXPIRED, "Ended by", () -> next(world.await(opening)));
@@ -168,18 +168,18 @@ class ReaderTest {
     @Test
     void allStreamsMoveToAnotherNodeAtOnceWhenTheirsIsKilledAndComeBackLater() {
         Reader reader = open(ReadOptions.feed("changes").streams(0, 1));
-        assertThat(outlets).extracting(outlet -> outlet.node).containsExactly("b", "b");
+        assertThat(outgoingSubscriptions).extracting(outgoing -> outgoing.node).containsExactly("b", "b");
         last().send(page(Position.START, 1, "a"));
         Position reached = next(reader).cursor().position();
 
         world.host("b").kill();
         world.runFor(Duration.ofMillis(10));
-        assertThat(outlets).extracting(outlet -> outlet.node).containsExactly("b", "b", "c", "c");
+        assertThat(outgoingSubscriptions).extracting(outgoing -> outgoing.node).containsExactly("b", "b", "c", "c");
         assertThat(last().request.after()).isEqualTo(reached);
 
         cluster.restart("b");
         world.runFor(Duration.ofSeconds(15));
-        assertThat(outlets).extracting(outlet -> outlet.node).containsExactly("b", "b", "c", "c", "b", "b");
+        assertThat(outgoingSubscriptions).extracting(outgoing -> outgoing.node).containsExactly("b", "b", "c", "c", "b", "b");
     }
 
     @Test
@@ -210,7 +210,7 @@ class ReaderTest {
             last().end(ErrorCode.UNAVAILABLE);
             world.runFor(1000);
         }
-        assertThat(outlets).hasSizeBetween(20, 60);
+        assertThat(outgoingSubscriptions).hasSizeBetween(20, 60);
     }
 
     @Test
@@ -219,7 +219,7 @@ class ReaderTest {
         last().end(ErrorCode.UNAVAILABLE);
         world.runFor(Duration.ofSeconds(1));
 
-        assertThat(outlets).extracting(outlet -> outlet.node).containsExactly("a", "a");
+        assertThat(outgoingSubscriptions).extracting(outgoing -> outgoing.node).containsExactly("a", "a");
     }
 
     @Test
@@ -231,7 +231,7 @@ class ReaderTest {
 
         assertThat(reader.poll()).hasSize(1);
         assertRefused(ErrorCode.CURSOR_EXPIRED, "Ended by b", reader::poll);
-        assertThat(outlets).hasSize(1);
+        assertThat(outgoingSubscriptions).hasSize(1);
     }
 
     @Test
@@ -256,10 +256,10 @@ class ReaderTest {
     @Test
     void creditIsBoundedAndReturnsInLargeStepsAsPagesAreTaken() {
         Reader reader = open(ReadOptions.feed("changes").streams(0, 1).bufferBytes(100_000));
-        assertThat(outlets.get(0).credit + outlets.get(1).credit).isEqualTo(100_000);
+        assertThat(outgoingSubscriptions.get(0).credit + outgoingSubscriptions.get(1).credit).isEqualTo(100_000);
         int pages = 0;
-        for (Outlet outlet = last(); outlet.credit > 0; pages++) {
-            outlet.send(page(outlet.position, pages + 1, "key"));
+        for (OutgoingSubscription outgoing = last(); outgoing.credit > 0; pages++) {
+            outgoing.send(page(outgoing.position, pages + 1, "key"));
         }
         world.runFor(Duration.ofSeconds(1));
         assertThat(last().creditMessages).isZero();
@@ -281,7 +281,7 @@ class ReaderTest {
         assertThat(arrival.handOff()).isEqualTo(handOff);
         assertThat(arrival.cursor().position()).isEqualTo(Position.endOf(7));
 
-        outlets.get(0).send(page(Position.START, 9, "other"));
+        outgoingSubscriptions.get(0).send(page(Position.START, 9, "other"));
         assertThat(next(reader).stream()).isZero();
         assertThat(reader.poll()).isNull();
 
@@ -303,13 +303,13 @@ class ReaderTest {
     @Test
     void untilNowFinishesWhenEveryStreamIsCompleteAndTaken() {
         Reader reader = open(ReadOptions.feed("changes").streams(0, 1).untilNow());
-        outlets.get(0).send(page(Position.START, LATEST, "a"));
-        outlets.get(1).send(page(Position.START, LATEST - 1, "b"));
+        outgoingSubscriptions.get(0).send(page(Position.START, LATEST, "a"));
+        outgoingSubscriptions.get(1).send(page(Position.START, LATEST - 1, "b"));
         next(reader);
         next(reader);
         assertThat(reader.isFinished()).isFalse();
 
-        outlets.get(1).send(page(Position.endOf(LATEST - 1), LATEST, "c"));
+        outgoingSubscriptions.get(1).send(page(Position.endOf(LATEST - 1), LATEST, "c"));
         world.runFor(Duration.ofMillis(50));
         assertThat(reader.isFinished()).isFalse();
         next(reader);
@@ -350,7 +350,7 @@ class ReaderTest {
                 ErrorCode.NOT_FOUND,
                 "from its table",
                 () -> open(ReadOptions.feed("changes").partition(0)));
-        assertThat(outlets).isEmpty();
+        assertThat(outgoingSubscriptions).isEmpty();
     }
 
     private void script(String node, Dispatcher dispatcher) {
@@ -373,14 +373,14 @@ class ReaderTest {
                                     case LATEST -> LATEST;
                                 },
                                 0)));
-        dispatcher.on(Subscribe.class, (link, subscribe) -> outlets.add(new Outlet(node, link, subscribe)));
+        dispatcher.on(Subscribe.class, (link, subscribe) -> outgoingSubscriptions.add(new OutgoingSubscription(node, link, subscribe)));
         dispatcher.on(
                 Credit.class,
-                (link, credit) -> outlets.stream()
-                        .filter(outlet -> outlet.request.id() == credit.id())
-                        .forEach(outlet -> {
-                            outlet.credit += credit.bytes();
-                            outlet.creditMessages++;
+                (link, credit) -> outgoingSubscriptions.stream()
+                        .filter(outgoing -> outgoing.request.id() == credit.id())
+                        .forEach(outgoing -> {
+                            outgoing.credit += credit.bytes();
+                            outgoing.creditMessages++;
                         }));
         dispatcher.on(Await.class, (link, await) -> assertThat(await.stamp()).isEqualTo(LATEST));
         dispatcher.on(Unsubscribe.class, (link, unsubscribe) -> {});
@@ -398,8 +398,8 @@ class ReaderTest {
         return batch[0];
     }
 
-    private Outlet last() {
-        return outlets.get(outlets.size() - 1);
+    private OutgoingSubscription last() {
+        return outgoingSubscriptions.get(outgoingSubscriptions.size() - 1);
     }
 
     private HandOff sendHandOff(Reader reader) {

@@ -14,8 +14,8 @@ import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;
 import braid.protocol.WriteProtocol.District;
 import braid.protocol.WriteProtocol.GetRoutes;
-import braid.protocol.WriteProtocol.LaneOpened;
-import braid.protocol.WriteProtocol.OpenLane;
+import braid.protocol.WriteProtocol.SessionOpened;
+import braid.protocol.WriteProtocol.OpenSession;
 import braid.protocol.WriteProtocol.Resend;
 import braid.protocol.WriteProtocol.Routes;
 import braid.protocol.WriteProtocol.Write;
@@ -48,7 +48,7 @@ class WriterTest {
     private final Writer writer = client.writer();
 
     @Test
-    void aBusyWriterSendsOneMessageATickToOneGateway() {
+    void aBusyWriterSendsOneMessageATickToOneProxy() {
         world.await(writer.put("orders", "first", ""));
         received.clear();
         writeSteadily(1000, 100);
@@ -78,7 +78,7 @@ class WriterTest {
     }
 
     @Test
-    void aWriterOpensItsOtherLanesAheadOfTheirFirstWrites() {
+    void aWriterOpensItsOtherSessionsAheadOfTheirFirstWrites() {
         world.await(writer.put("orders", keyIn(0), ""));
         world.runFor(500_000);
         world.network().setLatency(1000, 1000);
@@ -143,7 +143,7 @@ class WriterTest {
     }
 
     @Test
-    void aGatewayThatSavesNothingIsLeftWithinASecondAndTriedAgainLater() {
+    void aProxyThatSavesNothingIsLeftWithinASecondAndTriedAgainLater() {
         world.await(writer.put("orders", "key", "1"));
         String preferred = last().node;
         answer = (node, batch) -> node.equals(preferred) ? refusal(batch, ErrorCode.UNAVAILABLE) : save(batch);
@@ -158,7 +158,7 @@ class WriterTest {
     }
 
     @Test
-    void aLaneThatFleesToACutOffGatewayDoesNotStallThereAgain() {
+    void aSessionThatFleesToACutOffProxyDoesNotStallThereAgain() {
         world.await(writer.put("orders", "key", "1"));
         String preferred = last().node;
         long start = world.nowMicros();
@@ -171,7 +171,7 @@ class WriterTest {
     }
 
     @Test
-    void aKilledGatewayIsLeftAtOnce() {
+    void aKilledProxyIsLeftAtOnce() {
         world.await(writer.put("orders", "key", "1"));
         world.host(last().node).kill();
         long start = world.nowMicros();
@@ -181,10 +181,10 @@ class WriterTest {
     }
 
     @Test
-    void aForgottenLaneFailsItsWritesAndIsReplaced() {
+    void aForgottenSessionFailsItsWritesAndIsReplaced() {
         world.await(writer.put("orders", "key", "1"));
-        long forgotten = lastLane();
-        answer = (node, batch) -> batch.lane() == forgotten ? refusal(batch, ErrorCode.WRITER_FORGOTTEN) : save(batch);
+        long forgotten = lastSession();
+        answer = (node, batch) -> batch.session() == forgotten ? refusal(batch, ErrorCode.WRITER_FORGOTTEN) : save(batch);
 
         assertRefused(
                 ErrorCode.WRITER_FORGOTTEN, "may or may not", () -> world.await(writer.put("orders", "key", "2")));
@@ -195,16 +195,16 @@ class WriterTest {
     }
 
     @Test
-    void anIdleLaneIsReplacedBeforeTheShardCanForgetIt() {
+    void anIdleSessionIsReplacedBeforeTheShardCanForgetIt() {
         world.await(writer.put("orders", "key", "1"));
-        long first = lastLane();
+        long first = lastSession();
         world.runFor(Duration.ofMinutes(4));
         world.await(writer.put("orders", "key", "2"));
-        assertThat(lastLane()).isEqualTo(first);
+        assertThat(lastSession()).isEqualTo(first);
 
         world.runFor(Duration.ofMinutes(6));
         world.await(writer.put("orders", "key", "3"));
-        assertThat(lastLane()).isNotEqualTo(first);
+        assertThat(lastSession()).isNotEqualTo(first);
     }
 
     @Test
@@ -282,7 +282,7 @@ class WriterTest {
                 GetRoutes.class,
                 (link, get) -> completedFuture(
                         new Routes(List.of(new District(0, ScriptedCluster.ADDRESSES, List.of())), TICK_MICROS)));
-        dispatcher.serve(OpenLane.class, (link, open) -> completedFuture(new LaneOpened(1, 0)));
+        dispatcher.serve(OpenSession.class, (link, open) -> completedFuture(new SessionOpened(1, 0)));
         dispatcher.on(Write.class, (link, write) -> {
             received.add(new Received(node, link, write));
             List<Ack> acks = new ArrayList<>();
@@ -293,11 +293,11 @@ class WriterTest {
 
     /** Does what a shard does: saves the next batch, repeats an old answer, and refuses a gap. */
     private Ack save(Batch batch) {
-        List<Ack> lane = receipts.computeIfAbsent(batch.lane(), unused -> new ArrayList<>());
-        if (batch.number() > lane.size() + 1) {
+        List<Ack> session = receipts.computeIfAbsent(batch.session(), unused -> new ArrayList<>());
+        if (batch.number() > session.size() + 1) {
             return refusal(batch, ErrorCode.OUT_OF_ORDER);
         }
-        if (batch.number() > lane.size()) {
+        if (batch.number() > session.size()) {
             int before = saved.size();
             ChangeFormat change = new ChangeFormat();
             for (ByteReader in = batch.changes().reader(); in.hasRemaining(); ) {
@@ -308,9 +308,9 @@ class WriterTest {
             long[] sequences = IntStream.rangeClosed(before + 1, saved.size())
                     .asLongStream()
                     .toArray();
-            lane.add(new Ack(batch.shard(), batch.lane(), batch.number(), 1, sequences, null));
+            session.add(new Ack(batch.shard(), batch.session(), batch.number(), 1, sequences, null));
         }
-        return lane.get((int) batch.number() - 1);
+        return session.get((int) batch.number() - 1);
     }
 
     private static Ack refusal(Batch batch, ErrorCode code) {
@@ -334,8 +334,8 @@ class WriterTest {
         return received.get(received.size() - 1);
     }
 
-    private long lastLane() {
-        return last().write.batches().get(0).lane();
+    private long lastSession() {
+        return last().write.batches().get(0).session();
     }
 
     private static String keyIn(int shard) {

@@ -7,12 +7,12 @@ import braid.model.Token;
  * The two tokens that a node of a secured cluster knows without the catalog.
  *
  * @param first the admin token with which a cluster starts; it counts until the catalog has it as revoked
- * @param doors made anew by each process, and good on that node alone, for what its doors share between callers
+ * @param frontends made anew by each process, and good on that node alone, for what its frontends share between callers
  */
-public record Security(Token first, Token doors) {
-    public static Security of(String firstHash, String doorsHash) {
+public record Security(Token first, Token frontends) {
+    public static Security of(String firstHash, String frontendsHash) {
         return new Security(
                 Token.forEverything("first", firstHash, Level.ADMIN),
-                Token.forEverything("(doors)", doorsHash, Level.READ));
+                Token.forEverything("(doors)", frontendsHash, Level.READ));
     }
 }

@@ -81,7 +81,7 @@ final class Tokens {
         if (hash.equals(security.first().hash())) {
             return security.first();
         }
-        return hash.equals(security.doors().hash()) ? security.doors() : null;
+        return hash.equals(security.frontends().hash()) ? security.frontends() : null;
     }
 
     private List<Token> all() {

@@ -21,15 +21,15 @@ public final class Control {
         Spreader spreader = new Spreader(context, catalog, editor);
         Greeter greeter = new Greeter(context, shards.replicas(), catalog, spreader);
         Joiner joiner = new Joiner(context, shards, catalog, spreader, greeter);
-        Keeper keeper = new Keeper(context, shards, catalog, joiner, handover);
+        ReplicaReconciler reconciler = new ReplicaReconciler(context, shards, catalog, joiner, handover);
 
         spreader.start();
         new Refresher(context, shards, catalog, spreader).start();
         greeter.start();
-        joiner.start(keeper::startReplicas);
-        keeper.start();
-        new Lookout(context, shards.replicas(), catalog).start();
-        new Rescuer(context, shards, catalog, editor, surveyor, spreader).start();
+        joiner.start(reconciler::startReplicas);
+        reconciler.start();
+        new FailureDetector(context, shards.replicas(), catalog).start();
+        new ShardRecovery(context, shards, catalog, editor, surveyor, spreader).start();
         new Registrar(context, shards, catalog, editor, surveyor).start(spreader);
         new SettingsAdopter(context.config(), catalog, editor).start();
         new SettingsEditor(context, catalog, editor, surveyor).start();
@@ -39,7 +39,7 @@ public final class Control {
         new Pruner(context, catalog, editor, surveyor).start();
         new Purger(catalog, editor).start();
         new Duties(catalog, editor, surveyor).start(shards);
-        new Steward(context, catalog, editor, surveyor).start(shards);
+        new ReplicaAssigner(context, catalog, editor, surveyor).start(shards);
         health.start();
         context.counters().add("catalog_bytes", catalog::bytes);
     }

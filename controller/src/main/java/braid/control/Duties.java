@@ -16,7 +16,9 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** On the catalog's leader: records which nodes are draining, lost or removed. The {@link Steward} acts on that. */
+/**
+ * On the catalog's leader: records which nodes are draining, lost or removed. The {@link ReplicaAssigner} acts on that.
+ */
 final class Duties {
     private static final Logger LOG = LoggerFactory.getLogger(Duties.class);
     private static final int REMOVE_RETRY_MILLIS = 250;
@@ -65,7 +67,7 @@ final class Duties {
         long others = catalog.members().stream()
                 .filter(other -> other.node() != node && other.takesReplicas())
                 .count();
-        if (draining && others < Math.min(Cells.COPIES, catalog.nodes()) && heldBy(node) > 0) {
+        if (draining && others < Math.min(ReplicaSets.COPIES, catalog.nodes()) && heldBy(node) > 0) {
             throw new BraidException(
                     ErrorCode.CONFLICT,
                     "Without node %d, only %d would be left to hold replicas, and shards would lose a copy. Add a node first."

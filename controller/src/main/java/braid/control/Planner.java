@@ -90,7 +90,7 @@ final class Planner {
         List<Integer> nodes = holding.wanted();
         int leaving =
                 nodes.stream().filter(node -> !isServing(node)).findFirst().orElse(NONE);
-        boolean lacksCopy = leaving != NONE || nodes.size() < Cells.COPIES;
+        boolean lacksCopy = leaving != NONE || nodes.size() < ReplicaSets.COPIES;
         boolean mayStart = holding.isMoving() ? leaving != NONE : hasRoomForMove();
         if (!mayStart || !isLed.test(holding.shard())) {
             return;
@@ -129,7 +129,10 @@ final class Planner {
         return offers;
     }
 
-    /** Three nodes that all lack replicas become a cell and take whole shards, which leaves every other cell whole. */
+    /**
+     * Three nodes that all lack replicas become a replica set and take whole shards, which leaves every other replica
+     * set whole.
+     */
     private boolean shareWholeOrPart(int taker, List<Offer> offers) {
         List<Holding> crowded = offers.stream()
                 .filter(offer -> offer.giver == offer.holding.replicas().get(0))
@@ -140,9 +143,9 @@ final class Planner {
         if (crowded.isEmpty()) {
             return share(taker, offers);
         }
-        List<Integer> cell = cellAround(taker);
-        int enough = cell.stream().mapToInt(this::load).max().orElseThrow() + 2;
-        long zones = zones(cell);
+        List<Integer> replicaSet = replicaSetAround(taker);
+        int enough = replicaSet.stream().mapToInt(this::load).max().orElseThrow() + 2;
+        long zones = zones(replicaSet);
         Holding whole = crowded.stream()
                 .filter(holding -> leastLoad(holding.replicas()) >= enough && zones(holding.replicas()) <= zones)
                 .min(Comparator.<Holding>comparingInt(holding -> -holding.replicas().stream()
@@ -153,23 +156,23 @@ final class Planner {
         if (whole == null) {
             return share(taker, offers);
         }
-        boolean ready = cell.stream().allMatch(this::canReceive);
+        boolean ready = replicaSet.stream().allMatch(this::canReceive);
         if (ready) {
-            start(whole, cell);
+            start(whole, replicaSet);
         }
         return ready;
     }
 
-    private List<Integer> cellAround(int taker) {
-        List<Integer> cell = new ArrayList<>(List.of(taker));
-        while (cell.size() < Math.min(Cells.COPIES, takers.size())) {
-            cell.add(takers.stream()
-                    .filter(node -> !cell.contains(node))
-                    .min(Comparator.<Integer>comparingLong(node -> inZoneOf(node, cell))
-                            .thenComparingLong(node -> load(node) + NEW_PEER_COST * newPeers(node, cell)))
+    private List<Integer> replicaSetAround(int taker) {
+        List<Integer> replicaSet = new ArrayList<>(List.of(taker));
+        while (replicaSet.size() < Math.min(ReplicaSets.COPIES, takers.size())) {
+            replicaSet.add(takers.stream()
+                    .filter(node -> !replicaSet.contains(node))
+                    .min(Comparator.<Integer>comparingLong(node -> inZoneOf(node, replicaSet))
+                            .thenComparingLong(node -> load(node) + NEW_PEER_COST * newPeers(node, replicaSet)))
                     .orElseThrow());
         }
-        return cell;
+        return replicaSet;
     }
 
     /** Moves a replica to a node from the fullest that has at least two more, if the zones allow. */
@@ -279,7 +282,7 @@ final class Planner {
                 .count();
     }
 
-    /** Neighbouring shards share streams and gateways, so a node does best to hold those near its own. */
+    /** Neighbouring shards share streams and proxies, so a node does best to hold those near its own. */
     private int distance(int node, int shard) {
         return shardsOf(node).stream()
                 .mapToInt(own -> Math.abs(own - shard))

@@ -153,7 +153,7 @@ final class Registrar {
         int count = context.config().shards() > 0 ? context.config().shards() : Math.max(MIN_SHARDS, 2 * cards.size());
         return context.host()
                 .worker(Planner.WORKER)
-                .submit(() -> Cells.place(cards, count))
+                .submit(() -> ReplicaSets.place(cards, count))
                 .thenCompose(holdings -> editor.edit(draft -> {
                     if (catalog.shards() == 0 && cards.equals(cards())) {
                         holdings.forEach(draft::put);

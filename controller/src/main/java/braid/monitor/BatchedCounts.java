@@ -32,7 +32,7 @@ final class BatchedCounts {
     private static final long MAX_SETTLED_BOUNDS = 1 << 20;
 
     private final NodeContext context;
-    private final Errands errands;
+    private final RemoteQueries remoteQueries;
     private final Sighting sighting;
     private final Map<Integer, Map<Count, CompletableFuture<Counted>>> byNode = new TreeMap<>();
     private final Set<String> expiries = new HashSet<>();
@@ -40,10 +40,10 @@ final class BatchedCounts {
     private final Map<Count, Counted> settledBefore;
     private long settledBounds;
 
-    BatchedCounts(NodeContext context, Errands errands, Sighting sighting, @Nullable BatchedCounts previous) {
+    BatchedCounts(NodeContext context, RemoteQueries remoteQueries, Sighting sighting, @Nullable BatchedCounts previous) {
         this.settledBefore = previous == null ? new HashMap<>() : previous.settled;
         this.context = context;
-        this.errands = errands;
+        this.remoteQueries = remoteQueries;
         this.sighting = sighting;
     }
 
@@ -93,7 +93,7 @@ final class BatchedCounts {
             List<CompletableFuture<Counted>> results = List.copyOf(counts.values());
             Futures.whenDone(
                     context.loop(),
-                    errands.ask(node, new AskAll(asked, List.of())),
+                    remoteQueries.ask(node, new AskAll(asked, List.of())),
                     all -> {
                         for (int i = 0; i < results.size(); i++) {
                             settle(asked.get(i), results.get(i), all.counts().get(i));

@@ -29,7 +29,7 @@ final class LagRound {
     private record StreamOf(String feed, int stream) {}
 
     private final NodeContext context;
-    private final Errands errands;
+    private final RemoteQueries remoteQueries;
     private final Sighting sighting;
     private final BatchedCounts counts;
     private final GroupProbe probe;
@@ -38,11 +38,11 @@ final class LagRound {
     private final Map<StreamOf, Long> keptMillis = new HashMap<>();
     private int mostStreams = 1;
 
-    LagRound(NodeContext context, Errands errands, Sighting sighting, @Nullable LagRound previous) {
+    LagRound(NodeContext context, RemoteQueries remoteQueries, Sighting sighting, @Nullable LagRound previous) {
         this.context = context;
-        this.errands = errands;
+        this.remoteQueries = remoteQueries;
         this.sighting = sighting;
-        this.counts = new BatchedCounts(context, errands, sighting, previous == null ? null : previous.counts);
+        this.counts = new BatchedCounts(context, remoteQueries, sighting, previous == null ? null : previous.counts);
         this.probe = new GroupProbe(context, counts::count, previous == null ? null : previous.probe);
         this.names = sighting.groups();
     }
@@ -68,7 +68,7 @@ final class LagRound {
         Integer leader = sighting.leaderOf(shard);
         CompletableFuture<GroupStatus> status = leader == null
                 ? CompletableFuture.failedFuture(BatchedCounts.noLeader(shard))
-                : errands.ask(leader, GroupProbe.show(shard, name)).thenCompose(probe::measure);
+                : remoteQueries.ask(leader, GroupProbe.show(shard, name)).thenCompose(probe::measure);
         return status.thenAccept(this::record).exceptionallyCompose(error -> {
             if (!(Futures.cause(error) instanceof BraidException why)) {
                 return CompletableFuture.failedFuture(error);

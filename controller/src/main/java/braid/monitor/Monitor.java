@@ -33,7 +33,7 @@ public final class Monitor {
 
     private final NodeContext context;
     private final Probe probe;
-    private final Errands errands;
+    private final RemoteQueries remoteQueries;
     private final Reporter reporter;
     private final Recent<Readiness> readiness;
     private final Recent<Summary> summary;
@@ -42,8 +42,8 @@ public final class Monitor {
     private Monitor(NodeContext context, Shards shards, CatalogCopy catalog, Control control) {
         this.context = context;
         this.probe = new Probe(context, shards, catalog);
-        this.errands = new Errands(context, catalog);
-        this.reporter = new Reporter(context, catalog, control, errands);
+        this.remoteQueries = new RemoteQueries(context, catalog);
+        this.reporter = new Reporter(context, catalog, control, remoteQueries);
         this.readiness = new Recent<>(context.loop(), new ReadinessCheck(context, shards, catalog)::run);
         this.summary = new Recent<>(context.loop(), () -> askReporter(new GetSummary(), reporter::summary));
         this.overview = new Recent<>(context.loop(), () -> askReporter(new GetOverview(), reporter::overview));
@@ -76,7 +76,7 @@ public final class Monitor {
                                 all.counts().stream().map(probe::count).toList())
                         .thenCombine(
                                 Futures.all(
-                                        all.errands().stream().map(errands::run).toList()),
+                                        all.remoteQueries().stream().map(remoteQueries::run).toList()),
                                 Answers::new));
         dispatcher.serve(GetSummary.class, (link, get) -> reporter.summary());
         dispatcher.serve(

@@ -48,14 +48,14 @@ public final class ProbeProtocol implements Vocabulary.Protocol {
 
     /** Asks a node for counts in the shards that it leads, and to put questions to other nodes. */
     @Tag(266)
-    record AskAll(List<Count> counts, List<Errand> errands) implements Request<Answers> {}
+    record AskAll(List<Count> counts, List<RemoteQuery> remoteQueries) implements Request<Answers> {}
 
     /** An encoded request for the last node of a way, to be passed along it. */
-    record Errand(List<Integer> way, Bytes request) {}
+    record RemoteQuery(List<Integer> way, Bytes request) {}
 
-    /** In the order of the questions. An errand's outcome is an encoded reply or {@link Failure}. */
+    /** In the order of the questions. A remote query's outcome is an encoded reply or {@link Failure}. */
     @Tag(267)
-    record Answers(List<Outcome> counts, List<Bytes> errands) implements Message {}
+    record Answers(List<Outcome> counts, List<Bytes> remoteQueries) implements Message {}
 
     record Outcome(long changes, long stamp, @Nullable Failure failure) {}
 

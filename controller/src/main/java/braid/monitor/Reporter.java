@@ -43,7 +43,7 @@ final class Reporter {
 
     private final NodeContext context;
     private final CatalogCopy catalog;
-    private final Errands errands;
+    private final RemoteQueries remoteQueries;
     private final Recent<ClusterStatus> status;
     private final Recent<Sighting> sighting;
     private final Recent<List<GroupProgress>> groups;
@@ -54,14 +54,14 @@ final class Reporter {
     /** The last status, unless the catalog has changed since. */
     private @Nullable ClusterStatus lastStatus;
 
-    Reporter(NodeContext context, CatalogCopy catalog, Control control, Errands errands) {
+    Reporter(NodeContext context, CatalogCopy catalog, Control control, RemoteQueries remoteQueries) {
         Loop loop = context.loop();
         this.context = context;
         this.catalog = catalog;
-        this.errands = errands;
+        this.remoteQueries = remoteQueries;
         this.status = new Recent<>(loop, () -> control.status().thenApply(fresh -> lastStatus = fresh));
         catalog.onChange(() -> lastStatus = null);
-        this.sighting = new Recent<>(loop, () -> Sighting.take(context, errands));
+        this.sighting = new Recent<>(loop, () -> Sighting.take(context, remoteQueries));
         this.groups = new Recent<>(loop, this::measureGroups);
         this.overview = new Recent<>(loop, this::gatherOverview);
     }
@@ -110,7 +110,7 @@ final class Reporter {
         CompletableFuture<Optional<List<GroupProgress>>> measuring =
                 groups.withinOrLast(lagAge(PAGE_AGE_MICROS), PAGE_PATIENCE_MICROS);
         return sighting.within(CALM_AGE_MICROS)
-                .thenCompose(earlier -> Traffic.take(errands, catalog, earlier)
+                .thenCompose(earlier -> Traffic.take(remoteQueries, catalog, earlier)
                         .thenCompose(traffic -> traffic.confirms(earlier)
                                 ? overviewOf(traffic, earlier, measuring)
                                 : lookAgain(traffic, earlier, measuring)));
@@ -122,7 +122,7 @@ final class Reporter {
         return sighting.within(surveyAge(MAP_AGE_MICROS))
                 .thenCompose(seen -> seen.equals(earlier) || first.covers(seen)
                         ? overviewOf(first, seen, measuring)
-                        : Traffic.take(errands, catalog, seen)
+                        : Traffic.take(remoteQueries, catalog, seen)
                                 .thenCompose(second -> overviewOf(second, seen, measuring)));
     }
 
@@ -154,7 +154,7 @@ final class Reporter {
     private CompletableFuture<List<GroupProgress>> measureGroups() {
         return sighting.within(0)
                 .thenCompose(seen -> {
-                    lastRound = new LagRound(context, errands, seen, lastRound);
+                    lastRound = new LagRound(context, remoteQueries, seen, lastRound);
                     return lastRound.run();
                 })
                 .thenApply(measured -> {

@@ -32,20 +32,20 @@ final class Sighting {
         nodes.forEach(seen -> seen.led().forEach(led -> keptMillis.put(led.shard(), led.keptMillis())));
     }
 
-    static CompletableFuture<Sighting> take(NodeContext context, Errands errands) {
+    static CompletableFuture<Sighting> take(NodeContext context, RemoteQueries remoteQueries) {
         long began = context.loop().nowMicros();
         return ask(
-                        errands,
+                        remoteQueries,
                         context.catalog().members().stream().map(Member::node).toList(),
                         new Look(0))
                 .thenApply(nodes -> new Sighting(nodes, (context.loop().nowMicros() - began) / 1000));
     }
 
     /** Returns the answers of those nodes that gave one in time. */
-    static CompletableFuture<List<Seen>> ask(Errands errands, List<Integer> nodes, Look look) {
+    static CompletableFuture<List<Seen>> ask(RemoteQueries remoteQueries, List<Integer> nodes, Look look) {
         List<CompletableFuture<Seen>> answers = new ArrayList<>();
         for (int node : nodes) {
-            answers.add(errands.ask(node, look).exceptionally(down -> null));
+            answers.add(remoteQueries.ask(node, look).exceptionally(down -> null));
         }
         return Futures.all(answers)
                 .thenApply(all -> all.stream().filter(Objects::nonNull).toList());

@@ -34,7 +34,7 @@ final class Traffic {
     }
 
     /** Asks the nodes that led in a sighting. */
-    static CompletableFuture<Traffic> take(Errands errands, CatalogCopy catalog, Sighting sighting) {
+    static CompletableFuture<Traffic> take(RemoteQueries remoteQueries, CatalogCopy catalog, Sighting sighting) {
         List<Feed> feeds = catalog.feeds().stream()
                 .sorted(Comparator.comparing(Feed::name))
                 .toList();
@@ -43,7 +43,7 @@ final class Traffic {
                 .mapToLong(table -> table.tables().get(0).partitions())
                 .sum();
         int cellPartitions = (int) Math.max(1, (partitions + MAX_CELLS - 1) / MAX_CELLS);
-        return Sighting.ask(errands, sighting.leadingNodes(), new Look(cellPartitions))
+        return Sighting.ask(remoteQueries, sighting.leadingNodes(), new Look(cellPartitions))
                 .thenApply(nodes -> new Traffic(nodes, feeds, cellPartitions));
     }
 

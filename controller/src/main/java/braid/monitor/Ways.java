@@ -20,7 +20,7 @@ import java.util.Set;
 final class Ways {
     static final int BRANCHES = 20;
 
-    private static final int CELL = 3;
+    private static final int REPLICA_SET = 3;
 
     private final List<Integer> order;
     private final Map<Integer, Integer> places = new HashMap<>();
@@ -40,7 +40,7 @@ final class Ways {
         List<Integer> way = new ArrayList<>(List.of(node));
         Integer place = places.get(node);
         for (int span = 1; place != null && order.size() > span * BRANCHES; ) {
-            span *= span == 1 ? CELL : BRANCHES;
+            span *= span == 1 ? REPLICA_SET : BRANCHES;
             Integer first = order.get(place - place % span);
             if (!way.contains(first)) {
                 way.add(0, first);

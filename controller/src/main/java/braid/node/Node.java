@@ -6,9 +6,9 @@ import braid.catalog.CatalogCopy;
 import braid.config.NodeConfig;
 import braid.control.Control;
 import braid.fanout.Subscriptions;
-import braid.gateway.Districts;
-import braid.gateway.Gateway;
-import braid.gateway.Usher;
+import braid.proxy.Districts;
+import braid.proxy.Proxy;
+import braid.proxy.RelayAssigner;
 import braid.group.Groups;
 import braid.host.Host;
 import braid.host.Loop;
@@ -21,10 +21,10 @@ import braid.merge.Mergers;
 import braid.monitor.Monitor;
 import braid.partition.Storage;
 import braid.peer.Counters;
-import braid.peer.Inlets;
+import braid.peer.IncomingSubscriptions;
 import braid.peer.Leaders;
 import braid.peer.NodeContext;
-import braid.peer.Outlets;
+import braid.peer.OutgoingSubscriptions;
 import braid.peer.Peers;
 import braid.protocol.StatsProtocol.GetStats;
 import braid.protocol.StatsProtocol.Stats;
@@ -38,7 +38,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One node. A change comes in at the {@link Gateway}, is saved by its shard in {@link Shards}, is braided into a stream
+ * One node. A change comes in at the {@link Proxy}, is saved by its shard in {@link Shards}, is braided into a stream
  * by one of the {@link Mergers}, and goes out through the {@link Subscriptions}. All of it runs on the host's loop.
  */
 public final class Node {
@@ -62,15 +62,15 @@ public final class Node {
         districts = new Districts(context);
         Storage storage = new Storage(host, config.tuning().windowsPerFile());
         Upkeep upkeep = new Upkeep(context);
-        Outlets outlets = new Outlets(dispatcher, host.heapBytes());
-        Inlets inlets = new Inlets(context);
+        OutgoingSubscriptions outgoingSubscriptions = new OutgoingSubscriptions(dispatcher, host.heapBytes());
+        IncomingSubscriptions incomingSubscriptions = new IncomingSubscriptions(context);
         new Locator(context);
-        shards = new Shards(context, storage, upkeep, outlets);
-        Gateway gateway = new Gateway(context, districts, shards);
-        gateway.start();
-        TopicService.start(context, shards, gateway);
-        new Subscriptions(context, outlets, inlets, new Mergers(context, inlets)).start();
-        Usher.start(context, districts);
+        shards = new Shards(context, storage, upkeep, outgoingSubscriptions);
+        Proxy proxy = new Proxy(context, districts, shards);
+        proxy.start();
+        TopicService.start(context, shards, proxy);
+        new Subscriptions(context, outgoingSubscriptions, incomingSubscriptions, new Mergers(context, incomingSubscriptions)).start();
+        RelayAssigner.start(context, districts);
         upkeep.start(shards);
         DropSweeper.start(context, shards, shard -> Fences.sweep(shard, catalog));
         access = Access.start(context, security);

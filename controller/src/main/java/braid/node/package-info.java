@@ -1,7 +1,7 @@
 /**
  * Puts the parts of a node together. Start reading at {@link braid.node.Node}.
  *
- * <p>May use: protocol, access, catalog, config, control, fanout, gateway, group, merge, monitor, partition, peer, shard,
+ * <p>May use: protocol, access, catalog, config, control, fanout, proxy, group, merge, monitor, partition, peer, shard,
  * topic, upkeep.
  */
 @NullMarked

@@ -39,7 +39,7 @@ class PlacementTest {
     }
 
     @Test
-    void eachCellOfALargeClusterHasOneLeaderAndTheZonesTakeTurns() {
+    void eachReplicaSetOfALargeClusterHasOneLeaderAndTheZonesTakeTurns() {
         form(45, node -> "z" + node % 3);
 
         assertOneLeaderForEachSetOfNodes();
@@ -53,7 +53,7 @@ class PlacementTest {
 
     @ParameterizedTest
     @ValueSource(ints = {3, 6})
-    void nodesAddedInThreesBecomeCellsOfTheirOwn(int added) {
+    void nodesAddedInThreesBecomeReplicaSetsOfTheirOwn(int added) {
         form(48, node -> "z" + node % 3);
         IntStream.range(48, 48 + added).forEach(node -> join(node, "z" + node % 3));
         settle();
@@ -70,7 +70,7 @@ class PlacementTest {
     }
 
     @Test
-    void spareNodeTakesOverAllOfALostOneAndKeepsTheCellWhole() {
+    void spareNodeTakesOverAllOfALostOneAndKeepsTheReplicaSetWhole() {
         form(48, node -> "z" + node % 3);
         join(48, "z1");
         lose(10);
@@ -83,7 +83,7 @@ class PlacementTest {
     @Test
     void onlyAFewCopiesRunAtOnce() {
         form(48, node -> "z" + node % 3);
-        IntStream.range(0, 16).forEach(cell -> lose(3 * cell));
+        IntStream.range(0, 16).forEach(replicaSet -> lose(3 * replicaSet));
 
         List<Holding> first = plan();
         first.forEach(holding -> holdings.put(holding.shard(), holding));
@@ -134,7 +134,7 @@ class PlacementTest {
 
     private void form(int nodes, IntFunction<String> zone) {
         IntStream.range(0, nodes).forEach(node -> join(node, zone.apply(node)));
-        Cells.place(members.values().stream().map(Member::card).toList(), 2 * nodes)
+        ReplicaSets.place(members.values().stream().map(Member::card).toList(), 2 * nodes)
                 .forEach(holding -> holdings.put(holding.shard(), holding));
     }
 

@@ -53,7 +53,7 @@ final class LargeClusterTest {
     }
 
     @Test
-    void nodesThatIgnoreErrandsAreGoneAround() {
+    void nodesThatIgnoreRemoteQueriesAreGoneAround() {
         ward.world
                 .network()
                 .intercept((from, to, envelope, forward) -> forward.accept(

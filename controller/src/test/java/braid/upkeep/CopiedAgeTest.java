@@ -8,39 +8,39 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CopiedAgeTest {
-    private final Cell cell = new Cell(Duration.ofSeconds(80), 0);
+    private final ReplicaSet replicaSet = new ReplicaSet(Duration.ofSeconds(80), 0);
 
     @Test
     void rebuildingEveryReplicaDoesNotMakeHistoryLastLonger() {
-        cell.write(50);
-        cell.runFor(50);
-        Cell.NODES.forEach(this::rebuild);
-        assertThat(cell.retainedChanges()).isEqualTo(200);
+        replicaSet.write(50);
+        replicaSet.runFor(50);
+        ReplicaSet.NODES.forEach(this::rebuild);
+        assertThat(replicaSet.retainedChanges()).isEqualTo(200);
 
-        cell.runFor(45);
+        replicaSet.runFor(45);
 
-        assertThat(Cell.NODES).allMatch(node -> cell.files(node).isEmpty());
+        assertThat(ReplicaSet.NODES).allMatch(node -> replicaSet.files(node).isEmpty());
     }
 
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2})
     void oneClockThatLeapsAheadDoesNotAgeTheCopies(int wrong) {
-        cell.write(50);
-        cell.runFor(15);
-        cell.host(wrong).setClockOffset(Duration.ofDays(365));
-        Cell.NODES.stream().filter(node -> node != wrong).forEach(this::rebuild);
+        replicaSet.write(50);
+        replicaSet.runFor(15);
+        replicaSet.host(wrong).setClockOffset(Duration.ofDays(365));
+        ReplicaSet.NODES.stream().filter(node -> node != wrong).forEach(this::rebuild);
 
-        cell.runFor(20);
+        replicaSet.runFor(20);
 
-        assertThat(cell.retainedChanges()).isEqualTo(200);
+        assertThat(replicaSet.retainedChanges()).isEqualTo(200);
     }
 
     private void rebuild(int node) {
-        cell.host(node).crash();
-        cell.host(node).disk().wipe();
-        cell.runFor(2);
-        cell.start(node);
-        cell.runFor(2);
-        cell.awaitTrusted(node);
+        replicaSet.host(node).crash();
+        replicaSet.host(node).disk().wipe();
+        replicaSet.runFor(2);
+        replicaSet.start(node);
+        replicaSet.runFor(2);
+        replicaSet.awaitTrusted(node);
     }
 }

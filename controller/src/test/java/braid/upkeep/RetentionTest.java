@@ -16,106 +16,106 @@ class RetentionTest {
 
     @Test
     void aQuietShardIsTrimmedInTimeAndThenFallsSilent() {
-        Cell cell = new Cell(RETENTION, 0);
-        cell.world.await(cell.client.writer().put("orders", "lone", "change"));
-        cell.runFor(80);
-        assertThat(cell.retainedChanges()).isEqualTo(1);
+        ReplicaSet replicaSet = new ReplicaSet(RETENTION, 0);
+        replicaSet.world.await(replicaSet.client.writer().put("orders", "lone", "change"));
+        replicaSet.runFor(80);
+        assertThat(replicaSet.retainedChanges()).isEqualTo(1);
 
-        cell.runFor(15);
-        assertThat(cell.retainedChanges()).isZero();
-        assertThat(Cell.NODES).allMatch(node -> cell.files(node).isEmpty());
+        replicaSet.runFor(15);
+        assertThat(replicaSet.retainedChanges()).isZero();
+        assertThat(ReplicaSet.NODES).allMatch(node -> replicaSet.files(node).isEmpty());
 
-        long lastEntry = cell.shard(0).replica().lastStamp();
-        cell.runFor(200);
-        assertThat(cell.shard(0).replica().lastStamp()).isEqualTo(lastEntry);
+        long lastEntry = replicaSet.shard(0).replica().lastStamp();
+        replicaSet.runFor(200);
+        assertThat(replicaSet.shard(0).replica().lastStamp()).isEqualTo(lastEntry);
     }
 
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2})
     void oneClockThatLeapsAheadDeletesNothing(int node) {
-        Cell cell = new Cell(RETENTION, 0);
-        cell.write(20);
-        cell.host(node).setClockOffset(Duration.ofDays(365));
-        cell.runFor(70);
+        ReplicaSet replicaSet = new ReplicaSet(RETENTION, 0);
+        replicaSet.write(20);
+        replicaSet.host(node).setClockOffset(Duration.ofDays(365));
+        replicaSet.runFor(70);
 
-        assertThat(cell.retainedChanges()).isEqualTo(80);
+        assertThat(replicaSet.retainedChanges()).isEqualTo(80);
     }
 
     @Test
     void changesThatASlowLeaderStampedAreNotOld() {
-        Cell cell = new Cell(RETENTION, 0);
-        cell.runFor(200);
-        cell.host(cell.leader()).setClockOffset(Duration.ofSeconds(-190));
-        cell.write(20);
-        cell.runFor(70);
+        ReplicaSet replicaSet = new ReplicaSet(RETENTION, 0);
+        replicaSet.runFor(200);
+        replicaSet.host(replicaSet.leader()).setClockOffset(Duration.ofSeconds(-190));
+        replicaSet.write(20);
+        replicaSet.runFor(70);
 
-        assertThat(cell.retainedChanges()).isEqualTo(80);
+        assertThat(replicaSet.retainedChanges()).isEqualTo(80);
     }
 
     @Test
     void aSlowClockDoesNotSpreadWithItsFiles() {
-        Cell cell = new Cell(RETENTION, 0);
-        int slow = cell.leader();
+        ReplicaSet replicaSet = new ReplicaSet(RETENTION, 0);
+        int slow = replicaSet.leader();
         int emptied = (slow + 1) % 3;
-        cell.host(slow).setClockOffset(Duration.ofHours(-1));
-        cell.write(50);
-        cell.host(slow).setClockOffset(Duration.ZERO);
-        cell.host(emptied).crash();
-        cell.host(emptied).disk().wipe();
-        cell.start(emptied);
-        cell.runFor(60);
+        replicaSet.host(slow).setClockOffset(Duration.ofHours(-1));
+        replicaSet.write(50);
+        replicaSet.host(slow).setClockOffset(Duration.ZERO);
+        replicaSet.host(emptied).crash();
+        replicaSet.host(emptied).disk().wipe();
+        replicaSet.start(emptied);
+        replicaSet.runFor(60);
 
-        assertThat(cell.retainedChanges()).isEqualTo(200);
+        assertThat(replicaSet.retainedChanges()).isEqualTo(200);
     }
 
     @Test
     void stampsFarAheadDoNotKeepChangesForEver() {
-        Cell cell = new Cell(RETENTION, 0);
-        cell.host(cell.leader()).setClockOffset(Duration.ofDays(365));
-        cell.write(1);
-        cell.host(cell.leader()).setClockOffset(Duration.ZERO);
-        cell.write(9);
-        cell.runFor(95);
+        ReplicaSet replicaSet = new ReplicaSet(RETENTION, 0);
+        replicaSet.host(replicaSet.leader()).setClockOffset(Duration.ofDays(365));
+        replicaSet.write(1);
+        replicaSet.host(replicaSet.leader()).setClockOffset(Duration.ZERO);
+        replicaSet.write(9);
+        replicaSet.runFor(95);
 
-        assertThat(cell.retainedChanges()).isZero();
+        assertThat(replicaSet.retainedChanges()).isZero();
     }
 
     @Test
     void twoReplicasTrimWhileTheThirdIsDown() {
-        Cell cell = new Cell(RETENTION, 0);
-        cell.write(10);
-        cell.host(cell.leader()).crash();
-        cell.runFor(100);
+        ReplicaSet replicaSet = new ReplicaSet(RETENTION, 0);
+        replicaSet.write(10);
+        replicaSet.host(replicaSet.leader()).crash();
+        replicaSet.runFor(100);
 
-        assertThat(cell.retainedChanges()).isZero();
+        assertThat(replicaSet.retainedChanges()).isZero();
     }
 
     @Test
     void aNodeStaysWithinItsSizeAndKeepsTheNewest() {
-        Cell cell = new Cell(Duration.ofDays(1), 200_000);
-        cell.write(200);
-        cell.runFor(3);
+        ReplicaSet replicaSet = new ReplicaSet(Duration.ofDays(1), 200_000);
+        replicaSet.write(200);
+        replicaSet.runFor(3);
 
-        assertThat(Cell.NODES)
+        assertThat(ReplicaSet.NODES)
                 .allSatisfy(node ->
-                        assertThat(cell.counter(node, "history_stored_bytes")).isBetween(170_000L, 200_000L));
-        assertThat(cell.retainedChanges()).isBetween(150, 200);
+                        assertThat(replicaSet.counter(node, "history_stored_bytes")).isBetween(170_000L, 200_000L));
+        assertThat(replicaSet.retainedChanges()).isBetween(150, 200);
     }
 
     @Test
     void retentionFreesDisksThatAreAllFull() {
-        Cell cell = new Cell(RETENTION, 0);
-        cell.write(42);
-        cell.runFor(1);
-        Cell.NODES.forEach(node -> cell.host(node).disk().fill(0));
-        cell.write(1);
-        cell.runFor(1);
-        assertThat(Cell.NODES).allMatch(node -> cell.shard(node).logs().isBackedUp());
+        ReplicaSet replicaSet = new ReplicaSet(RETENTION, 0);
+        replicaSet.write(42);
+        replicaSet.runFor(1);
+        ReplicaSet.NODES.forEach(node -> replicaSet.host(node).disk().fill(0));
+        replicaSet.write(1);
+        replicaSet.runFor(1);
+        assertThat(ReplicaSet.NODES).allMatch(node -> replicaSet.shard(node).logs().isBackedUp());
 
-        cell.runFor(95);
-        cell.write(5);
-        cell.runFor(1);
-        assertThat(cell.retainedChanges()).isEqualTo(20);
+        replicaSet.runFor(95);
+        replicaSet.write(5);
+        replicaSet.runFor(1);
+        assertThat(replicaSet.retainedChanges()).isEqualTo(20);
     }
 
     @Test

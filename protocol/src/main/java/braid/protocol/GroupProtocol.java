@@ -207,10 +207,10 @@ public final class GroupProtocol implements Vocabulary.Protocol {
     public record WriteKafkaGroup(String group, KafkaGroup value) implements Request<KafkaGroup>, ToGroup {}
 
     /**
-     * A group of Kafka clients, as the Kafka door keeps it.
+     * A group of Kafka clients, as the Kafka frontend keeps it.
      *
      * @param revision 0 if there is no such group
-     * @param state whatever else the door needs
+     * @param state whatever else the frontend needs
      */
     @Tag(191)
     public record KafkaGroup(long revision, List<KafkaMember> members, List<KafkaOffset> offsets, Bytes state)

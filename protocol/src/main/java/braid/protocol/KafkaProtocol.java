@@ -10,7 +10,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the Kafka door needs beyond the client library. Tags 210 to 224.
+ * What the Kafka frontend needs beyond the client library. Tags 210 to 224.
  *
  * <p>The shards of each district are divided into a few <em>sections</em>. Each has an intake for producers' batches,
  * and a <em>broker</em>: a node to which Kafka clients are sent. Only the division is fixed, since any node gives the
@@ -44,7 +44,7 @@ public final class KafkaProtocol implements Vocabulary.Protocol {
     public record Brokers(long cluster, List<Broker> bySection, long tickMicros, long retentionMillis)
             implements Message {}
 
-    /** A node, and the address of its Kafka door, or empty if it has none. */
+    /** A node, and the address of its Kafka frontend, or empty if it has none. */
     @Tag(212)
     public record Broker(int node, String address) implements Message {}
 

@@ -18,10 +18,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Writing. Tags 10 to 29.
  *
- * <p>A writer keeps a <em>lane</em> to each shard: a random id and densely numbered batches. It sends the batches of
- * many lanes to one <em>gateway</em>, a node that passes them on to the shards' leaders along with those of other
- * writers. After any refusal or doubt it sends every unacknowledged batch of the lane again, with the same changes and in order,
- * through any gateway; the shard saves each once.
+ * <p>A writer keeps a <em>session</em> to each shard: a random id and densely numbered batches. It sends the batches of
+ * many sessions to one <em>proxy</em>, a node that passes them on to the shards' leaders along with those of other
+ * writers. After any refusal or doubt it sends every unacknowledged batch of the session again, with the same changes
+ * and in order, through any proxy; the shard saves each once.
  */
 public final class WriteProtocol implements Vocabulary.Protocol {
     @Tag(10)
@@ -37,23 +37,26 @@ public final class WriteProtocol implements Vocabulary.Protocol {
     public record Routes(List<District> districts, long tickMicros) implements Message {}
 
     /**
-     * The shards from {@code firstShard} up to the next district's, and the addresses of their best gateways.
+     * The shards from {@code firstShard} up to the next district's, and the addresses of their best proxies.
      *
-     * @param zones the zone of each gateway
+     * @param zones the zone of each proxy
      */
-    public record District(int firstShard, List<String> gateways, List<String> zones) {}
+    public record District(int firstShard, List<String> proxies, List<String> zones) {}
 
-    /** Asks for the stamp that a new lane's batches must carry. Nodes pass it on by the way that a {@link Pass} takes. */
+    /**
+     * Asks for the stamp that a new session's batches must carry. Nodes pass it on by the way that a {@link Pass}
+     * takes.
+     */
     @Tag(12)
-    public record OpenLane(int shard, boolean toJunction) implements Request<LaneOpened> {
-        public OpenLane(int shard) {
+    public record OpenSession(int shard, boolean toJunction) implements Request<SessionOpened> {
+        public OpenSession(int shard) {
             this(shard, false);
         }
     }
 
     /** A stamp that the shard has closed, and how many forced recoveries its leader knows of. */
     @Tag(13)
-    public record LaneOpened(long since, int recoveries) implements Message {}
+    public record SessionOpened(long since, int recoveries) implements Message {}
 
     @Tag(14)
     public record Write(List<Batch> batches) implements Message {}
@@ -61,18 +64,19 @@ public final class WriteProtocol implements Vocabulary.Protocol {
     /**
      * Changes for one shard, saved together.
      *
-     * @param since from {@link LaneOpened}; it lets the shard tell a new lane from one that it has forgotten
-     * @param number 1 for a lane's first batch
+     * @param since from {@link SessionOpened}; it lets the shard tell a new session from one that it has forgotten
+     * @param number 1 for a session's first batch
      * @param acknowledged the writer has the acknowledgement of every batch up to this number
      * @param changes for each change, its partition's id as a varint, then the change in {@link
      *     braid.model.ChangeFormat}
-     * @param sparse whether the lane's numbers may skip, for a sender that numbers its requests across all shards and
+     * @param sparse whether the session's numbers may skip, for a sender that numbers its requests across all shards
+     * and
      *     finishes each before the next
-     * @param recoveries from {@link LaneOpened}. A batch from before a forced recovery of its shard is refused.
+     * @param recoveries from {@link SessionOpened}. A batch from before a forced recovery of its shard is refused.
      */
     public record Batch(
             int shard,
-            long lane,
+            long session,
             long since,
             long number,
             long acknowledged,
@@ -85,7 +89,7 @@ public final class WriteProtocol implements Vocabulary.Protocol {
             @Override
             public void write(ByteWriter out, Batch batch) {
                 out.writeSigned(batch.shard);
-                out.writeSigned(batch.lane);
+                out.writeSigned(batch.session);
                 out.writeSigned(batch.since);
                 out.writeSigned(batch.number);
                 out.writeSigned(batch.acknowledged);
@@ -109,8 +113,8 @@ public final class WriteProtocol implements Vocabulary.Protocol {
         };
 
         /** Makes a batch whose sender sees to forced recoveries by other means. */
-        public Batch(int shard, long lane, long since, long number, long acknowledged, Bytes changes, boolean sparse) {
-            this(shard, lane, since, number, acknowledged, changes, sparse, Integer.MAX_VALUE);
+        public Batch(int shard, long session, long since, long number, long acknowledged, Bytes changes, boolean sparse) {
+            this(shard, session, since, number, acknowledged, changes, sparse, Integer.MAX_VALUE);
         }
 
         /** Hands over batches in order, in lists that end with the batch that reaches {@code messageBytes}. */
@@ -127,13 +131,13 @@ public final class WriteProtocol implements Vocabulary.Protocol {
             }
         }
 
-        /** Returns one of the few lanes that belong to nodes, which shards never forget. */
-        public static long permanentLane(int number) {
+        /** Returns one of the few sessions that belong to nodes, which shards never forget. */
+        public static long permanentSession(int number) {
             return Long.MIN_VALUE + number;
         }
 
-        public static boolean isPermanent(long lane) {
-            return lane < permanentLane(1 << 16);
+        public static boolean isPermanent(long session) {
+            return session < permanentSession(1 << 16);
         }
     }
 
@@ -144,11 +148,11 @@ public final class WriteProtocol implements Vocabulary.Protocol {
      * The outcome of one batch.
      *
      * @param sequences each change's sequence number in its partition; the same again if the batch is repeated
-     * @param failure if set and retryable, the batch may or may not be saved, and the lane must be sent again
+     * @param failure if set and retryable, the batch may or may not be saved, and the session must be sent again
      */
     public record Ack(
             int shard,
-            long lane,
+            long session,
             long number,
             long stamp,
             long[] sequences,
@@ -157,7 +161,7 @@ public final class WriteProtocol implements Vocabulary.Protocol {
             @Override
             public void write(ByteWriter out, Ack ack) {
                 out.writeSigned(ack.shard);
-                out.writeSigned(ack.lane);
+                out.writeSigned(ack.session);
                 out.writeSigned(ack.number);
                 out.writeSigned(ack.stamp);
                 out.writeLongs(ack.sequences);
@@ -177,7 +181,7 @@ public final class WriteProtocol implements Vocabulary.Protocol {
         };
 
         public static Ack refusing(Batch batch, BraidException why) {
-            return new Ack(batch.shard, batch.lane, batch.number, 0, new long[0], Failure.of(why));
+            return new Ack(batch.shard, batch.session, batch.number, 0, new long[0], Failure.of(why));
         }
     }
 
@@ -189,7 +193,7 @@ public final class WriteProtocol implements Vocabulary.Protocol {
     @Tag(16)
     public record Resend(List<Integer> shards, boolean secondHand) implements Message {}
 
-    /** Writers' batches from another node, which a junction or a gateway takes and answers as if it were one writer. */
+    /** Writers' batches from another node, which a junction or a proxy takes and answers as if it were one writer. */
     @Tag(27)
     public record Pass(List<Batch> batches, boolean toJunction) implements Message {}
 }

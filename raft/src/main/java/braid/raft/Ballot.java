@@ -1,6 +1,6 @@
 package braid.raft;
 
-import braid.raft.Parcel.Vote;
+import braid.raft.RaftMessage.Vote;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

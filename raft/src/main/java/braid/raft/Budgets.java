@@ -3,7 +3,7 @@ package braid.raft;
 /**
  * The bounds on a replica's memory.
  *
- * @param appendBytes entries in one parcel, unless a single one is larger
+ * @param appendBytes entries in one message, unless a single one is larger
  * @param slackBytes log kept before the checkpoint, in case this replica comes to lead one that is a little behind
  */
 public record Budgets(int appendBytes, int slackBytes) {

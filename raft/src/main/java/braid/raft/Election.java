@@ -1,7 +1,7 @@
 package braid.raft;
 
-import braid.raft.Parcel.Canvass;
-import braid.raft.Parcel.Vote;
+import braid.raft.RaftMessage.Canvass;
+import braid.raft.RaftMessage.Vote;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -147,7 +147,7 @@ final class Election {
             if (voter != self.node && self.reaches(voter)) {
                 self.send(
                         voter,
-                        Parcel.ANYONE,
+                        RaftMessage.ANYONE,
                         new Canvass(isBinding, self.log.last(), !self.members().isVoter(voter)));
             }
         }

@@ -8,11 +8,11 @@ import java.util.random.RandomGenerator;
  * made, at some time before the next {@link Raft#onSynced} that follows a {@link Raft#onSyncStarted}.
  */
 public interface Environment {
-    /** Sends a parcel. If it is lost, the receiver must get {@link Raft#onMessagesLost} before any later one. */
-    void send(int node, Parcel parcel);
+    /** Sends a message. If it is lost, the receiver must get {@link Raft#onMessagesLost} before any later one. */
+    void send(int node, RaftMessage message);
 
-    /** Sends a parcel that may wait for the next one to that node, for as long as commits go on without it. */
-    void sendAtLeisure(int node, Parcel parcel);
+    /** Sends a message that may wait for the next one to that node, for as long as commits go on without it. */
+    void sendAtLeisure(int node, RaftMessage message);
 
     /** Returns whether that node and this one hear each other. */
     boolean isReachable(int node);

@@ -2,9 +2,9 @@ package braid.raft;
 
 import static braid.model.Invariants.check;
 
-import braid.raft.Parcel.Ack;
-import braid.raft.Parcel.Append;
-import braid.raft.Parcel.Reject;
+import braid.raft.RaftMessage.Ack;
+import braid.raft.RaftMessage.Append;
+import braid.raft.RaftMessage.Reject;
 import java.util.List;
 
 /**
@@ -61,7 +61,7 @@ final class Following {
 
     /** Asks a node to show itself if it leads. */
     void poll(int node) {
-        self.send(node, Parcel.ANYONE, ack(true));
+        self.send(node, RaftMessage.ANYONE, ack(true));
     }
 
     void report() {
@@ -90,7 +90,7 @@ final class Following {
         LogPosition previous = append.previous();
         if (!has(previous.index(), previous.term())) {
             long hint = Math.max(self.log.lastPossibleMatch(previous), self.log.baseIndex());
-            self.send(node, Parcel.ANYONE, new Reject(previous.index(), self.log.position(hint), self.isTrusted()));
+            self.send(node, RaftMessage.ANYONE, new Reject(previous.index(), self.log.position(hint), self.isTrusted()));
             return;
         }
         boolean hasRoom = self.log.bytesAfter(self.log.savedIndex()) < self.budgets.unsavedBytes();
@@ -134,7 +134,7 @@ final class Following {
         if (ackDue || saved() > reportedSaved) {
             ackDue = false;
             reportedSaved = saved();
-            self.send(leader, Parcel.ANYONE, ack(false));
+            self.send(leader, RaftMessage.ANYONE, ack(false));
         }
     }
 

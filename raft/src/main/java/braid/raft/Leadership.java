@@ -1,12 +1,12 @@
 package braid.raft;
 
-import braid.raft.Parcel.Absent;
-import braid.raft.Parcel.Ack;
-import braid.raft.Parcel.Canvass;
-import braid.raft.Parcel.Inquiry;
-import braid.raft.Parcel.Invite;
-import braid.raft.Parcel.Reject;
-import braid.raft.Parcel.Resign;
+import braid.raft.RaftMessage.Absent;
+import braid.raft.RaftMessage.Ack;
+import braid.raft.RaftMessage.Canvass;
+import braid.raft.RaftMessage.Inquiry;
+import braid.raft.RaftMessage.Invite;
+import braid.raft.RaftMessage.Reject;
+import braid.raft.RaftMessage.Resign;
 import braid.wire.Bytes;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -85,26 +85,26 @@ final class Leadership {
         followers.forEach(this::dismiss);
     }
 
-    /** Handles a parcel of this term, or an inquiry of any. */
-    void receive(int node, Parcel parcel) {
+    /** Handles a message of this term, or an inquiry of any. */
+    void receive(int node, RaftMessage message) {
         Progress follower = follower(node);
-        Parcel.Body body = parcel.body();
+        RaftMessage.Body body = message.body();
         if (follower == null) {
             return;
         }
         if (body instanceof Ack ack) {
-            follower.onHeard(parcel.from(), ack.trusted());
+            follower.onHeard(message.from(), ack.trusted());
             follower.onAck(ack);
         } else if (body instanceof Reject reject) {
-            follower.onHeard(parcel.from(), reject.trusted());
+            follower.onHeard(message.from(), reject.trusted());
             follower.onReject(reject);
         } else if (body instanceof Canvass) {
             follower.probe();
-        } else if (body instanceof Inquiry && follower.incarnation() != Parcel.ANYONE) {
+        } else if (body instanceof Inquiry && follower.incarnation() != RaftMessage.ANYONE) {
             onPeerRestarted(node);
         } else if (body instanceof Absent) {
             follower.reset();
-            self.send(node, parcel.from(), new Invite(self.members()));
+            self.send(node, message.from(), new Invite(self.members()));
         }
     }
 
@@ -270,7 +270,7 @@ final class Leadership {
     }
 
     private void dismiss(Progress follower) {
-        self.send(follower.node, Parcel.ANYONE, new Resign());
+        self.send(follower.node, RaftMessage.ANYONE, new Resign());
     }
 
     private boolean isUsable(int node) {

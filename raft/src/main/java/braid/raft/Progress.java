@@ -3,10 +3,10 @@ package braid.raft;
 import static braid.model.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
-import braid.raft.Parcel.Ack;
-import braid.raft.Parcel.Append;
-import braid.raft.Parcel.Install;
-import braid.raft.Parcel.Reject;
+import braid.raft.RaftMessage.Ack;
+import braid.raft.RaftMessage.Append;
+import braid.raft.RaftMessage.Install;
+import braid.raft.RaftMessage.Reject;
 import java.util.List;
 
 /**
@@ -19,7 +19,7 @@ final class Progress {
 
     final int node;
     private final Self self;
-    private long incarnation = Parcel.ANYONE;
+    private long incarnation = RaftMessage.ANYONE;
     private boolean trusted;
     private long trustIndex;
     private long saved;
@@ -74,7 +74,7 @@ final class Progress {
 
     /** Forgets all, because the follower has started again, on who knows what disk. */
     void reset() {
-        incarnation = Parcel.ANYONE;
+        incarnation = RaftMessage.ANYONE;
         trusted = false;
         trustIndex = 0;
         saved = 0;
@@ -85,7 +85,7 @@ final class Progress {
     /** Notes who speaks for the node. A replica votes or acks only once its inquiry is over. */
     void onHeard(long speaker, boolean isTrusted) {
         if (speaker != incarnation) {
-            if (incarnation != Parcel.ANYONE) {
+            if (incarnation != RaftMessage.ANYONE) {
                 reset();
             }
             incarnation = speaker;

@@ -3,17 +3,17 @@ package braid.raft;
 import static braid.model.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
-import braid.raft.Parcel.Ack;
-import braid.raft.Parcel.Answer;
-import braid.raft.Parcel.Append;
-import braid.raft.Parcel.Body;
-import braid.raft.Parcel.Canvass;
-import braid.raft.Parcel.Inquiry;
-import braid.raft.Parcel.Install;
-import braid.raft.Parcel.Outdated;
-import braid.raft.Parcel.Resign;
-import braid.raft.Parcel.TakeOver;
-import braid.raft.Parcel.Vote;
+import braid.raft.RaftMessage.Ack;
+import braid.raft.RaftMessage.Answer;
+import braid.raft.RaftMessage.Append;
+import braid.raft.RaftMessage.Body;
+import braid.raft.RaftMessage.Canvass;
+import braid.raft.RaftMessage.Inquiry;
+import braid.raft.RaftMessage.Install;
+import braid.raft.RaftMessage.Outdated;
+import braid.raft.RaftMessage.Resign;
+import braid.raft.RaftMessage.TakeOver;
+import braid.raft.RaftMessage.Vote;
 import braid.wire.Bytes;
 import java.util.List;
 import java.util.Map;
@@ -63,38 +63,40 @@ public final class Raft {
 
     // Events
 
-    /** Returns whether a parcel shows that a forced recovery has left this replica out, so that it must be discarded. */
-    public boolean isSupersededBy(Parcel parcel) {
-        return Eras.of(parcel.term()) > Eras.of(term());
+    /**
+     * Returns whether a message shows that a forced recovery has left this replica out, so that it must be discarded.
+     */
+    public boolean isSupersededBy(RaftMessage message) {
+        return Eras.of(message.term()) > Eras.of(term());
     }
 
-    public void receive(int node, Parcel parcel) {
-        Body body = parcel.body();
+    public void receive(int node, RaftMessage message) {
+        Body body = message.body();
         boolean fromLeader = body instanceof Append || body instanceof Install;
-        if (Eras.of(parcel.term()) < Eras.of(term())) {
-            self.send(node, Parcel.ANYONE, new Outdated());
-        } else if (parcel.to() != Parcel.ANYONE && parcel.to() != self.incarnation) {
+        if (Eras.of(message.term()) < Eras.of(term())) {
+            self.send(node, RaftMessage.ANYONE, new Outdated());
+        } else if (message.to() != RaftMessage.ANYONE && message.to() != self.incarnation) {
             if (fromLeader && inquiry == null) {
                 following.poll(node); // It learns the new incarnation from this.
             }
         } else if (body instanceof Inquiry) {
-            onInquiry(node, parcel);
+            onInquiry(node, message);
         } else if (inquiry != null) {
             if (body instanceof Answer answer) {
-                inquiry.onAnswer(node, parcel.term(), answer);
+                inquiry.onAnswer(node, message.term(), answer);
                 concludeInquiry();
             } else if (fromLeader || body instanceof Canvass) {
                 inquiry.ask(node);
             }
-        } else if (parcel.term() < term()) {
+        } else if (message.term() < term()) {
             if (fromLeader || body instanceof Canvass || body instanceof Ack) {
-                self.send(node, Parcel.ANYONE, new Outdated());
+                self.send(node, RaftMessage.ANYONE, new Outdated());
             }
         } else {
-            if (parcel.term() > term()) {
-                enterTerm(parcel.term());
+            if (message.term() > term()) {
+                enterTerm(message.term());
             }
-            receiveInTerm(node, parcel);
+            receiveInTerm(node, message);
         }
     }
 
@@ -290,11 +292,11 @@ public final class Raft {
         }
     }
 
-    private void receiveInTerm(int node, Parcel parcel) {
-        Body body = parcel.body();
+    private void receiveInTerm(int node, RaftMessage message) {
+        Body body = message.body();
         if (leadership != null) {
             check(!(body instanceof Append), "Two leaders in a term", self.shard, term(), self.node, node);
-            leadership.receive(node, parcel);
+            leadership.receive(node, message);
         } else if (body instanceof Append append) {
             election().withdraw();
             following.onAppend(node, append);
@@ -303,9 +305,9 @@ public final class Raft {
             following.onInstall(node, install.checkpoint());
         } else if (body instanceof Canvass canvass) {
             loseLeaderIf(node);
-            election().onCanvass(node, parcel.from(), canvass, following.hasWorkingLeader());
+            election().onCanvass(node, message.from(), canvass, following.hasWorkingLeader());
         } else if (body instanceof Vote vote) {
-            election().onVote(node, parcel.from(), vote);
+            election().onVote(node, message.from(), vote);
             leadIfElected();
         } else if (body instanceof Resign) {
             loseLeaderIf(node);
@@ -319,12 +321,12 @@ public final class Raft {
         return isTrusted() && !self.fetching && !self.environment.isDiskStuck();
     }
 
-    private void onInquiry(int node, Parcel parcel) {
-        self.send(node, parcel.from(), self.answer());
+    private void onInquiry(int node, RaftMessage message) {
+        self.send(node, message.from(), self.answer());
         if (inquiry != null) {
             inquiry.ask(node);
         } else if (leadership != null) {
-            leadership.receive(node, parcel);
+            leadership.receive(node, message);
         }
         loseLeaderIf(node);
     }

@@ -1,8 +1,8 @@
 package braid.raft;
 
-import braid.raft.Parcel.Ack;
-import braid.raft.Parcel.Append;
-import braid.raft.Parcel.Body;
+import braid.raft.RaftMessage.Ack;
+import braid.raft.RaftMessage.Append;
+import braid.raft.RaftMessage.Body;
 import braid.wire.ByteReader;
 import braid.wire.ByteWriter;
 import braid.wire.Fields;
@@ -10,19 +10,19 @@ import braid.wire.Records;
 
 /** The {@link Fields} of the records that travel in every tick. */
 final class RaftFields {
-    static final Fields<Parcel> PARCEL = new Fields<>() {
+    static final Fields<RaftMessage> RAFT_MESSAGE = new Fields<>() {
         @Override
-        public void write(ByteWriter out, Parcel parcel) {
-            out.writeSigned(parcel.shard());
-            out.writeSigned(parcel.term());
-            out.writeSigned(parcel.from());
-            out.writeSigned(parcel.to());
-            Records.write(out, Body.class, parcel.body());
+        public void write(ByteWriter out, RaftMessage message) {
+            out.writeSigned(message.shard());
+            out.writeSigned(message.term());
+            out.writeSigned(message.from());
+            out.writeSigned(message.to());
+            Records.write(out, Body.class, message.body());
         }
 
         @Override
-        public Parcel read(ByteReader in) {
-            return new Parcel(
+        public RaftMessage read(ByteReader in) {
+            return new RaftMessage(
                     (int) in.readSigned(),
                     in.readSigned(),
                     in.readSigned(),

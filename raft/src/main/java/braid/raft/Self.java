@@ -2,18 +2,18 @@ package braid.raft;
 
 import static braid.model.Invariants.check;
 
-import braid.raft.Parcel.Answer;
-import braid.raft.Parcel.Body;
+import braid.raft.RaftMessage.Answer;
+import braid.raft.RaftMessage.Body;
 import braid.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
 
 /** What a replica is and knows whatever its role. Nothing that it says leaves before the state it rests on is durable. */
 final class Self {
-    /** Beyond this, parcels that wait for a stuck disk are dropped. Those who asked will ask again. */
+    /** Beyond this, messages that wait for a stuck disk are dropped. Those who asked will ask again. */
     private static final int MAX_HELD = 64;
 
-    private record Held(long stateWrites, int node, Parcel parcel) {}
+    private record Held(long stateWrites, int node, RaftMessage message) {}
 
     final int shard;
     final int node;
@@ -148,17 +148,17 @@ final class Self {
     }
 
     void send(int to, long toIncarnation, Body body) {
-        Parcel parcel = new Parcel(shard, term(), incarnation, toIncarnation, body);
+        RaftMessage message = new RaftMessage(shard, term(), incarnation, toIncarnation, body);
         if (isStateSaved()) {
-            environment.send(to, parcel);
+            environment.send(to, message);
         } else if (held.size() < MAX_HELD) {
-            held.add(new Held(stateWrites, to, parcel));
+            held.add(new Held(stateWrites, to, message));
         }
     }
 
     void sendAtLeisure(int to, long toIncarnation, Body body) {
         if (isStateSaved()) {
-            environment.sendAtLeisure(to, new Parcel(shard, term(), incarnation, toIncarnation, body));
+            environment.sendAtLeisure(to, new RaftMessage(shard, term(), incarnation, toIncarnation, body));
         } else {
             send(to, toIncarnation, body);
         }
@@ -178,7 +178,7 @@ final class Self {
         log.onSynced();
         while (!held.isEmpty() && held.get(0).stateWrites <= stateWritesSaved) {
             Held next = held.remove(0);
-            environment.send(next.node, next.parcel);
+            environment.send(next.node, next.message);
         }
     }
 

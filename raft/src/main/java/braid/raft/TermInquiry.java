@@ -1,7 +1,7 @@
 package braid.raft;
 
-import braid.raft.Parcel.Answer;
-import braid.raft.Parcel.Inquiry;
+import braid.raft.RaftMessage.Answer;
+import braid.raft.RaftMessage.Inquiry;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.TreeMap;
@@ -138,7 +138,7 @@ final class TermInquiry {
 
     private void send(int node) {
         if (self.reaches(node)) {
-            self.send(node, Parcel.ANYONE, new Inquiry());
+            self.send(node, RaftMessage.ANYONE, new Inquiry());
         }
     }
 }

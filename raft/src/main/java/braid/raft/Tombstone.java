@@ -1,6 +1,6 @@
 package braid.raft;
 
-import braid.raft.Parcel.Answer;
+import braid.raft.RaftMessage.Answer;
 
 /**
  * What is left of a removed replica. It never votes. It does answer inquiries, and so leads a replica with an old disk

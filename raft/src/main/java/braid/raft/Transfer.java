@@ -1,6 +1,6 @@
 package braid.raft;
 
-import braid.raft.Parcel.TakeOver;
+import braid.raft.RaftMessage.TakeOver;
 import java.util.List;
 
 /**

@@ -1,7 +1,7 @@
 package braid.replication;
 
 import braid.raft.HardState;
-import braid.raft.Parcel;
+import braid.raft.RaftMessage;
 import braid.raft.Tombstone;
 import java.util.List;
 import java.util.Map;
@@ -68,20 +68,20 @@ final class Absences {
         waitingToStart.remove(shard);
     }
 
-    void receive(int from, Parcel parcel) {
-        int shard = parcel.shard();
+    void receive(int from, RaftMessage raftMessage) {
+        int shard = raftMessage.shard();
         if (burying.contains(shard)) {
             return;
         }
         Tombstone tombstone = tombstones.get(shard);
         long term = tombstone == null ? 0 : tombstone.term();
-        Parcel.Body body = parcel.body();
-        if (body instanceof Parcel.Inquiry && tombstone != null) {
-            reply(from, parcel, term, tombstone.answer());
-        } else if (body instanceof Parcel.Append) {
-            reply(from, parcel, Math.max(term, parcel.term()), new Parcel.Absent());
-        } else if (body instanceof Parcel.Invite invite && parcel.to() == incarnation) {
-            create(shard, HardState.blank(parcel.term(), false, invite.members()));
+        RaftMessage.Body body = raftMessage.body();
+        if (body instanceof RaftMessage.Inquiry && tombstone != null) {
+            reply(from, raftMessage, term, tombstone.answer());
+        } else if (body instanceof RaftMessage.Append) {
+            reply(from, raftMessage, Math.max(term, raftMessage.term()), new RaftMessage.Absent());
+        } else if (body instanceof RaftMessage.Invite invite && raftMessage.to() == incarnation) {
+            create(shard, HardState.blank(raftMessage.term(), false, invite.members()));
         }
     }
 
@@ -93,7 +93,7 @@ final class Absences {
         node.commits().write(new Stored.Removed(shard, tombstone), new Footprint());
     }
 
-    private void reply(int to, Parcel request, long term, Parcel.Body body) {
-        node.contacts().send(to, new Parcel(request.shard(), term, incarnation, request.from(), body));
+    private void reply(int to, RaftMessage request, long term, RaftMessage.Body body) {
+        node.contacts().send(to, new RaftMessage(request.shard(), term, incarnation, request.from(), body));
     }
 }

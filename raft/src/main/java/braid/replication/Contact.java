@@ -1,7 +1,7 @@
 package braid.replication;
 
 import braid.raft.Entry;
-import braid.raft.Parcel;
+import braid.raft.RaftMessage;
 import braid.replication.ReplicationProtocol.PeerMessage;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +17,7 @@ final class Contact {
     private static final int SILENT_TICKS = 14;
     private static final long MESSAGE_BYTES = 2 << 20;
 
-    /** How long, and up to what size, parcels that are sent at leisure may wait for each other. */
+    /** How long, and up to what size, Raft messages that are sent at leisure may wait for each other. */
     private static final long LEISURE_MICROS = 90_000;
 
     private static final long LEISURE_BYTES = 256 << 10;
@@ -31,7 +31,7 @@ final class Contact {
         /** It has become reachable, or there was a gap in its messages. */
         void onMessagesLost(int node);
 
-        void onParcel(int node, Parcel parcel);
+        void onRaftMessage(int node, RaftMessage raftMessage);
     }
 
     final int node;
@@ -39,7 +39,7 @@ final class Contact {
     private final long ownIncarnation;
     private final Transport transport;
     private final Listener listener;
-    private List<Parcel> outbox = new ArrayList<>();
+    private List<RaftMessage> outbox = new ArrayList<>();
     private long outboxBytes;
     private long sent;
     private long token;
@@ -134,13 +134,13 @@ final class Contact {
         } else if (reachable && (gap || !wasReachable)) {
             listener.onMessagesLost(node);
         }
-        for (Parcel parcel : message.parcels()) {
-            listener.onParcel(node, parcel);
+        for (RaftMessage raftMessage : message.raftMessages()) {
+            listener.onRaftMessage(node, raftMessage);
         }
     }
 
-    void send(Parcel parcel) {
-        add(parcel);
+    void send(RaftMessage raftMessage) {
+        add(raftMessage);
         messageDue = true;
     }
 
@@ -149,16 +149,19 @@ final class Contact {
         ledAt = now;
     }
 
-    /** Sends a parcel at once after a quiet spell, and otherwise with later ones: one message and one sync for all. */
-    void sendAtLeisure(Parcel parcel, long now) {
-        add(parcel);
+    /**
+     * Sends a Raft message at once after a quiet spell, and otherwise with later ones: one message and one sync for
+     * all.
+     */
+    void sendAtLeisure(RaftMessage raftMessage, long now) {
+        add(raftMessage);
         if (now - leisureBegan >= LEISURE_MICROS || now - ledAt < LEISURE_MICROS || outboxBytes >= LEISURE_BYTES) {
             leisureBegan = now;
             messageDue = true;
         }
     }
 
-    /** Returns whether parcels are waiting for later ones. */
+    /** Returns whether Raft messages are waiting for later ones. */
     boolean isHolding() {
         return !outbox.isEmpty();
     }
@@ -178,23 +181,23 @@ final class Contact {
         }
     }
 
-    private void add(Parcel parcel) {
-        long bytes = bytesOf(parcel);
+    private void add(RaftMessage raftMessage) {
+        long bytes = bytesOf(raftMessage);
         if (outboxBytes + bytes > MESSAGE_BYTES) {
             hurry();
             flush();
         }
-        outbox.add(parcel);
+        outbox.add(raftMessage);
         outboxBytes += bytes;
     }
 
-    private static long bytesOf(Parcel parcel) {
+    private static long bytesOf(RaftMessage raftMessage) {
         long bytes = 64;
-        if (parcel.body() instanceof Parcel.Append append) {
+        if (raftMessage.body() instanceof RaftMessage.Append append) {
             for (Entry entry : append.entries()) {
                 bytes += 32 + entry.payload().length();
             }
-        } else if (parcel.body() instanceof Parcel.Install install) {
+        } else if (raftMessage.body() instanceof RaftMessage.Install install) {
             bytes += install.checkpoint().state().length();
         }
         return bytes;

@@ -1,6 +1,6 @@
 package braid.replication;
 
-import braid.raft.Parcel;
+import braid.raft.RaftMessage;
 import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntHashSet;
@@ -47,8 +47,8 @@ final class Contacts {
         return transport.isWritable(node);
     }
 
-    void send(int node, Parcel parcel) {
-        get(node).send(parcel);
+    void send(int node, RaftMessage raftMessage) {
+        get(node).send(raftMessage);
     }
 
     void lose(int node) {

@@ -5,7 +5,7 @@ import braid.raft.Checkpoint;
 import braid.raft.Entry;
 import braid.raft.Environment;
 import braid.raft.HardState;
-import braid.raft.Parcel;
+import braid.raft.RaftMessage;
 import braid.raft.Raft;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
@@ -51,13 +51,13 @@ final class ReplicaIo implements Environment {
     }
 
     @Override
-    public void send(int to, Parcel parcel) {
-        node.contacts().send(to, parcel);
+    public void send(int to, RaftMessage raftMessage) {
+        node.contacts().send(to, raftMessage);
     }
 
     @Override
-    public void sendAtLeisure(int to, Parcel parcel) {
-        node.contacts().get(to).sendAtLeisure(parcel, node.loop().nowMicros());
+    public void sendAtLeisure(int to, RaftMessage raftMessage) {
+        node.contacts().get(to).sendAtLeisure(raftMessage, node.loop().nowMicros());
     }
 
     @Override

@@ -10,7 +10,7 @@ import braid.model.ErrorCode;
 import braid.raft.Budgets;
 import braid.raft.HardState;
 import braid.raft.Members;
-import braid.raft.Parcel;
+import braid.raft.RaftMessage;
 import braid.raft.Raft;
 import braid.replication.ReplicationProtocol.PeerMessage;
 import braid.wire.Message;
@@ -92,10 +92,10 @@ public final class Replicas {
 
     /** Takes a {@link PeerMessage}. */
     public void onMessage(int fromNode, Message message) {
-        if (fromNode < 0 || fromNode == surroundings.self() || !(message instanceof PeerMessage parcels)) {
+        if (fromNode < 0 || fromNode == surroundings.self() || !(message instanceof PeerMessage raftMessages)) {
             throw new BraidException(ErrorCode.FORBIDDEN, "Only the cluster's other nodes take part in replication.");
         }
-        contacts.get(fromNode).receive(parcels);
+        contacts.get(fromNode).receive(raftMessages);
         wake();
     }
 
@@ -351,21 +351,21 @@ public final class Replicas {
         }
 
         @Override
-        public void onParcel(int node, Parcel parcel) {
-            HostedReplica replica = byShard.get(parcel.shard());
+        public void onRaftMessage(int node, RaftMessage raftMessage) {
+            HostedReplica replica = byShard.get(raftMessage.shard());
             if (replica == null) {
-                absences.receive(node, parcel);
-            } else if (replica.raft().isSupersededBy(parcel)) {
-                LOG.warn("Discarding shard {}: it was recovered by force without this node", parcel.shard());
-                remove(parcel.shard());
-                absences.create(parcel.shard(), HardState.blank(parcel.term(), false, replica.members()));
+                absences.receive(node, raftMessage);
+            } else if (replica.raft().isSupersededBy(raftMessage)) {
+                LOG.warn("Discarding shard {}: it was recovered by force without this node", raftMessage.shard());
+                remove(raftMessage.shard());
+                absences.create(raftMessage.shard(), HardState.blank(raftMessage.term(), false, replica.members()));
             } else {
-                if (parcel.body() instanceof Parcel.Append append
+                if (raftMessage.body() instanceof RaftMessage.Append append
                         && !append.entries().isEmpty()) {
                     commits.onEntriesFrom(node);
                     contacts.get(node).onEntries(loop.nowMicros());
                 }
-                replica.touch().receive(node, parcel);
+                replica.touch().receive(node, raftMessage);
             }
         }
     }

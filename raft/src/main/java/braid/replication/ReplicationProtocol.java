@@ -1,6 +1,6 @@
 package braid.replication;
 
-import braid.raft.Parcel;
+import braid.raft.RaftMessage;
 import braid.wire.ByteReader;
 import braid.wire.ByteWriter;
 import braid.wire.Fields;
@@ -13,7 +13,7 @@ import java.util.List;
 /** What nodes that share shards say to each other. Tags 80 to 99. */
 public final class ReplicationProtocol implements Vocabulary.Protocol {
     /**
-     * All that one turn of a node's loop has for another node. With no parcels it is a heartbeat.
+     * All that one turn of a node's loop has for another node. With no Raft messages it is a heartbeat.
      *
      * @param incarnation drawn at random when the sender's node started
      * @param sequence counts that incarnation's messages to the receiver, so that a loss shows
@@ -29,7 +29,7 @@ public final class ReplicationProtocol implements Vocabulary.Protocol {
             long token,
             long echo,
             boolean wanted,
-            List<Parcel> parcels,
+            List<RaftMessage> raftMessages,
             boolean diskFull)
             implements Message {
         static final Fields<PeerMessage> FIELDS = new Fields<>() {
@@ -40,7 +40,7 @@ public final class ReplicationProtocol implements Vocabulary.Protocol {
                 out.writeSigned(message.token());
                 out.writeSigned(message.echo());
                 out.writeByte(message.wanted() ? 1 : 0);
-                Records.writeList(out, Parcel.class, message.parcels());
+                Records.writeList(out, RaftMessage.class, message.raftMessages());
                 out.writeByte(message.diskFull() ? 1 : 0);
             }
 
@@ -52,7 +52,7 @@ public final class ReplicationProtocol implements Vocabulary.Protocol {
                         in.readSigned(),
                         in.readSigned(),
                         in.readByte() != 0,
-                        Records.readList(in, Parcel.class),
+                        Records.readList(in, RaftMessage.class),
                         in.readByte() != 0);
             }
         };

@@ -22,11 +22,11 @@ class CostTest {
     void idleShardsAreSilentAndNodesBeatFiveTimesASecond() {
         Cluster cluster = withShards(30);
         long messages = cluster.wires.messages;
-        long parcels = cluster.wires.parcels;
+        long raftMessages = cluster.wires.raftMessages;
         long syncs = syncs(cluster);
         cluster.run(10_000);
 
-        assertThat(cluster.wires.parcels).isEqualTo(parcels);
+        assertThat(cluster.wires.raftMessages).isEqualTo(raftMessages);
         assertThat(cluster.wires.messages - messages).isEqualTo(6 * 5 * 10);
         assertThat(syncs(cluster)).isEqualTo(syncs);
     }

@@ -255,9 +255,9 @@ final class FuzzRun {
         writing = false;
         cluster.await(() -> IntStream.range(0, SHARDS).allMatch(cluster::hasAgreed));
         cluster.run(1_000);
-        long parcels = cluster.wires.parcels;
+        long raftMessages = cluster.wires.raftMessages;
         cluster.run(1_000);
-        assertThat(cluster.wires.parcels).as("parcels of idle shards").isEqualTo(parcels);
+        assertThat(cluster.wires.raftMessages).as("Raft messages of idle shards").isEqualTo(raftMessages);
     }
 
     /** A shard with a single voter has no other disk to make up for a lost one. */

@@ -6,7 +6,7 @@ import static braid.replication.Cluster.C;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.host.Loop;
-import braid.raft.Parcel.Append;
+import braid.raft.RaftMessage.Append;
 import braid.wire.Bytes;
 import java.time.Duration;
 import java.util.List;

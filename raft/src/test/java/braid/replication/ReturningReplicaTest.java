@@ -10,11 +10,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import braid.raft.FollowerView;
 import braid.raft.LogPosition;
 import braid.raft.Members;
-import braid.raft.Parcel;
-import braid.raft.Parcel.Answer;
-import braid.raft.Parcel.Append;
-import braid.raft.Parcel.Canvass;
-import braid.raft.Parcel.Vote;
+import braid.raft.RaftMessage;
+import braid.raft.RaftMessage.Answer;
+import braid.raft.RaftMessage.Append;
+import braid.raft.RaftMessage.Canvass;
+import braid.raft.RaftMessage.Vote;
 import braid.raft.Role;
 import braid.testing.SimDisk;
 import braid.wire.Bytes;
@@ -91,11 +91,11 @@ class ReturningReplicaTest {
         cluster.await(() -> cluster.status(B).term() == term);
         List<Wires.Sent> votes = cluster.wires.trap(sent -> sent.isBetween(B, A) && sent.has(Vote.class));
 
-        cluster.wires.slipIn(A, B, new Parcel(0, term, 1, Parcel.ANYONE, new Canvass(true, sharedLog, false)));
+        cluster.wires.slipIn(A, B, new RaftMessage(0, term, 1, RaftMessage.ANYONE, new Canvass(true, sharedLog, false)));
         cluster.run(20);
         assertThat(votes).isEmpty();
 
-        cluster.wires.slipIn(A, B, new Parcel(0, term + 1, 1, Parcel.ANYONE, new Canvass(true, sharedLog, false)));
+        cluster.wires.slipIn(A, B, new RaftMessage(0, term + 1, 1, RaftMessage.ANYONE, new Canvass(true, sharedLog, false)));
         cluster.run(20);
         assertThat(votes).hasSize(1);
     }
@@ -229,7 +229,7 @@ class ReturningReplicaTest {
         List<Wires.Sent> votes = cluster.wires.trap(sent -> sent.from() == C && sent.has(Vote.class));
 
         cluster.wires.slipIn(
-                B, C, new Parcel(0, 9, 1, Parcel.ANYONE, new Canvass(true, new LogPosition(9, 99), false)));
+                B, C, new RaftMessage(0, 9, 1, RaftMessage.ANYONE, new Canvass(true, new LogPosition(9, 99), false)));
         cluster.run(1_000);
 
         assertThat(votes).isEmpty();
@@ -329,7 +329,7 @@ class ReturningReplicaTest {
         assertThat(five.status(D).term()).isGreaterThan(term + 1);
     }
 
-    private static boolean hasEntries(Parcel.Body body) {
+    private static boolean hasEntries(RaftMessage.Body body) {
         return body instanceof Append append && !append.entries().isEmpty();
     }
 

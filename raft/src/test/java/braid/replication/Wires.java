@@ -1,6 +1,6 @@
 package braid.replication;
 
-import braid.raft.Parcel;
+import braid.raft.RaftMessage;
 import braid.replication.ReplicationProtocol.PeerMessage;
 import braid.testing.World;
 import braid.wire.Bytes;
@@ -20,8 +20,8 @@ import java.util.random.RandomGenerator;
 final class Wires {
     /** A message under way. */
     record Sent(int from, int to, PeerMessage message) {
-        boolean has(Class<? extends Parcel.Body> kind) {
-            return message.parcels().stream().anyMatch(parcel -> kind.isInstance(parcel.body()));
+        boolean has(Class<? extends RaftMessage.Body> kind) {
+            return message.raftMessages().stream().anyMatch(raftMessage -> kind.isInstance(raftMessage.body()));
         }
 
         boolean isBetween(int sender, int receiver) {
@@ -38,11 +38,11 @@ final class Wires {
     Consumer<Sent> tap = sent -> {};
 
     long messages;
-    long parcels;
+    long raftMessages;
     private final World world;
     private final Consumer<Sent> receiver;
     private final Set<Direction> cuts = new HashSet<>();
-    private final Map<Direction, Predicate<Parcel.Body>> sieves = new HashMap<>();
+    private final Map<Direction, Predicate<RaftMessage.Body>> sieves = new HashMap<>();
     private final Map<Direction, PeerMessage> lastSent = new HashMap<>();
     private final Map<Direction, Long> lastArrival = new HashMap<>();
     private final Map<Predicate<Sent>, List<Sent>> traps = new LinkedHashMap<>();
@@ -77,19 +77,19 @@ final class Wires {
         return traps.computeIfAbsent(which, unused -> new ArrayList<>());
     }
 
-    /** Until {@link #heal}, takes the matching parcels out of all that one node sends to another. */
-    void sift(int from, int to, Predicate<Parcel.Body> unwanted) {
+    /** Until {@link #heal}, takes the matching Raft messages out of all that one node sends to another. */
+    void sift(int from, int to, Predicate<RaftMessage.Body> unwanted) {
         sieves.put(new Direction(from, to), unwanted);
     }
 
-    /** Sends a parcel that a node did not make, as part of its conversation with another. */
-    void slipIn(int from, int to, Parcel parcel) {
+    /** Sends a Raft message that a node did not make, as part of its conversation with another. */
+    void slipIn(int from, int to, RaftMessage raftMessage) {
         PeerMessage last = lastSent.get(new Direction(from, to));
         long sequence = last.sequence() + 1;
         send(
                 from,
                 to,
-                new PeerMessage(last.incarnation(), sequence, last.token(), last.echo(), true, List.of(parcel), false));
+                new PeerMessage(last.incarnation(), sequence, last.token(), last.echo(), true, List.of(raftMessage), false));
     }
 
     long incarnation(int from, int to) {
@@ -98,9 +98,9 @@ final class Wires {
 
     void send(int from, int to, PeerMessage whole) {
         lastSent.put(new Direction(from, to), whole);
-        Predicate<Parcel.Body> unwanted = sieves.getOrDefault(new Direction(from, to), body -> false);
-        List<Parcel> kept = whole.parcels().stream()
-                .filter(parcel -> !unwanted.test(parcel.body()))
+        Predicate<RaftMessage.Body> unwanted = sieves.getOrDefault(new Direction(from, to), body -> false);
+        List<RaftMessage> kept = whole.raftMessages().stream()
+                .filter(raftMessage -> !unwanted.test(raftMessage.body()))
                 .toList();
         PeerMessage message = new PeerMessage(
                 whole.incarnation(),
@@ -111,7 +111,7 @@ final class Wires {
                 kept,
                 whole.diskFull());
         messages++;
-        parcels += message.parcels().size();
+        raftMessages += message.raftMessages().size();
         Bytes encoded = Records.encode(PeerMessage.class, message);
         Sent sent = new Sent(from, to, Records.decode(PeerMessage.class, encoded));
         tap.accept(sent);

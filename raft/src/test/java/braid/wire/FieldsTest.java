@@ -9,7 +9,7 @@ import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;
 import braid.raft.Entry;
 import braid.raft.LogPosition;
-import braid.raft.Parcel;
+import braid.raft.RaftMessage;
 import braid.replication.ReplicationProtocol.PeerMessage;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.ParameterizedType;
@@ -83,9 +83,9 @@ class FieldsTest {
                 Ack.class,
                 Run.class,
                 PeerMessage.class,
-                Parcel.class,
-                Parcel.Append.class,
-                Parcel.Ack.class,
+                RaftMessage.class,
+                RaftMessage.Append.class,
+                RaftMessage.Ack.class,
                 Entry.class,
                 LogPosition.class,
                 Class.forName("braid.replication.Stored$Entries"));

@@ -30,16 +30,16 @@ public final class Copies {
 
     /** Describes the durable file that holds what follows a stamp. */
     public CompletableFuture<Outline> outline(long stamp) {
-        return history.guarded(shelf -> archive.copier().submit(() -> {
-            Summary summary = summaryAfter(shelf, stamp);
-            return new Outline(summary.start(), summary.ends(), shelf.openWindows(summary.start()) < 0);
+        return history.guarded(historyView -> archive.copier().submit(() -> {
+            Summary summary = summaryAfter(historyView, stamp);
+            return new Outline(summary.start(), summary.ends(), historyView.openWindows(summary.start()) < 0);
         }));
     }
 
     /** Reads a part of the file with this start from the disk, and checks it. */
     public CompletableFuture<Bytes> read(long start, int part) {
-        return history.guarded(shelf -> archive.copier().submit(() -> {
-            Summary summary = summaryAfter(shelf, start);
+        return history.guarded(historyView -> archive.copier().submit(() -> {
+            Summary summary = summaryAfter(historyView, start);
             if (summary.start() != start || part < 0 || part > summary.ends().length) {
                 throw notHere();
             }
@@ -99,14 +99,14 @@ public final class Copies {
         history.onMoved();
     }
 
-    private Summary summaryAfter(Shelf shelf, long stamp) {
-        boolean trimmed = stamp < shelf.trimmedThrough() && stamp < shelf.firstStart();
-        if (trimmed || stamp >= shelf.manifest().through()) {
+    private Summary summaryAfter(HistoryView historyView, long stamp) {
+        boolean trimmed = stamp < historyView.trimmedThrough() && stamp < historyView.firstStart();
+        if (trimmed || stamp >= historyView.manifest().through()) {
             throw notHere();
         }
-        long start = shelf.startBefore(stamp);
-        Summary summary = HistoryFile.use(archive.disk(), shard, start, file -> shelf.summary(start, file));
-        shelf.checkChain(summary, stamp);
+        long start = historyView.startBefore(stamp);
+        Summary summary = HistoryFile.use(archive.disk(), shard, start, file -> historyView.summary(start, file));
+        historyView.checkChain(summary, stamp);
         return summary;
     }
 

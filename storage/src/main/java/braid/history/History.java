@@ -5,7 +5,7 @@ import braid.model.ErrorCode;
 import braid.model.PartitionSet;
 import braid.model.Position;
 import braid.model.Run;
-import braid.readiness.Harvest;
+import braid.readiness.RunCollector;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -32,7 +32,7 @@ public final class History {
     private Manifest durable;
     private long foreseenTrim;
     private long edition;
-    private @Nullable Shelf shelf;
+    private @Nullable HistoryView historyView;
     private boolean deleted;
 
     History(Archive archive, int shard, Manifest manifest) {
@@ -48,8 +48,8 @@ public final class History {
         Futures.whenDone(archive.loop(), inventory.listed(), listed -> onCheckpointed(manifest), archive.loop()::fail);
         Futures.whenDone(archive.loop(), inventory.surveyed(), surveyed -> noteGaps(), archive.loop()::fail);
         CompletableFuture<Boolean> checked =
-                guarded(shelf -> archive.writer(shard).submit(() -> {
-                    writer.checkOpenFile(shelf.manifest());
+                guarded(historyView -> archive.writer(shard).submit(() -> {
+                    writer.checkOpenFile(historyView.manifest());
                     return true;
                 }));
         Futures.whenDone(archive.loop(), checked, sound -> {}, noted -> {});
@@ -86,13 +86,13 @@ public final class History {
     /** Hides the ended files that lie wholly at or below a stamp. They are deleted once that is checkpointed. */
     public void trim(long throughStamp) {
         latest = latest.withTrim(throughStamp);
-        shelf = null;
+        historyView = null;
     }
 
     /** Hides files that the log ahead is known to have trimmed. A replica may need their room in order to get there. */
     public void foreseeTrim(long throughStamp) {
         foreseenTrim = Math.max(foreseenTrim, throughStamp);
-        shelf = null;
+        historyView = null;
     }
 
     /** Returns the stamp at or below which ended files are hidden from readers. */
@@ -121,18 +121,18 @@ public final class History {
     }
 
     /** Reads up to a stamp or the end of the durable history, whichever comes first. */
-    public CompletableFuture<Harvest> read(PartitionSet partitions, Position after, long through, int maxBytes) {
-        return ask((reader, shelf) -> reader.read(shelf, partitions, after, through, maxBytes));
+    public CompletableFuture<RunCollector> read(PartitionSet partitions, Position after, long through, int maxBytes) {
+        return ask((reader, historyView) -> reader.read(historyView, partitions, after, through, maxBytes));
     }
 
     public CompletableFuture<Long> earliest(PartitionSet partitions) {
         return trimmedThrough() == 0
                 ? CompletableFuture.completedFuture(0L)
-                : ask((reader, shelf) -> reader.earliest(shelf, partitions));
+                : ask((reader, historyView) -> reader.earliest(historyView, partitions));
     }
 
     public CompletableFuture<long[]> countThrough(PartitionSet partitions, long stamp, long[] cuts) {
-        return ask((reader, shelf) -> reader.countThrough(shelf, partitions, stamp, cuts));
+        return ask((reader, historyView) -> reader.countThrough(historyView, partitions, stamp, cuts));
     }
 
     public Copies copies() {
@@ -193,16 +193,18 @@ public final class History {
     /** Outdates what readers have cached. */
     void onMoved() {
         edition = archive.nextEdition();
-        shelf = null;
+        historyView = null;
     }
 
-    /** Runs a job on the present shelf. Damage is noted for repair, and becomes a refusal that asks for a retry. */
-    <T> CompletableFuture<T> guarded(Function<Shelf, CompletableFuture<T>> job) {
+    /**
+     * Runs a job on the present history view. Damage is noted for repair, and becomes a refusal that asks for a retry.
+     */
+    <T> CompletableFuture<T> guarded(Function<HistoryView, CompletableFuture<T>> job) {
         return inventory.listed().thenCompose(listed -> {
             if (deleted) {
                 return Futures.refused(ErrorCode.UNAVAILABLE, "Shard " + shard + " has left this node.");
             }
-            Shelf used = shelf();
+            HistoryView used = historyView();
             return job.apply(used).exceptionallyCompose(error -> {
                 if (!(Futures.cause(error) instanceof DamageException found)) {
                     return CompletableFuture.failedFuture(error);
@@ -218,21 +220,21 @@ public final class History {
         });
     }
 
-    private <T> CompletableFuture<T> ask(BiFunction<HistoryReader, Shelf, T> question) {
-        return guarded(shelf -> archive.read(shard, reader -> question.apply(reader, shelf)));
+    private <T> CompletableFuture<T> ask(BiFunction<HistoryReader, HistoryView, T> question) {
+        return guarded(historyView -> archive.read(shard, reader -> question.apply(reader, historyView)));
     }
 
-    private Shelf shelf() {
-        if (shelf == null) {
+    private HistoryView historyView() {
+        if (historyView == null) {
             long[] starts = inventory.starts(trimmedThrough(), durable.openStart());
-            shelf = new Shelf(shard, edition, starts, trimmedThrough(), durable);
+            historyView = new HistoryView(shard, edition, starts, trimmedThrough(), durable);
         }
-        return shelf;
+        return historyView;
     }
 
     private void onDurable(Manifest manifest, @Nullable StoredFile file) {
         durable = manifest;
-        shelf = null;
+        historyView = null;
         if (file != null) {
             inventory.onWritten(file);
         }

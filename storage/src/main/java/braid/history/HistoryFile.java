@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * The layout of a history file, and one use of it for reading. The file is opened only if some bytes are needed.
  *
  * <pre>
- *   header    magic, version, frame(shard, start, the tips of all partitions at the start)
+ *   header    magic, version, frame(shard, start, the end positions of all partitions at the start)
  *   window    frame(directory), blocks                 up to 64 times
  *   summary   frame(summary)                           these two once the file has ended
  *   trailer   frame(end, time of ending, offset of the summary)
@@ -37,7 +37,7 @@ final class HistoryFile implements Closeable {
         T apply(HistoryFile file) throws IOException;
     }
 
-    record Header(int shard, long start, Bytes tips) {}
+    record Header(int shard, long start, Bytes endPositions) {}
 
     private record Trailer(long end, long endedAtMillis, long summaryOffset) {}
 

@@ -8,7 +8,7 @@ import braid.model.PartitionSet;
 import braid.model.Position;
 import braid.model.Run;
 import braid.model.Stamps;
-import braid.readiness.Harvest;
+import braid.readiness.RunCollector;
 import braid.readiness.Tally;
 import braid.readiness.Visits;
 import braid.wire.Bytes;
@@ -52,42 +52,42 @@ final class HistoryReader {
         this.readAheads = new Cache<>(readAheadBytes);
     }
 
-    Harvest read(Shelf shelf, PartitionSet partitions, Position after, long through, int maxBytes) {
-        Harvest harvest = new Harvest(Math.min(through, shelf.manifest().through()), maxBytes);
-        Position at = skipTrimmed(shelf, partitions, after);
-        for (int step = 0; step < STEPS && !harvest.isFull() && at.completeStamp() < harvest.through(); step++) {
-            at = Position.endOf(step(shelf, partitions, at, harvest, maxBytes));
+    RunCollector read(HistoryView historyView, PartitionSet partitions, Position after, long through, int maxBytes) {
+        RunCollector collector = new RunCollector(Math.min(through, historyView.manifest().through()), maxBytes);
+        Position at = skipTrimmed(historyView, partitions, after);
+        for (int step = 0; step < STEPS && !collector.isFull() && at.completeStamp() < collector.through(); step++) {
+            at = Position.endOf(step(historyView, partitions, at, collector, maxBytes));
         }
-        harvest.endAt(at.completeStamp());
-        return harvest;
+        collector.endAt(at.completeStamp());
+        return collector;
     }
 
     /** Returns the stamp of these partitions' last trimmed change, or 0. */
-    long earliest(Shelf shelf, PartitionSet partitions) {
-        List<Position> tips = tipsAt(shelf, shelf.firstStart(), partitions);
-        return tips.isEmpty() ? Stamps.NONE : tips.get(tips.size() - 1).stamp();
+    long earliest(HistoryView historyView, PartitionSet partitions) {
+        List<Position> endPositions = endPositionsAt(historyView, historyView.firstStart(), partitions);
+        return endPositions.isEmpty() ? Stamps.NONE : endPositions.get(endPositions.size() - 1).stamp();
     }
 
     /** Returns the {@link Tally} of these partitions' sequence numbers at the end of a stamp. */
-    long[] countThrough(Shelf shelf, PartitionSet partitions, long stamp, long[] cuts) {
-        Position at = skipTrimmed(shelf, partitions, Position.endOf(stamp));
-        long start = shelf.startBefore(at.stamp());
+    long[] countThrough(HistoryView historyView, PartitionSet partitions, long stamp, long[] cuts) {
+        Position at = skipTrimmed(historyView, partitions, Position.endOf(stamp));
+        long start = historyView.startBefore(at.stamp());
         Tally tally = new Tally(cuts);
-        tipsAt(shelf, start, partitions).forEach(tip -> tally.add(tip.partition(), tip.sequence()));
+        endPositionsAt(historyView, start, partitions).forEach(endPosition -> tally.add(endPosition.partition(), endPosition.sequence()));
         if (at.stamp() == start) {
             return tally.sums();
         }
-        Route route = routeAfter(shelf, partitions, at.stamp() - 1);
+        Route route = routeAfter(historyView, partitions, at.stamp() - 1);
         Summary summary = route.windows;
         int last = summary.windowAfter(at.stamp() - 1);
         for (int index = 0; index <= last; index++) {
             if ((route.ready >>> index & 1) != 0) {
-                Window window = window(shelf, summary, index);
+                Window window = window(historyView, summary, index);
                 for (Directory.Entry entry : window.directory().entries()) {
                     tally.add(entry.partition(), partitions.contains(entry.partition()) ? entry.changes() : 0);
                 }
                 if (index == last) {
-                    List<Run> later = use(shelf, start, file -> window.read(file, partitions, at, visits));
+                    List<Run> later = use(historyView, start, file -> window.read(file, partitions, at, visits));
                     later.forEach(run -> tally.add(run.partition(), -run.count()));
                 }
             }
@@ -96,8 +96,8 @@ final class HistoryReader {
     }
 
     /** Skips windows without news, or reads on in one with some. Returns the stamp up to which all is done. */
-    private long step(Shelf shelf, PartitionSet partitions, Position at, Harvest harvest, int maxBytes) {
-        Route route = routeAfter(shelf, partitions, at.completeStamp());
+    private long step(HistoryView historyView, PartitionSet partitions, Position at, RunCollector collector, int maxBytes) {
+        Route route = routeAfter(historyView, partitions, at.completeStamp());
         Summary summary = route.windows;
         int index = summary.windowAfter(at.completeStamp());
         long ready = route.ready >>> index;
@@ -105,16 +105,16 @@ final class HistoryReader {
             return ready == 0 ? summary.through() : summary.after(index + Long.numberOfTrailingZeros(ready));
         }
         long end = summary.ends()[index];
-        ReaderKey key = new ReaderKey(new WindowKey(shelf.edition(), end), partitions);
+        ReaderKey key = new ReaderKey(new WindowKey(historyView.edition(), end), partitions);
         ReadAhead ahead = readAheads.get(key);
         if (ahead == null || !ahead.covers(at)) {
-            Window window = window(shelf, summary, index);
-            List<Run> runs = use(shelf, summary.start(), file -> window.read(file, partitions, at, visits));
+            Window window = window(historyView, summary, index);
+            List<Run> runs = use(historyView, summary.start(), file -> window.read(file, partitions, at, visits));
             // With too many readers for the cache, each keeps less, instead of all evicting each other in turn.
             ahead = ReadAhead.of(at, runs, end, Math.max(2L * maxBytes, readAheads.fairShareBytes()));
             readAheads.put(key, ahead, ahead.bytes());
         }
-        if (ahead.offer(at, harvest)) {
+        if (ahead.offer(at, collector)) {
             readAheads.remove(key);
         }
         return ahead.through();
@@ -124,64 +124,64 @@ final class HistoryReader {
      * Moves a position past the trimmed files, or refuses if they had a change after it. The first retained file's
      * header is the last trimmed position of every partition, so the answer is exact.
      */
-    private Position skipTrimmed(Shelf shelf, PartitionSet partitions, Position after) {
-        if (after.completeStamp() >= shelf.trimmedThrough() || after.completeStamp() >= shelf.firstStart()) {
+    private Position skipTrimmed(HistoryView historyView, PartitionSet partitions, Position after) {
+        if (after.completeStamp() >= historyView.trimmedThrough() || after.completeStamp() >= historyView.firstStart()) {
             return after;
         }
-        List<Position> tips = tipsAt(shelf, shelf.firstStart(), partitions);
-        if (!tips.isEmpty() && after.isBefore(tips.get(tips.size() - 1))) {
-            throw expired(after, tips.get(tips.size() - 1));
+        List<Position> endPositions = endPositionsAt(historyView, historyView.firstStart(), partitions);
+        if (!endPositions.isEmpty() && after.isBefore(endPositions.get(endPositions.size() - 1))) {
+            throw expired(after, endPositions.get(endPositions.size() - 1));
         }
-        return Position.endOf(shelf.firstStart());
+        return Position.endOf(historyView.firstStart());
     }
 
     /** Returns where these partitions' logs ended at the start of a file, in stream order. */
-    private List<Position> tipsAt(Shelf shelf, long start, PartitionSet partitions) {
+    private List<Position> endPositionsAt(HistoryView historyView, long start, PartitionSet partitions) {
         if (start == Stamps.NONE) {
             return List.of();
         }
-        Bytes tips = shelf.openWindows(start) == 0
-                ? shelf.manifest().tips().encode()
-                : use(shelf, start, file -> file.header().tips());
-        return Tips.decode(tips, partitions);
+        Bytes endPositions = historyView.openWindows(start) == 0
+                ? historyView.manifest().endPositions().encode()
+                : use(historyView, start, file -> file.header().endPositions());
+        return EndPositions.decode(endPositions, partitions);
     }
 
     /** Returns the way through the file that holds what follows a stamp. */
-    private Route routeAfter(Shelf shelf, PartitionSet partitions, long stamp) {
-        long start = shelf.startBefore(stamp);
-        RouteKey key = new RouteKey(new FileKey(shelf.edition(), start, shelf.openWindows(start)), partitions);
+    private Route routeAfter(HistoryView historyView, PartitionSet partitions, long stamp) {
+        long start = historyView.startBefore(stamp);
+        RouteKey key = new RouteKey(new FileKey(historyView.edition(), start, historyView.openWindows(start)), partitions);
         Route route = routes.get(key);
         if (route == null) {
-            Summary summary = summary(shelf, key.file);
+            Summary summary = summary(historyView, key.file);
             visits.countExamined(summary.partitions().length, 0);
             route = new Route(summary.withoutPartitions(), summary.windowsOf(partitions));
             routes.put(key, route, route.windows.bytes());
         }
-        shelf.checkChain(route.windows, stamp);
+        historyView.checkChain(route.windows, stamp);
         return route;
     }
 
-    private Summary summary(Shelf shelf, FileKey key) {
+    private Summary summary(HistoryView historyView, FileKey key) {
         Summary summary = summaries.get(key);
         if (summary == null) {
-            summary = use(shelf, key.start, file -> shelf.summary(key.start, file));
+            summary = use(historyView, key.start, file -> historyView.summary(key.start, file));
             summaries.put(key, summary, summary.bytes());
         }
         return summary;
     }
 
-    private Window window(Shelf shelf, Summary summary, int index) {
-        WindowKey key = new WindowKey(shelf.edition(), summary.ends()[index]);
+    private Window window(HistoryView historyView, Summary summary, int index) {
+        WindowKey key = new WindowKey(historyView.edition(), summary.ends()[index]);
         Window window = windows.get(key);
         if (window == null) {
-            window = use(shelf, summary.start(), file -> file.window(summary.offsets()[index], summary.after(index)));
+            window = use(historyView, summary.start(), file -> file.window(summary.offsets()[index], summary.after(index)));
             windows.put(key, window, 200 + 56L * window.directory().entries().size());
         }
         return window;
     }
 
-    private <T> T use(Shelf shelf, long start, HistoryFile.Use<T> use) {
-        return HistoryFile.use(disk, shelf.shard(), start, bytesRead::add, use);
+    private <T> T use(HistoryView historyView, long start, HistoryFile.Use<T> use) {
+        return HistoryFile.use(disk, historyView.shard(), start, bytesRead::add, use);
     }
 
     private static BraidException expired(Position after, Position trimmed) {

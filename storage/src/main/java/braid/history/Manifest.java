@@ -21,7 +21,7 @@ import java.util.List;
  * @param openWindows the number of windows in the open file; while there are none, it need not exist
  * @param openFirstStamp the stamp of the first change in the open file, or 0
  * @param trimmedThrough ended files that lie wholly at or below this stamp are gone
- * @param tips where each partition's log ends. With these here, no damaged file can keep a shard from starting
+ * @param endPositions where each partition's log ends. With these here, no damaged file can keep a shard from starting
  */
 public record Manifest(
         int version,
@@ -30,7 +30,7 @@ public record Manifest(
         int openWindows,
         long openFirstStamp,
         long trimmedThrough,
-        Tips tips) {
+        EndPositions endPositions) {
     /** The same fields, as a checkpoint has them. */
     private record Stored(
             int version,
@@ -39,9 +39,9 @@ public record Manifest(
             int openWindows,
             long openFirstStamp,
             long trimmedThrough,
-            Bytes tips) {}
+            Bytes endPositions) {}
 
-    public static final Manifest EMPTY = new Manifest(HistoryFile.VERSION, 0, 0, 0, 0, 0, new Tips(Bytes.EMPTY));
+    public static final Manifest EMPTY = new Manifest(HistoryFile.VERSION, 0, 0, 0, 0, 0, new EndPositions(Bytes.EMPTY));
 
     public static Manifest decode(Bytes state) {
         Stored stored = Records.decode(Stored.class, Bytes.of(state.copy())); // Let go of the enclosing buffer.
@@ -58,33 +58,33 @@ public record Manifest(
                 stored.openWindows,
                 stored.openFirstStamp,
                 stored.trimmedThrough,
-                new Tips(stored.tips));
+                new EndPositions(stored.endPositions));
     }
 
     /** Takes time for every partition that was ever written, so it belongs on a worker. */
     public Bytes encode() {
         return Records.encode(
                 Stored.class,
-                new Stored(version, through, openStart, openWindows, openFirstStamp, trimmedThrough, tips.encode()));
+                new Stored(version, through, openStart, openWindows, openFirstStamp, trimmedThrough, endPositions.encode()));
     }
 
     public List<Position> lastPositions() {
-        return Tips.decode(tips.encode(), PartitionSet.ALL);
+        return EndPositions.decode(endPositions.encode(), PartitionSet.ALL);
     }
 
     Manifest withWindow(List<Run> runs) {
         long last = runs.get(runs.size() - 1).stamp();
         long first = openWindows == 0 ? runs.get(0).stamp() : openFirstStamp;
-        return new Manifest(version, last, openStart, openWindows + 1, first, trimmedThrough, tips.with(runs));
+        return new Manifest(version, last, openStart, openWindows + 1, first, trimmedThrough, endPositions.with(runs));
     }
 
     Manifest withFileEnded() {
-        return new Manifest(version, through, through, 0, 0, trimmedThrough, tips);
+        return new Manifest(version, through, through, 0, 0, trimmedThrough, endPositions);
     }
 
     /** Never reaches into the open file, or that file would vanish on ending, with no log entry to say so. */
     Manifest withTrim(long stamp) {
         long trimmed = Math.max(trimmedThrough, Math.min(stamp, openStart));
-        return new Manifest(version, through, openStart, openWindows, openFirstStamp, trimmed, tips);
+        return new Manifest(version, through, openStart, openWindows, openFirstStamp, trimmed, endPositions);
     }
 }

@@ -3,7 +3,7 @@ package braid.history;
 import braid.model.Position;
 import braid.model.Run;
 import braid.readiness.Arena;
-import braid.readiness.Harvest;
+import braid.readiness.RunCollector;
 import braid.wire.Bytes;
 import java.util.Collections;
 import java.util.Comparator;
@@ -21,7 +21,7 @@ record ReadAhead(Position after, List<Run> runs, long through, long bytes) {
     /** Keeps about {@code maxBytes} of a window's runs, which come grouped by partition. */
     static ReadAhead of(Position after, List<Run> window, long windowEnd, long maxBytes) {
         window.sort(Comparator.comparingLong(Run::stamp)); // Stable, so partitions and sequences stay in order.
-        Harvest kept = new Harvest(windowEnd, Long.MAX_VALUE);
+        RunCollector kept = new RunCollector(windowEnd, Long.MAX_VALUE);
         Arena arena = new Arena(); // Or a stalled reader's few runs would hold on to every block.
         long bytes = RUN_OVERHEAD_BYTES;
         for (Run run : window) {
@@ -43,12 +43,12 @@ record ReadAhead(Position after, List<Run> runs, long through, long bytes) {
     }
 
     /** Offers the runs after a position. Returns whether all were taken. */
-    boolean offer(Position position, Harvest harvest) {
+    boolean offer(Position position, RunCollector collector) {
         Run probe = new Run(position.stamp(), position.partition(), position.sequence(), 1, Bytes.EMPTY);
         int found = Collections.binarySearch(runs, probe, Comparator.comparing(Run::end));
         int first = found >= 0 ? found + 1 : -found - 1;
         for (Run run : runs.subList(first, runs.size())) {
-            if (!harvest.add(run)) {
+            if (!collector.add(run)) {
                 return false;
             }
         }

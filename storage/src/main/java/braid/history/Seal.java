@@ -29,7 +29,7 @@ record Seal(Manifest before, List<Run> runs, Manifest after, long nowMillis, Com
                         start,
                         0,
                         HistoryFile.encodeHeader(new HistoryFile.Header(
-                                shard, start, before.tips().encode())));
+                                shard, start, before.endPositions().encode())));
             }
             writer.write(start, ++windows, WindowEncoder.encode(shard, before.through(), runs));
             StoredFile file = writer.sync(start, windows == 1);

@@ -8,7 +8,7 @@ import braid.history.Manifest;
 import braid.model.PartitionSet;
 import braid.model.Position;
 import braid.readiness.Activity;
-import braid.readiness.Harvest;
+import braid.readiness.RunCollector;
 import braid.readiness.LiveLogs;
 import braid.readiness.Tally;
 import braid.readiness.Visits;
@@ -65,9 +65,9 @@ public final class PartitionLogs {
         if (!live.covers(partitions, after)) {
             return history.read(partitions, after, through, maxBytes).thenApply(PartitionLogs::slice);
         }
-        Harvest harvest = new Harvest(through, maxBytes);
-        live.read(partitions, after, harvest);
-        return completedFuture(slice(harvest));
+        RunCollector collector = new RunCollector(through, maxBytes);
+        live.read(partitions, after, collector);
+        return completedFuture(slice(collector));
     }
 
     /** Returns the stamp of the last trimmed change of these partitions, or 0. Reading on from its end is safe. */
@@ -152,7 +152,7 @@ public final class PartitionLogs {
         history.delete();
     }
 
-    private static Slice slice(Harvest harvest) {
-        return new Slice(harvest.runs(), harvest.through());
+    private static Slice slice(RunCollector collector) {
+        return new Slice(collector.runs(), collector.through());
     }
 }

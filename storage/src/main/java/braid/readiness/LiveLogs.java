@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** What memory holds of a shard's partition logs: where each one ends, and their recent runs. */
 public final class LiveLogs {
     private final Long2ObjectHashMap<PartitionLog> logs = new Long2ObjectHashMap<>(8, 0.8f);
-    private final Map<Integer, TableTip> tables = new TreeMap<>();
+    private final Map<Integer, TableEnd> tables = new TreeMap<>();
     private final RunBuffer runs = new RunBuffer();
     private final ReadinessSet readiness;
     private final Visits visits;
@@ -28,15 +28,15 @@ public final class LiveLogs {
     private long forgottenThrough;
 
     /** Continues logs that end at these positions, in stream order, with none of their runs in memory. */
-    public LiveLogs(List<Position> tips, Visits visits) {
-        this(tips, visits, new ReadinessSet(visits));
+    public LiveLogs(List<Position> endPositions, Visits visits) {
+        this(endPositions, visits, new ReadinessSet(visits));
     }
 
-    LiveLogs(List<Position> tips, Visits visits, ReadinessSet readiness) {
+    LiveLogs(List<Position> endPositions, Visits visits, ReadinessSet readiness) {
         this.visits = visits;
         this.readiness = readiness;
-        for (Position tip : tips) {
-            moveTip(logOf(tip.partition()), tip.stamp(), tip.sequence());
+        for (Position endPosition : endPositions) {
+            moveEndPosition(logOf(endPosition.partition()), endPosition.stamp(), endPosition.sequence());
         }
         forgottenThrough = lastStamp;
     }
@@ -46,7 +46,7 @@ public final class LiveLogs {
         PartitionLog log = logOf(partition);
         long firstSequence = log.lastSequence + 1;
         log.newestRun = runs.add(log, stamp, count, changes);
-        moveTip(log, stamp, log.lastSequence + count);
+        moveEndPosition(log, stamp, log.lastSequence + count);
         return firstSequence;
     }
 
@@ -59,7 +59,7 @@ public final class LiveLogs {
     }
 
     /** Offers the runs after a position that memory {@link #covers}, visiting only the partitions that have some. */
-    public void read(PartitionSet partitions, Position after, Harvest harvest) {
+    public void read(PartitionSet partitions, Position after, RunCollector collector) {
         List<PartitionLog> ready = readiness.readyAfter(after, partitions);
         if (ready.isEmpty()) {
             return;
@@ -75,7 +75,7 @@ public final class LiveLogs {
             visits.count(found);
         }
         int next = news.nextSetBit(0);
-        while (next >= 0 && harvest.add(runs.get(first + next))) {
+        while (next >= 0 && collector.add(runs.get(first + next))) {
             next = news.nextSetBit(next + 1);
         }
     }
@@ -139,7 +139,7 @@ public final class LiveLogs {
 
     private long countAll(PartitionSet partitions) {
         long count = 0;
-        for (TableTip table : tables.values()) {
+        for (TableEnd table : tables.values()) {
             if (table.isSplitBy(partitions)) {
                 return readiness.readyAfter(Position.START, partitions).stream()
                         .mapToLong(log -> log.lastSequence)
@@ -153,11 +153,11 @@ public final class LiveLogs {
     /** A reader of history asks before each read, and must not walk through all that other tables have had since. */
     private @Nullable PartitionLog newestInTablesOf(PartitionSet partitions) {
         PartitionLog newest = null;
-        for (TableTip table : tables.values()) {
+        for (TableEnd table : tables.values()) {
             PartitionLog last = table.newest;
             if (last != null
                     && table.mayMeet(partitions)
-                    && (newest == null || newest.tip().isBefore(last.tip()))) {
+                    && (newest == null || newest.endPosition().isBefore(last.endPosition()))) {
                 newest = last;
             }
         }
@@ -168,13 +168,13 @@ public final class LiveLogs {
         PartitionLog log = logs.get(partition);
         if (log == null) {
             log = new PartitionLog(
-                    partition, tables.computeIfAbsent(PartitionIds.table(partition), table -> new TableTip()));
+                    partition, tables.computeIfAbsent(PartitionIds.table(partition), table -> new TableEnd()));
             logs.put(partition, log);
         }
         return log;
     }
 
-    private void moveTip(PartitionLog log, long stamp, long sequence) {
+    private void moveEndPosition(PartitionLog log, long stamp, long sequence) {
         if (stamp < lastStamp || (stamp == lastStamp && log.partition < lastPartition)) {
             throw new IllegalStateException("A run is out of stream order: stamp %d, partition %d follows %d, %d"
                     .formatted(stamp, log.partition, lastStamp, lastPartition));

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /** The end of one partition's log. This is all that an idle partition costs, and one never written has none. */
 final class PartitionLog {
     final long partition;
-    final TableTip table;
+    final TableEnd table;
     long lastStamp;
     long lastSequence;
 
@@ -20,13 +20,13 @@ final class PartitionLog {
     @Nullable
     PartitionLog older;
 
-    PartitionLog(long partition, TableTip table) {
+    PartitionLog(long partition, TableEnd table) {
         this.partition = partition;
         this.table = table;
         table.include(partition);
     }
 
-    Position tip() {
+    Position endPosition() {
         return new Position(lastStamp, partition, lastSequence);
     }
 }

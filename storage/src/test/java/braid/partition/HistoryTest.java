@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import braid.history.Manifest;
-import braid.history.Tips;
+import braid.history.EndPositions;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.PartitionIds;
@@ -266,7 +266,7 @@ class HistoryTest {
 
     @Test
     void aLaterFormatIsRefusedByName() {
-        Bytes state = new Manifest(2, 0, 0, 0, 0, 0, new Tips(Bytes.EMPTY)).encode();
+        Bytes state = new Manifest(2, 0, 0, 0, 0, 0, new EndPositions(Bytes.EMPTY)).encode();
 
         assertThatThrownBy(() -> shard.storage.open(1, state)).hasMessageContaining("format 2");
     }

@@ -68,16 +68,16 @@ class PlainTwinTest {
         assertThat(shard.files())
                 .hasSize((int) fileEnds.stream().filter(end -> end > trimmedEnd).count() + Math.min(1, openWindows));
         assertThat(shard.disk().openFiles()).isZero();
-        assertTipsAreTheLastSealedRuns();
+        assertEndPositionsAreTheLastSealedRuns();
     }
 
-    private void assertTipsAreTheLastSealedRuns() {
-        Map<Long, Position> tips = new TreeMap<>();
+    private void assertEndPositionsAreTheLastSealedRuns() {
+        Map<Long, Position> endPositions = new TreeMap<>();
         shard.twin
                 .read(PartitionSet.ALL, Position.START, lastSealed)
-                .forEach(run -> tips.put(run.partition(), run.end()));
+                .forEach(run -> endPositions.put(run.partition(), run.end()));
         assertThat(shard.logs.history().durable().lastPositions())
-                .isEqualTo(tips.values().stream().sorted().toList());
+                .isEqualTo(endPositions.values().stream().sorted().toList());
     }
 
     private void start(long seed) {

@@ -126,8 +126,8 @@ class ReadinessTest {
     }
 
     private List<Run> read(Position after) {
-        Harvest harvest = new Harvest(Long.MAX_VALUE, Long.MAX_VALUE);
-        logs.read(PartitionSet.ALL, after, harvest);
-        return harvest.runs();
+        RunCollector collector = new RunCollector(Long.MAX_VALUE, Long.MAX_VALUE);
+        logs.read(PartitionSet.ALL, after, collector);
+        return collector.runs();
     }
 }

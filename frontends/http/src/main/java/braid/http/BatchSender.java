@@ -25,22 +25,22 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Saves batches that a door has numbered for its own caller, which the client library's writer cannot do since it
- * numbers them itself. They go through the door's own node as their gateway. Owned by the loop.
+ * Saves batches that a frontend has numbered for its own caller, which the client library's writer cannot do since it
+ * numbers them itself. They go through the frontend's own node as their proxy. Owned by the loop.
  */
 final class BatchSender {
     private static final long ATTEMPT_MICROS = 1_500_000;
 
-    private record Key(int shard, long lane, long number) {}
+    private record Key(int shard, long session, long number) {}
 
     private final Loop loop;
     private final Links links;
-    private final String gateway;
+    private final String proxy;
     private final Map<Key, CompletableFuture<Ack>> unanswered = new LinkedHashMap<>();
     private @Nullable Link link;
     private boolean closed;
 
-    BatchSender(Loop loop, Network network, String gateway, String token) {
+    BatchSender(Loop loop, Network network, String proxy, String token) {
         Dispatcher dispatcher = new Dispatcher();
         dispatcher.on(Written.class, (from, written) -> written.acks().forEach(this::onAck));
         dispatcher.on(
@@ -49,7 +49,7 @@ final class BatchSender {
                         key -> resend.shards().contains(key.shard),
                         new BraidException(ErrorCode.UNAVAILABLE, "The shard's leader is out of reach.")));
         this.loop = loop;
-        this.gateway = gateway;
+        this.proxy = proxy;
         this.links = new Links(loop, network, dispatcher, () -> Hello.of(0, LinkProtocol.CLIENT, token));
     }
 
@@ -74,7 +74,7 @@ final class BatchSender {
         if (closed) {
             return Futures.refused(ErrorCode.UNAUTHENTICATED, "The token is no longer accepted.");
         }
-        Key key = new Key(batch.shard(), batch.lane(), batch.number());
+        Key key = new Key(batch.shard(), batch.session(), batch.number());
         Link through = link();
         if (unanswered.containsKey(key) || !through.isWritable()) {
             return Futures.refused(ErrorCode.BUSY, "Earlier writes are still under way.");
@@ -90,14 +90,14 @@ final class BatchSender {
 
     private Link link() {
         if (link == null || !link.isOpen()) {
-            link = links.dial(gateway);
+            link = links.dial(proxy);
             link.onClosed(reason -> fail(key -> true, reason));
         }
         return link;
     }
 
     private void onAck(Ack ack) {
-        CompletableFuture<Ack> answer = unanswered.remove(new Key(ack.shard(), ack.lane(), ack.number()));
+        CompletableFuture<Ack> answer = unanswered.remove(new Key(ack.shard(), ack.session(), ack.number()));
         Failure failure = ack.failure();
         if (answer != null && failure == null) {
             answer.complete(ack);

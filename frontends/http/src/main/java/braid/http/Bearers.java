@@ -6,7 +6,7 @@ import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.server.Callers;
 import braid.server.Callers.Visit;
-import braid.server.Door;
+import braid.server.Frontend;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import java.util.concurrent.CompletableFuture;
@@ -34,12 +34,12 @@ final class Bearers {
         }
     }
 
-    private final Door.Context context;
+    private final Frontend.Context context;
     private final NettyLoop loop;
     private final Callers<Bearer> callers;
     private final @Nullable Bearer anyone;
 
-    Bearers(Door.Context context, NettyLoop loop) {
+    Bearers(Frontend.Context context, NettyLoop loop) {
         this.context = context;
         this.loop = loop;
         this.callers = new Callers<>(context, loop, (token, owner) -> open(token));

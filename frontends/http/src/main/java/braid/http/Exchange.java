@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One request and its answer. Used only on the door's loop. Once it has ended, whatever is sent is dropped. */
+/** One request and its answer. Used only on the frontend's loop. Once it has ended, whatever is sent is dropped. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel, which is heard of.
 final class Exchange {
     static final String JSON = "application/json";

@@ -28,7 +28,7 @@ import java.util.Map;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
-/** One connection: gathers each request within the door's limits, and has them answered one at a time. */
+/** One connection: gathers each request within the frontend's limits, and has them answered one at a time. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel, which is heard of.
 final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     static final int BODY_BYTES = 16 << 20;

@@ -18,8 +18,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /**
- * A request that its sender has numbered. The same request becomes the same batches at any door, so the shards save it
- * once however often it is sent, and answer each time with the same sequence numbers.
+ * A request that its sender has numbered. The same request becomes the same batches at any frontend, so the shards save
+ * it once however often it is sent, and answer each time with the same sequence numbers.
  */
 final class NumberedWrite {
     /** More batches than the largest request can make for one shard. */
@@ -63,7 +63,7 @@ final class NumberedWrite {
                 Part part = parts.get(i);
                 Batch batch = new Batch(
                         shard,
-                        writer.lane(),
+                        writer.session(),
                         writer.since(),
                         firstNumber + i,
                         firstNumber - 1,

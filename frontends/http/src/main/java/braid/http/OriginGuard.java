@@ -6,7 +6,7 @@ import static io.netty.handler.codec.http.HttpHeaderNames.ORIGIN;
 
 import braid.model.BraidException;
 import braid.model.ErrorCode;
-import braid.server.Door;
+import braid.server.Frontend;
 import braid.server.Settings;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
@@ -17,14 +17,14 @@ import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps web pages from using their visitor's browser to reach the door. A browser names the page in {@code Origin} or
- * {@code Sec-Fetch-Site}. A page can also point its own host name at this machine, which {@code Host} then shows.
+ * Keeps web pages from using their visitor's browser to reach the frontend. A browser names the page in {@code Origin}
+ * or {@code Sec-Fetch-Site}. A page can also point its own host name at this machine, which {@code Host} then shows.
  */
 final class OriginGuard {
     private final List<String> hosts = new ArrayList<>();
     private final List<String> origins;
 
-    OriginGuard(Door.Context context) {
+    OriginGuard(Frontend.Context context) {
         hosts.addAll(List.of(
                 "localhost", context.listen().host(), context.advertised().host()));
         hosts.addAll(context.configuration().get(Settings.HTTP_HOSTS).orElse(List.of()));

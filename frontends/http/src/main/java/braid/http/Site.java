@@ -2,18 +2,18 @@ package braid.http;
 
 import braid.host.real.MemoryBudget;
 import braid.host.real.NettyLoop;
-import braid.server.Door;
+import braid.server.Frontend;
 import braid.server.Settings;
 import java.time.Duration;
 
-/** What the connections of one door share. Owned by its loop. */
+/** What the connections of one frontend share. Owned by its loop. */
 final class Site {
     /** How long a request is retried here, before its sender is told to. */
     static final Duration PATIENCE = Duration.ofSeconds(10);
 
     static final int READERS = 512;
 
-    final Door.Context context;
+    final Frontend.Context context;
     final NettyLoop loop;
     final Bearers bearers;
     final Routes routes = new Routes();
@@ -23,7 +23,7 @@ final class Site {
     final MemoryBudget budget;
     final Quota readers = new Quota(READERS, "HTTP readers");
 
-    Site(Door.Context context, NettyLoop loop) {
+    Site(Frontend.Context context, NettyLoop loop) {
         this.context = context;
         this.loop = loop;
         this.budget = context.budget();

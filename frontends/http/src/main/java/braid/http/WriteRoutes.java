@@ -112,14 +112,14 @@ final class WriteRoutes {
     }
 
     private void createWriter(Exchange exchange) {
-        long lane = site.loop.random().nextLong();
+        long session = site.loop.random().nextLong();
         exchange.reply(
                 HttpResponseStatus.CREATED,
                 AdminRoutes.table(exchange)
                         .thenCompose(feed -> exchange.client()
                                 .call(new Locate(feed.id(), List.of(), Edge.LATEST))
                                 .thenApply(now ->
-                                        new NewWriter(new WriterId(feed.identity(), lane, now.stamp(), now.recoveries())
+                                        new NewWriter(new WriterId(feed.identity(), session, now.stamp(), now.recoveries())
                                                 .toString()))));
     }
 

@@ -8,13 +8,13 @@ import java.util.HexFormat;
 import java.util.regex.Pattern;
 
 /**
- * The name of an HTTP writer, which holds all that any door must know to continue its lanes.
+ * The name of an HTTP writer, which holds all that any frontend must know to continue its sessions.
  *
  * @param table the table's {@link Feed#identity()}
- * @param since a stamp below all of the writer's writes, and above every lane that a shard had forgotten by then
+ * @param since a stamp below all of the writer's writes, and above every session that a shard had forgotten by then
  * @param recoveries how many forced recoveries the cluster had had by then
  */
-record WriterId(long table, long lane, long since, int recoveries) {
+record WriterId(long table, long session, long since, int recoveries) {
     /** The count of recoveries is left out while it is 0. */
     private static final Pattern FORM = Pattern.compile("[0-9a-f]{52}([0-9a-f]{4})?");
 
@@ -37,7 +37,7 @@ record WriterId(long table, long lane, long since, int recoveries) {
     public String toString() {
         ByteWriter out = new ByteWriter();
         out.writeFixed(table, 6);
-        out.writeFixed(lane, 8);
+        out.writeFixed(session, 8);
         out.writeFixed(since, 8);
         if (recoveries > 0) {
             out.writeFixed(recoveries, 2);

@@ -20,7 +20,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 
 /** A real browser, on a page that the test serves and to which the page reports. */
-final class BrowserTest extends DoorFixture {
+final class BrowserTest extends FrontendFixture {
     private static final String REPORTER = """
             <script>
               let reports = Promise.resolve();

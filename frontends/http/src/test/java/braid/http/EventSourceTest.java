@@ -11,7 +11,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 /** npm's eventsource, which gives up on any status but 200 as browsers do, and forgets an id that has no data. */
-final class EventSourceTest extends DoorFixture {
+final class EventSourceTest extends FrontendFixture {
     private static final int CONNECTIONS = Site.READERS + 50;
     private static final String FOLLOWER = """
             import { EventSource } from "eventsource";

@@ -7,7 +7,7 @@ import braid.local.ClusterPlan;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-final class ExpiredStartTest extends DoorFixture {
+final class ExpiredStartTest extends FrontendFixture {
     @Override
     ClusterPlan plan() {
         return ClusterPlan.of(1).withSettings(Map.of("retention", "1s"));

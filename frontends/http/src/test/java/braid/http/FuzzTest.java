@@ -34,7 +34,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Bad and outsize requests to a node with the smallest heap. {@code -Dfuzz.seed} and {@code -Dfuzz.requests} run more. */
-final class FuzzTest extends DoorFixture {
+final class FuzzTest extends FrontendFixture {
     private static final long SEED = Long.getLong("fuzz.seed", 1);
     private static final int REQUESTS = Integer.getInteger("fuzz.requests", 3000);
     private static final int SENDERS = 8;

@@ -17,7 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the examples of {@code docs/http.md}, with only the address and the table's name changed. */
-final class ManualTest extends DoorFixture {
+final class ManualTest extends FrontendFixture {
     @Test
     void curl() throws Exception {
         String script = String.join("\n", examples("sh", curl.address(), "orders"));

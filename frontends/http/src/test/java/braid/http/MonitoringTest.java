@@ -23,7 +23,7 @@ import javax.imageio.ImageIO;
 import org.junit.jupiter.api.Test;
 
 /** The metrics, the probes, and the page in a real browser. */
-final class MonitoringTest extends DoorFixture {
+final class MonitoringTest extends FrontendFixture {
     private static final String MARKUP = "<img src=x onerror=alert(1)>";
 
     /** The map's colours for a partition that is idle, and for one with a thousand changes a second or more. */

@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(
         value = 120,
         threadMode = SEPARATE_THREAD) // Java's HTTP client ignores an interrupt while it waits for a line.
-class ProxyTest extends DoorFixture {
+class ProxyTest extends FrontendFixture {
     private final List<Script> scripts = new ArrayList<>();
     private Nginx nginx;
 

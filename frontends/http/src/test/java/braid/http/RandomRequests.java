@@ -84,7 +84,7 @@ final class RandomRequests {
             "Accept: application/x-ndjson",
             "Expect: 100-continue",
             "Origin: null",
-            "Origin: " + DoorFixture.FRIEND,
+            "Origin: " + FrontendFixture.FRIEND,
             "Authorization: Bearer x",
             "Host: [::1]:1",
             "Upgrade: h2c",

@@ -13,7 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-final class ReadingTest extends DoorFixture {
+final class ReadingTest extends FrontendFixture {
     @Test
     void pagesFromAnyNodesJoinWithNoGapOrRepeat() {
         curl.post(changes, lines(0, 100)).ok();

@@ -18,7 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Requests as common clients and proxies make them, and answers as common parsers take them. */
-final class RequestsTest extends DoorFixture {
+final class RequestsTest extends FrontendFixture {
     private static final String LAST = " HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n";
 
     @Override

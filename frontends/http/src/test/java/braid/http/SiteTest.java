@@ -17,8 +17,8 @@ import java.util.Locale;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** Management, the door's description of itself, and whom it lets in. */
-final class SiteTest extends DoorFixture {
+/** Management, the frontend's description of itself, and whom it lets in. */
+final class SiteTest extends FrontendFixture {
     @Test
     void feedsAreManagedOverTheHistoryAlreadyThere() {
         curl.post(changes, lines(0, 20)).ok();
@@ -71,7 +71,7 @@ final class SiteTest extends DoorFixture {
     }
 
     @Test
-    void aPageOfAnotherOriginCannotDriveTheDoor() throws IOException {
+    void aPageOfAnotherOriginCannotDriveTheFrontend() throws IOException {
         curl.post(changes, lines(0, 1), "Origin", "http://stranger.test").isRefusal(403, FORBIDDEN, "http.origins");
         curl.post(changes, lines(0, 1), "Origin", "null").isRefusal(403, FORBIDDEN, "origin");
         curl.post(changes, lines(0, 1), "Origin", "http://127.0.0.1:1").isRefusal(403, FORBIDDEN, "origin");

@@ -20,7 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Readers that ask for much and do not take it cost a node a bounded amount. */
-final class StalledReadersTest extends DoorFixture {
+final class StalledReadersTest extends FrontendFixture {
     private static final int CHANGES = 5;
     private static final int VALUE_BYTES = 1_000_000;
 
@@ -118,11 +118,11 @@ final class StalledReadersTest extends DoorFixture {
                 .doesNotHaveDuplicates();
     }
 
-    private BufferedReader stall(Curl door, String path) throws IOException {
+    private BufferedReader stall(Curl frontend, String path) throws IOException {
         Socket socket = new Socket();
         stalled.add(socket);
         socket.setReceiveBufferSize(4096);
-        socket.connect(Address.parse(door.address()).resolve());
+        socket.connect(Address.parse(frontend.address()).resolve());
         socket.getOutputStream().write(("GET " + path + " HTTP/1.1\r\nHost: localhost\r\n\r\n").getBytes(UTF_8));
         return new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
     }

@@ -13,7 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.Test;
 
-final class WritingTest extends DoorFixture {
+final class WritingTest extends FrontendFixture {
     @Test
     void aBatchIsSavedInOrderForEachKeyAndAnsweredLineByLine() {
         JsonNode written = curl.post(changes, lines(0, 101)).ok();
@@ -47,19 +47,19 @@ final class WritingTest extends DoorFixture {
     }
 
     @Test
-    void retriesThroughAKilledDoorLoseAndRepeatNothing() {
+    void retriesThroughAKilledFrontendLoseAndRepeatNothing() {
         String writer = newWriter();
-        Curl door = node(1);
+        Curl frontend = node(1);
         CompletableFuture<Void> killed = null;
         for (int number = 0; number < 60 || !killed.isDone(); number++) {
             if (number == 20) {
                 killed = CompletableFuture.runAsync(() -> cluster.kill(1));
             }
             try {
-                door.post(writer + number, lines(20 * number, 20 * number + 20)).ok();
+                frontend.post(writer + number, lines(20 * number, 20 * number + 20)).ok();
             } catch (CompletionException lost) {
-                door = node(2);
-                door.post(writer + number, lines(20 * number, 20 * number + 20)).ok();
+                frontend = node(2);
+                frontend.post(writer + number, lines(20 * number, 20 * number + 20)).ok();
             }
         }
         assertThat(saved())

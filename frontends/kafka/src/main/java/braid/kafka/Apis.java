@@ -65,10 +65,10 @@ import org.apache.kafka.common.protocol.Readable;
 import org.apache.kafka.common.protocol.types.Schema;
 
 /**
- * The requests that the door answers. The versions stop short of topic ids. They reach low because older clients detect
- * features by that: librdkafka compresses only if Produce 0 is listed, though it never sends one.
+ * The requests that the frontend answers. The versions stop short of topic ids. They reach low because older clients
+ * detect features by that: librdkafka compresses only if Produce 0 is listed, though it never sends one.
  *
- * <p>The door never touches Kafka's {@code ApiKeys}, which would load some 500 classes for all of Kafka's requests.
+ * <p>The frontend never touches Kafka's {@code ApiKeys}, which would load some 500 classes for all of Kafka's requests.
  */
 final class Apis {
     static final short PRODUCE = new ProduceRequestData().apiKey();

@@ -6,7 +6,7 @@ import braid.host.real.NettyLoop;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.server.Callers;
-import braid.server.Door;
+import braid.server.Frontend;
 import braid.server.Settings;
 import io.netty.channel.socket.SocketChannel;
 import java.time.Duration;
@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** What all the connections of one door share. */
+/** What all the connections of one frontend share. */
 final class Broker {
     private static final long SWEEP_MICROS = 500_000;
 
@@ -39,8 +39,8 @@ final class Broker {
     private final int maxConnections;
     private final Set<Connection> connections = new LinkedHashSet<>();
 
-    Broker(Door.Context context, NettyLoop loop) {
-        BraidClient own = connect(context, loop, context.protection().doorsToken());
+    Broker(Frontend.Context context, NettyLoop loop) {
+        BraidClient own = connect(context, loop, context.protection().frontendsToken());
         boolean secured = context.protection().isOn();
         this.apis = new Apis(secured);
         this.loop = loop;
@@ -62,7 +62,7 @@ final class Broker {
         Connection connection = new Connection(this, channel, host, new Login(anyone));
         connections.add(connection);
         if (connections.size() > maxConnections) {
-            connection.drop("the door has " + maxConnections + " connections already");
+            connection.drop("the frontend has " + maxConnections + " connections already");
         }
     }
 
@@ -75,7 +75,7 @@ final class Broker {
         connections.remove(connection);
     }
 
-    private static BraidClient connect(Door.Context context, NettyLoop loop, String token) {
+    private static BraidClient connect(Frontend.Context context, NettyLoop loop, String token) {
         return BraidClient.builder()
                 .servers(context.nodeAddress())
                 .token(token)

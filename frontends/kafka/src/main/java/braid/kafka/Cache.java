@@ -22,7 +22,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * The record batches that all consumers of this door share. Memory stays bounded however many are slow: the leading
+ * The record batches that all consumers of this frontend share. Memory stays bounded however many are slow: the leading
  * flows divide one budget, and those that trail are small, limited in number, and take turns.
  *
  * <p>Reading history costs far more than sending it. So once many flows trail, the cache is <em>crowded</em>, and
@@ -128,7 +128,7 @@ final class Cache {
         });
     }
 
-    /** Makes room for each partition that was turned away. Of the flows that have had a turn, convoys go last. */
+    /** Makes room for each partition that was turned away. Of the flows that have had a turn, shared reads go last. */
     private void endTurns() {
         long now = loop.nowMicros();
         partitions.values().stream()

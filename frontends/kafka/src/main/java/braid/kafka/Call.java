@@ -37,7 +37,7 @@ record Call<Q>(Broker broker, Connection connection, Head head, Q request) {
         return connection.login.caller();
     }
 
-    /** Answers with a consumer group, or with a refusal if this door cannot have it. */
+    /** Answers with a consumer group, or with a refusal if this frontend cannot have it. */
     <R> CompletableFuture<R> withGroup(
             String name, Function<StoredGroup, CompletableFuture<R>> answer, Function<Errors, R> refuse) {
         return Refusals.orElse(broker.coordinator.find(broker, caller(), name).thenCompose(answer), why -> {

@@ -13,7 +13,7 @@ import org.apache.kafka.common.TopicPartition;
 
 /**
  * The partitions that one connection reads. Before the first answer about each, its caller asks the cluster for the
- * end. So a door that is behind never reports an end below one that the client could have seen elsewhere.
+ * end. So a frontend that is behind never reports an end below one that the client could have seen elsewhere.
  */
 final class Claims {
     /** A feed, and a position up to which its partition is known to exist. */

@@ -48,7 +48,7 @@ final class CommitCheck {
                         : CompletableFuture.failedFuture(failure));
     }
 
-    /** A door that serves the partition to any consumer knows its end, and need not ask the shards. */
+    /** A frontend that serves the partition to any consumer knows its end, and need not ask the shards. */
     private CompletableFuture<Long> requireExists(
             Call<?> call, Feed feed, TopicPartition name, long offset, @Nullable Claim known) {
         if (known != null

@@ -67,7 +67,7 @@ final class Commits {
                 });
     }
 
-    /** Reads the record itself, since a door's memory may be out of date without its knowing. */
+    /** Reads the record itself, since a frontend's memory may be out of date without its knowing. */
     static CompletableFuture<OffsetFetchResponseData> fetch(Call<OffsetFetchRequestData> call) {
         call.requireFew(
                 Objects.requireNonNullElse(call.request().topics(), List.of()), topic -> topic.partitionIndexes());

@@ -6,7 +6,7 @@ import org.slf4j.LoggerFactory;
 
 /** Logs why clients were refused, since most Kafka errors carry no text. A client that keeps trying fills no disk. */
 final class Complaints {
-    private static final Logger LOG = LoggerFactory.getLogger(KafkaDoor.class);
+    private static final Logger LOG = LoggerFactory.getLogger(KafkaFrontend.class);
     private static final long PERIOD_MICROS = 10_000_000;
     private static final int LINES_A_PERIOD = 20;
 

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One client's connection. Requests take effect and are answered in the order in which they came. The next one starts
  * when the last is answered, or has said that its place in that order is safe. Netty calls its handlers on a socket
- * thread, and they pass everything to the door's loop.
+ * thread, and they pass everything to the frontend's loop.
  */
 final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     private static final int REQUEST_BYTES = 8 << 20;

@@ -8,7 +8,9 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
-/** The groups that this door coordinates. One is read when a request names it, and let go when it is empty or moves. */
+/**
+ * The groups that this frontend coordinates. One is read when a request names it, and let go when it is empty or moves.
+ */
 final class Coordinator {
     /** Each owner has a group's memory to itself. Only the true owner's can be read from the cluster, or stored. */
     private record Key(String owner, String name) {}

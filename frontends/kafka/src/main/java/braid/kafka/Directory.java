@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Where clients are sent. Doors may disagree for a moment, which costs a retry and never an answer. */
+/** Where clients are sent. Frontends may disagree for a moment, which costs a retry and never an answer. */
 final class Directory {
     private static final long FRESH_MICROS = 50_000;
 
@@ -65,7 +65,7 @@ final class Directory {
         return asked != null && !asked.isDone();
     }
 
-    /** Returns whether the last answer made this door a group's coordinator. */
+    /** Returns whether the last answer made this frontend a group's coordinator. */
     boolean coordinates(String group) {
         return known != null && coordinatorOf(known, group).node() == self;
     }

@@ -5,7 +5,7 @@ import braid.wire.Records;
 import java.util.List;
 
 /**
- * A finished rebalance. It is stored before any consumer hears of it, so another door can go on without a new one.
+ * A finished rebalance. It is stored before any consumer hears of it, so another frontend can go on without a new one.
  *
  * @param beginnings one for each topic that this generation or an earlier one was assigned
  */

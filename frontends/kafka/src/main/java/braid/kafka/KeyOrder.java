@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * key may therefore change partition only with a later timestamp, and once its last record is saved. Otherwise the batch
  * is refused. A producer that sends each key to one partition, by whatever rule, never waits and is never refused.
  *
- * <p>The door's recent keys are kept in a table of fixed size, where a new one displaces whichever had its slot.
+ * <p>The frontend's recent keys are kept in a table of fixed size, where a new one displaces whichever had its slot.
  */
 final class KeyOrder {
     private static final int SLOTS = 1 << 17;

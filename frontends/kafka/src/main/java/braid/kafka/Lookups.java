@@ -4,12 +4,12 @@ import braid.host.real.MemoryBudget;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * What the door is asking the cluster on behalf of requests that are not writes. One request can cause thousands of
+ * What the frontend is asking the cluster on behalf of requests that are not writes. One request can cause thousands of
  * calls, which go on after its connection has closed. They have a limit of their own within the budget's work, so that
  * heartbeats and fetches never wait for writes.
  */
 final class Lookups {
-    /** A call's futures and messages, in the door and in the node. */
+    /** A call's futures and messages, in the frontend and in the node. */
     static final int CALL_BYTES = 1 << 10;
 
     /** A request of this size causes a few calls at most. */
@@ -26,7 +26,7 @@ final class Lookups {
         return bytes < budget.limit() / (requestBytes <= TINY_BYTES ? 4 : 16);
     }
 
-    /** Counts memory until an answer has come, which must happen on the door's loop. */
+    /** Counts memory until an answer has come, which must happen on the frontend's loop. */
     void countUntil(CompletableFuture<?> answer, long more) {
         if (!answer.isDone()) {
             add(more);

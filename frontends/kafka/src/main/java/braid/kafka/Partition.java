@@ -15,8 +15,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One partition of a topic, as far as this door has it: its flows, its end, where its consumers are, and the fetches
- * that wait for it. All but {@link #has} count in positions; see {@link Numbering}.
+ * One partition of a topic, as far as this frontend has it: its flows, its end, where its consumers are, and the
+ * fetches that wait for it. All but {@link #has} count in positions; see {@link Numbering}.
  */
 final class Partition {
     private static final long IDLE_MICROS = 5_000_000;
@@ -26,7 +26,7 @@ final class Partition {
     private static final int NEAR_CHANGES = 2_000;
 
     /** The same in a crowded cache, where a new flow also goes back this far to fetch others. */
-    private static final int CONVOY_CHANGES = 50_000;
+    private static final int SHARED_READ_CHANGES = 50_000;
 
     private record Place(long position, long atMicros) {}
 
@@ -50,7 +50,7 @@ final class Partition {
         this.numbering = claim.numbering();
     }
 
-    /** Returns the highest end that this door has heard of. Everything below it is committed. */
+    /** Returns the highest end that this frontend has heard of. Everything below it is committed. */
     long end() {
         return end;
     }
@@ -113,7 +113,7 @@ final class Partition {
         } else if (flows.isEmpty() || position == end) {
             open(position, position);
         } else if (cache.hasRoomToTrail(this)) {
-            open(cache.isCrowded() ? rearOfConvoy(position) : position, position);
+            open(cache.isCrowded() ? rearOfSharedRead(position) : position, position);
         }
     }
 
@@ -175,7 +175,7 @@ final class Partition {
     }
 
     private @Nullable Flow flowFor(long position) {
-        int reach = cache.isCrowded() && position < end ? CONVOY_CHANGES : NEAR_CHANGES;
+        int reach = cache.isCrowded() && position < end ? SHARED_READ_CHANGES : NEAR_CHANGES;
         Flow best = null;
         for (Flow flow : flows) {
             if (flow.covers(position, reach) && (best == null || flow.end() > best.end())) {
@@ -185,10 +185,10 @@ final class Partition {
         return best;
     }
 
-    private long rearOfConvoy(long position) {
+    private long rearOfSharedRead(long position) {
         return places.values().stream()
                 .mapToLong(Place::position)
-                .filter(other -> other >= position - CONVOY_CHANGES && flowFor(other) == null)
+                .filter(other -> other >= position - SHARED_READ_CHANGES && flowFor(other) == null)
                 .reduce(position, Math::min);
     }
 

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A group and its record in the cluster, where native groups have theirs. Each write names the revision that it
- * replaces, so of two doors that both take themselves for the coordinator only one can commit.
+ * replaces, so of two frontends that both take themselves for the coordinator only one can commit.
  */
 final class StoredGroup {
     private static final long WATCH_MICROS = 1_000_000;

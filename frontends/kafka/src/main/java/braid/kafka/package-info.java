@@ -1,9 +1,9 @@
 /**
- * The Kafka door: a feed is a topic, and the streams of its first layout are the partitions.
+ * The Kafka frontend: a feed is a topic, and the streams of its first layout are the partitions.
  *
  * <p>A {@code Connection} hands requests to the {@code Apis}. A {@code Fetch} takes batches from the {@code Cache}, a
- * {@code Production} writes to a table, and the {@code Coordinator} runs consumer groups. The door keeps nothing that
- * matters, and one loop owns all but the sockets. It alone uses kafka-clients.
+ * {@code Production} writes to a table, and the {@code Coordinator} runs consumer groups. The frontend keeps nothing
+ * that matters, and one loop owns all but the sockets. It alone uses kafka-clients.
  *
  * <p>May use: protocol, client, host.real, server.
  */

@@ -72,7 +72,7 @@ class ReadingTest extends ClusterFixture {
         Random random = new Random(1);
         for (int node = 0; node < 3; node++) {
             try (Wire wire = new Wire(cluster.nodes.kafkaAddress(node))) {
-                // Going back makes the door search for each.
+                // Going back makes the frontend search for each.
                 for (int offset = 59_999; offset >= 0; offset -= 1 + random.nextInt(8000)) {
                     var answer = wire.fetch("dense", offset, 1);
                     assertThat(answer.highWatermark()).isEqualTo(60_000);

@@ -27,13 +27,13 @@ import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
 
-/** One connection to one node's door, for what a stock client does only by chance or never. */
+/** One connection to one node's frontend, for what a stock client does only by chance or never. */
 final class Wire implements AutoCloseable {
     final Socket socket;
 
     Wire(String address) throws IOException {
-        Address door = Address.parse(address);
-        socket = new Socket(door.host(), door.port());
+        Address frontend = Address.parse(address);
+        socket = new Socket(frontend.host(), frontend.port());
         socket.setSoTimeout((int) TestCluster.PATIENCE.toMillis());
     }
 

@@ -137,8 +137,8 @@ final class NettyConnection implements Connection {
         }
         channel = socket;
         onFirstInput = onHeardFrom;
-        if (Doorstep.hasTls(socket)) {
-            decoder.frames.setLimit(Doorstep.FRAME_BYTES);
+        if (HandshakeLimits.hasTls(socket)) {
+            decoder.frames.setLimit(HandshakeLimits.FRAME_BYTES);
         }
         bare = Sockets.bare(socket);
         socket.pipeline().addLast(new Events());
@@ -436,7 +436,7 @@ final class NettyConnection implements Connection {
 
     private boolean believes(Hello hello) {
         try {
-            Doorstep.checkClaim(requireNonNull(channel), hello);
+            HandshakeLimits.checkClaim(requireNonNull(channel), hello);
             decoder.frames.setLimit(Limits.FRAME_BYTES);
             if (hello.node() != LinkProtocol.CLIENT) {
                 expectNode();

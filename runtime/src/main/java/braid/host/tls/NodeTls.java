@@ -1,7 +1,7 @@
 package braid.host.tls;
 
 import braid.host.real.Address;
-import braid.host.real.Doorstep;
+import braid.host.real.HandshakeLimits;
 import braid.host.real.NetworkOptions;
 import braid.host.real.WrongProtocol;
 import braid.model.BraidException;
@@ -31,7 +31,7 @@ public final class NodeTls {
 
     private final SslContext accepting;
     private final SslContext dialling;
-    private final SslContext doors;
+    private final SslContext frontends;
     private final Map<Address, Long> warnedAt = new ConcurrentHashMap<>();
 
     /** Reads a node's files, and throws unless clients would accept them at each of these addresses. */
@@ -42,7 +42,7 @@ public final class NodeTls {
                         .trustManager(Tls.pem(folder.ca()))
                         .clientAuth(ClientAuth.OPTIONAL)
                         .protocols(Tls.VERSION));
-        doors = Tls.build(folder.path(), () -> serving(folder).protocols(Tls.VERSION, "TLSv1.2"));
+        frontends = Tls.build(folder.path(), () -> serving(folder).protocols(Tls.VERSION, "TLSv1.2"));
         dialling = dialler(folder, "");
         SslContext strict = dialler(folder, "HTTPS");
         advertised.forEach(address -> rehearse(folder, strict, address));
@@ -50,7 +50,7 @@ public final class NodeTls {
 
     /** Adds TLS to a loop's network. */
     public NetworkOptions secure(NetworkOptions options) {
-        Bytes refusal = Doorstep.refusal(new BraidException(
+        Bytes refusal = HandshakeLimits.refusal(new BraidException(
                 ErrorCode.UNAUTHENTICATED,
                 "This cluster needs TLS and a token. Name its ca.pem with --ca or BRAID_CA, and a token's file with"
                         + " --token-file or BRAID_TOKEN_FILE. A node needs the setting 'security'."));
@@ -60,9 +60,9 @@ public final class NodeTls {
                         Tls.dial(channel, address, dialling.newHandler(channel.alloc()), why -> warn(address, why)));
     }
 
-    /** Adds TLS to a connection that a door has accepted. A caller without TLS is sent {@code refusal} as it is. */
-    public void acceptAtDoor(Channel channel, Bytes refusal) {
-        accept(channel, doors, refusal);
+    /** Adds TLS to a connection that a frontend has accepted. A caller without TLS is sent {@code refusal} as it is. */
+    public void acceptAtFrontend(Channel channel, Bytes refusal) {
+        accept(channel, frontends, refusal);
     }
 
     private static void accept(Channel channel, SslContext context, Bytes refusal) {

@@ -108,7 +108,7 @@ final class HttpSecurityTest extends SecuredFixture {
     }
 
     @Test
-    void theDoorSpeaksOnlyThisClustersTls() throws Exception {
+    void theFrontendSpeaksOnlyThisClustersTls() throws Exception {
         URI plain = URI.create("http://" + cluster.nodes.httpAddress(1) + "/v1/tables");
         HttpResponse<String> answer = HttpClient.newHttpClient()
                 .send(HttpRequest.newBuilder(plain).build(), HttpResponse.BodyHandlers.ofString());

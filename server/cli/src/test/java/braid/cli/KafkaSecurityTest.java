@@ -79,7 +79,7 @@ final class KafkaSecurityTest extends SecuredFixture {
     }
 
     @Test
-    void whatTheDoorHasCachedForOneTokenIsKeptFromAnother() {
+    void whatTheFrontendHasCachedForOneTokenIsKeptFromAnother() {
         List<TopicPartition> partitions;
         try (var allowed = consumer(cluster.token(Level.READ, "wages").secret(), Map.of())) {
             assertThat(allowed.listTopics()).containsOnlyKeys("wages");

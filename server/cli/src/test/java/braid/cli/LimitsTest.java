@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The doors' limits in docs/security.md. Each refusal comes before the caller has sent all that it announced. */
+/** The frontends' limits in docs/security.md. Each refusal comes before the caller has sent all that it announced. */
 @Timeout(120)
 final class LimitsTest {
     private static final int CONNECTIONS = 16;
@@ -44,7 +44,7 @@ final class LimitsTest {
     }
 
     @Test
-    void theHttpDoorRefusesLongHeadersLargeBodiesAndTooManyConnections() throws IOException {
+    void theHttpFrontendRefusesLongHeadersLargeBodiesAndTooManyConnections() throws IOException {
         assertThat(statusOf(HEALTH + "Padding: " + "x".repeat(32 << 10) + "\r\n"))
                 .contains("431");
         assertThat(statusOf("POST /v1/tables/orders/changes HTTP/1.1\r\nHost: localhost\r\nContent-Length: "
@@ -60,7 +60,7 @@ final class LimitsTest {
     }
 
     @Test
-    void theKafkaDoorClosesOnALargeFrameAndOnTooManyConnections() throws IOException {
+    void theKafkaFrontendClosesOnALargeFrameAndOnTooManyConnections() throws IOException {
         Socket large = connect(cluster.kafkaAddress(0));
         new DataOutputStream(large.getOutputStream()).writeInt((8 << 20) + 1);
         assertThat(large.getInputStream().read()).isNegative();

@@ -273,11 +273,11 @@ final class NativeSecurityTest extends SecuredFixture {
     }
 
     @Test
-    void aClientAtADoorsPortIsToldTheRightOne() {
-        for (String door : List.of(cluster.nodes.httpAddress(0), cluster.nodes.kafkaAddress(0))) {
+    void aClientAtAFrontendsPortIsToldTheRightOne() {
+        for (String frontend : List.of(cluster.nodes.httpAddress(0), cluster.nodes.kafkaAddress(0))) {
             for (Credentials credentials : List.of(cluster.nodes.credentials(), Credentials.NONE)) {
                 try (BraidClient lost = BraidClient.builder()
-                        .servers(door)
+                        .servers(frontend)
                         .credentials(credentials)
                         .build()) {
                     assertRefused(

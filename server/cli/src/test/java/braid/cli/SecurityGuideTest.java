@@ -31,13 +31,13 @@ final class SecurityGuideTest {
     }
 
     @Test
-    void theGuideAloneGivesAClusterThatServesAllThreeDoors() throws Exception {
+    void theGuideAloneGivesAClusterThatServesAllThreeFrontends() throws Exception {
         assumeTrue(Tools.has("curl") && Tools.has("kcat"));
         int[] ports = freePorts(3 * HOSTS);
         String guide = Files.readString(Path.of("../../docs/security.md"));
         for (int host = 0; host < HOSTS; host++) {
-            for (int door = 0; door < 3; door++) {
-                guide = guide.replace("braid" + host + ".internal:740" + door, "localhost:" + ports[3 * host + door]);
+            for (int frontend = 0; frontend < 3; frontend++) {
+                guide = guide.replace("braid" + host + ".internal:740" + frontend, "localhost:" + ports[3 * host + frontend]);
             }
         }
         guide = guide.replaceAll("braid\\d\\.internal", "localhost");

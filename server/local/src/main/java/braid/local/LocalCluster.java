@@ -6,7 +6,7 @@ import braid.host.real.FolderLock;
 import braid.host.tls.Credentials;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
-import braid.server.DoorSettings;
+import braid.server.FrontendSettings;
 import braid.server.Settings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -133,11 +133,11 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     public String httpAddress(int node) {
-        return doorAddress(node, Settings.HTTP);
+        return frontendAddress(node, Settings.HTTP);
     }
 
     public String kafkaAddress(int node) {
-        return doorAddress(node, Settings.KAFKA);
+        return frontendAddress(node, Settings.KAFKA);
     }
 
     /** Returns the node's process id, if it is running. */
@@ -314,8 +314,8 @@ public final class LocalCluster implements AutoCloseable {
         return folder.node(id);
     }
 
-    private String doorAddress(int node, DoorSettings door) {
-        return door.listenIn(node(node).configuration()).map(Address::toString).orElse("");
+    private String frontendAddress(int node, FrontendSettings frontend) {
+        return frontend.listenIn(node(node).configuration()).map(Address::toString).orElse("");
     }
 
     private static BraidException invalid(String message) {

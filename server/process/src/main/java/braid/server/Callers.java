@@ -23,8 +23,8 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 
 /**
- * What a door keeps for each token in use, such as a client that shows it. A door judges no token: it greets its node
- * with it, and keeps that link open to hear of a revocation. Owned by the door's loop.
+ * What a frontend keeps for each token in use, such as a client that shows it. A frontend judges no token: it greets
+ * its node with it, and keeps that link open to hear of a revocation. Owned by the frontend's loop.
  */
 public final class Callers<C extends Callers.Caller> {
     private static final int MAX_UNCHECKED = 128;
@@ -39,14 +39,14 @@ public final class Callers<C extends Callers.Caller> {
     /** One use of a token, by a connection or a request. */
     public record Visit<C>(CompletableFuture<C> caller, Runnable leave) {}
 
-    private final Door.Context context;
+    private final Frontend.Context context;
     private final NettyLoop loop;
     private final BiFunction<String, String, C> opener;
     private final Map<String, Holder> byHash = new HashMap<>();
     private int unchecked;
 
     /** {@code opener} takes a token's secret and its owner, which are both empty in a cluster without security. */
-    public Callers(Door.Context context, NettyLoop loop, BiFunction<String, String, C> opener) {
+    public Callers(Frontend.Context context, NettyLoop loop, BiFunction<String, String, C> opener) {
         this.context = context;
         this.loop = loop;
         this.opener = opener;
@@ -112,7 +112,7 @@ public final class Callers<C extends Callers.Caller> {
             }
         }
 
-        /** A door that cannot tell whether a token still holds stops serving it. */
+        /** A frontend that cannot tell whether a token still holds stops serving it. */
         private void watch() {
             Futures.whenDone(loop, Futures.retrying(loop, CHECK_MICROS, this::greet), this::onAccepted, this::end);
         }

@@ -2,7 +2,7 @@ package braid.server;
 
 import braid.access.Security;
 import braid.host.real.Address;
-import braid.host.real.Doorstep;
+import braid.host.real.HandshakeLimits;
 import braid.host.real.NetworkOptions;
 import braid.host.real.WrongProtocol;
 import braid.host.tls.NodeFolder;
@@ -20,24 +20,24 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A process's security, or its lack of any, for its node and its doors. */
+/** A process's security, or its lack of any, for its node and its frontends. */
 public final class Protection {
     private static final Logger LOG = LoggerFactory.getLogger(Protection.class);
-    private static final List<DoorSettings> DOORS = List.of(Settings.HTTP, Settings.KAFKA);
+    private static final List<FrontendSettings> FRONTENDS = List.of(Settings.HTTP, Settings.KAFKA);
 
     private final @Nullable NodeTls tls;
     private final @Nullable Security security;
-    private final String doorsToken;
+    private final String frontendsToken;
     private final Bytes wrongPort;
 
-    private Protection(Configuration file, @Nullable NodeTls tls, @Nullable Security security, String doorsToken) {
-        this.wrongPort = Doorstep.refusal(new BraidException(
+    private Protection(Configuration file, @Nullable NodeTls tls, @Nullable Security security, String frontendsToken) {
+        this.wrongPort = HandshakeLimits.refusal(new BraidException(
                 ErrorCode.INVALID_ARGUMENT,
                 "That port is for HTTP or Kafka clients. The command and the Java client use "
                         + Settings.advertisedIn(file) + "."));
         this.tls = tls;
         this.security = security;
-        this.doorsToken = doorsToken;
+        this.frontendsToken = frontendsToken;
     }
 
     /** Reads the node's certificates, and throws if it would be open to other machines without saying so. */
@@ -56,9 +56,9 @@ public final class Protection {
         return tls != null;
     }
 
-    /** Returns the token with which a door reads on behalf of several callers. It never leaves the process. */
-    public String doorsToken() {
-        return doorsToken;
+    /** Returns the token with which a frontend reads on behalf of several callers. It never leaves the process. */
+    public String frontendsToken() {
+        return frontendsToken;
     }
 
     /** Returns the options for a loop whose connections go to nodes. */
@@ -66,12 +66,12 @@ public final class Protection {
         return tls == null ? plain : tls.secure(plain);
     }
 
-    /** Prepares a connection that a door has accepted. {@code needsTls} is the answer to a caller without it. */
+    /** Prepares a connection that a frontend has accepted. {@code needsTls} is the answer to a caller without it. */
     public void accept(Channel channel, String needsTls) {
-        channel.pipeline().addLast(new WrongProtocol(Doorstep::isNative, wrongPort));
+        channel.pipeline().addLast(new WrongProtocol(HandshakeLimits::isNative, wrongPort));
         if (tls != null) {
-            tls.acceptAtDoor(channel, Bytes.utf8(needsTls));
-            channel.pipeline().addLast(new WrongProtocol(Doorstep::isNative, wrongPort));
+            tls.acceptAtFrontend(channel, Bytes.utf8(needsTls));
+            channel.pipeline().addLast(new WrongProtocol(HandshakeLimits::isNative, wrongPort));
         }
     }
 
@@ -83,17 +83,17 @@ public final class Protection {
     private static Protection secured(Configuration file, NodeFolder folder) {
         List<Address> advertised = Stream.concat(
                         Stream.of(Settings.advertisedIn(file)),
-                        DOORS.stream().flatMap(door -> door.advertisedIn(file).stream()))
+                        FRONTENDS.stream().flatMap(frontend -> frontend.advertisedIn(file).stream()))
                 .toList();
-        String doorsToken = Secrets.newToken();
-        Security security = Security.of(Secrets.read(folder.firstTokenHash()), Token.hashOf(doorsToken));
-        return new Protection(file, new NodeTls(folder, advertised), security, doorsToken);
+        String frontendsToken = Secrets.newToken();
+        Security security = Security.of(Secrets.read(folder.firstTokenHash()), Token.hashOf(frontendsToken));
+        return new Protection(file, new NodeTls(folder, advertised), security, frontendsToken);
     }
 
     private static void requireLoopback(Configuration file, String lackAndRemedy) {
         Optional<Address> open = Stream.concat(
                         Stream.of(Settings.listenIn(file)),
-                        DOORS.stream().flatMap(door -> door.listenIn(file).stream()))
+                        FRONTENDS.stream().flatMap(frontend -> frontend.listenIn(file).stream()))
                 .filter(address -> !address.resolve().getAddress().isLoopbackAddress())
                 .findFirst();
         if (open.isPresent() && !file.get(Settings.INSECURE).orElse(false)) {

@@ -23,7 +23,7 @@ import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A running node with its doors. It may be killed at any moment. */
+/** A running node with its frontends. It may be killed at any moment. */
 public final class Server implements AutoCloseable {
     /** Is in the line that is logged once all ports are open. */
     public static final String STARTED = "has started";
@@ -35,7 +35,7 @@ public final class Server implements AutoCloseable {
 
     private final MemoryBudget budget = MemoryBudget.ofHeap();
     private final CompletableFuture<Void> failure = new CompletableFuture<>();
-    private final List<Closeable> doors = new ArrayList<>();
+    private final List<Closeable> frontends = new ArrayList<>();
     private final Configuration file;
     private final NodeConfig config;
     private final Protection protection;
@@ -75,10 +75,10 @@ public final class Server implements AutoCloseable {
     public static Server start(Configuration file) {
         Server server = new Server(file);
         try {
-            List<Door> wanted = server.wantedDoors();
-            wanted.forEach(Door::rehearse);
+            List<Frontend> wanted = server.wantedFrontends();
+            wanted.forEach(Frontend::rehearse);
             Node node = server.startNode();
-            wanted.forEach(door -> server.open(door, node));
+            wanted.forEach(frontend -> server.open(frontend, node));
         } catch (RuntimeException e) {
             server.close();
             throw e;
@@ -96,8 +96,8 @@ public final class Server implements AutoCloseable {
     public void close() {
         failure.cancel(false);
         try (host) {
-            for (Closeable door : doors) {
-                door.close();
+            for (Closeable frontend : frontends) {
+                frontend.close();
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -122,20 +122,20 @@ public final class Server implements AutoCloseable {
         return started.join();
     }
 
-    private List<Door> wantedDoors() {
-        return ServiceLoader.load(Door.class, Door.class.getClassLoader()).stream()
+    private List<Frontend> wantedFrontends() {
+        return ServiceLoader.load(Frontend.class, Frontend.class.getClassLoader()).stream()
                 .map(ServiceLoader.Provider::get)
-                .filter(door -> door.settings().listenIn(file).isPresent())
+                .filter(frontend -> frontend.settings().listenIn(file).isPresent())
                 .toList();
     }
 
-    private void open(Door door, Node node) {
+    private void open(Frontend frontend, Node node) {
         Address listen = Settings.listenIn(file);
         String own = (listen.isWildcard() ? new Address("127.0.0.1", listen.port()) : listen).toString();
-        doors.add(door.open(new Door.Context(
+        frontends.add(frontend.open(new Frontend.Context(
                 config.id(),
-                door.settings().listenIn(file).orElseThrow(),
-                door.settings().advertisedIn(file).orElseThrow(),
+                frontend.settings().listenIn(file).orElseThrow(),
+                frontend.settings().advertisedIn(file).orElseThrow(),
                 own,
                 file,
                 protection,

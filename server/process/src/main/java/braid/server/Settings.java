@@ -33,10 +33,10 @@ public final class Settings {
     public static final Setting<Duration> RETENTION = define("retention", Values::positiveDuration);
     public static final Setting<Long> RETENTION_SIZE = define("retention.size", Values::sizeLimit);
     public static final Setting<Duration> REPLACE_AFTER = define("replace.after", Values::positiveDuration);
-    public static final DoorSettings HTTP = defineDoor("http", 1);
+    public static final FrontendSettings HTTP = defineFrontend("http", 1);
     public static final Setting<List<String>> HTTP_HOSTS = define("http.hosts", Values::hosts);
     public static final Setting<List<String>> HTTP_ORIGINS = define("http.origins", Values::origins);
-    public static final DoorSettings KAFKA = defineDoor("kafka", 2);
+    public static final FrontendSettings KAFKA = defineFrontend("kafka", 2);
     public static final Setting<Integer> MAX_CONNECTIONS = define("max.connections", Values.between(16, 1_000_000));
     public static final Setting<Path> SECURITY = define("security", Values::path);
     public static final Setting<Boolean> INSECURE = define("insecure", Values::flag);
@@ -137,8 +137,8 @@ public final class Settings {
         return setting;
     }
 
-    private static DoorSettings defineDoor(String name, int portOffset) {
-        return new DoorSettings(
+    private static FrontendSettings defineFrontend(String name, int portOffset) {
+        return new FrontendSettings(
                 portOffset,
                 define(name + ".listen", Values::addressOrOff),
                 define(name + ".advertise", Address::parse));

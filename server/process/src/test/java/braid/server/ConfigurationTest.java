@@ -44,7 +44,7 @@ final class ConfigurationTest {
     }
 
     @Test
-    void aNodeOnItsOwnMachineAdvertisesItsNameForEveryDoor() throws IOException {
+    void aNodeOnItsOwnMachineAdvertisesItsNameForEveryFrontend() throws IOException {
         NodeConfig config = config("""
                 id = 7
                 data = d

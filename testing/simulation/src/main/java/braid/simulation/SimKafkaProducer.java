@@ -55,7 +55,7 @@ final class SimKafkaProducer {
     final List<Write> failed = new ArrayList<>();
 
     private final SimCluster cluster;
-    private final List<BraidClient> doors;
+    private final List<BraidClient> frontends;
     private final Map<TopicPartition, Partition> partitions = new LinkedHashMap<>();
     private Consumer<ErrorCode> onRefused = code -> check(false, "A good batch was refused for good", code);
     private final boolean likeLibrdkafka;
@@ -67,7 +67,7 @@ final class SimKafkaProducer {
     SimKafkaProducer(SimCluster cluster) {
         this.cluster = cluster;
         this.host = cluster.newHost("producer");
-        this.doors = List.of(cluster.client(host), cluster.client(host));
+        this.frontends = List.of(cluster.client(host), cluster.client(host));
         this.likeLibrdkafka = cluster.random().nextBoolean();
         askForId();
     }
@@ -102,7 +102,7 @@ final class SimKafkaProducer {
     private void askForId() {
         Futures.whenDone(
                 host.loop(),
-                cluster.pick(doors).call(new NewProducer()),
+                cluster.pick(frontends).call(new NewProducer()),
                 made -> {
                     id = made.id();
                     partitions.values().forEach(Partition::send);
@@ -176,7 +176,7 @@ final class SimKafkaProducer {
             batch.awaitingAnswer = true;
             Futures.whenDone(
                     host.loop(),
-                    cluster.pick(doors).call(new Produce(section, List.of(sent))),
+                    cluster.pick(frontends).call(new Produce(section, List.of(sent))),
                     produced -> {
                         Failure refusal = produced.outcomes().get(0).refusal();
                         onAnswer(batch, refusal == null ? null : refusal.toException());

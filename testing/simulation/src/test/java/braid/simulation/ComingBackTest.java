@@ -30,13 +30,13 @@ class ComingBackTest extends Story {
     @Test
     void theNextPageThroughAnyNodeAsksNoShardAgain() {
         Cursor cursor = leave(reader().fromLatest().open());
-        for (SimNode door : cluster.nodes) {
+        for (SimNode frontend : cluster.nodes) {
             List<Write> missed = save(50, i -> "key" + i);
             pass(1);
             long reads = sum(node -> node.counter("partition_reads_total"));
             long merged = sum(node -> node.counter("merged_changes_total"));
 
-            SimReader page = reader().via(door).after(cursor).open();
+            SimReader page = reader().via(frontend).after(cursor).open();
             cursor = leave(page);
 
             assertThat(page.changes).containsExactlyInAnyOrderElementsOf(missed);
@@ -51,8 +51,8 @@ class ComingBackTest extends Story {
         Write missed = save("key");
         long entries = catalogEntries();
 
-        for (SimNode door : cluster.nodes) {
-            SimReader page = reader().via(door).after(cursor).open();
+        for (SimNode frontend : cluster.nodes) {
+            SimReader page = reader().via(frontend).after(cursor).open();
             leave(page);
             assertThat(page.changes).containsExactly(missed);
         }
@@ -66,9 +66,9 @@ class ComingBackTest extends Story {
         cluster.createFeed("changes", List.of("orders"), List.of(), 2);
         moment();
 
-        for (SimNode door : cluster.nodes) {
+        for (SimNode frontend : cluster.nodes) {
             ReadOptions options =
-                    ReadOptions.feed("changes").from(Start.after(cursor)).via(door.address());
+                    ReadOptions.feed("changes").from(Start.after(cursor)).via(frontend.address());
             assertRefused(ErrorCode.CURSOR_FOREIGN, () -> world.await(cluster.operator.openReader(options)));
         }
         assertThat(mergers()).isZero();

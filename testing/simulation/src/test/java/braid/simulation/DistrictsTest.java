@@ -36,7 +36,7 @@ class DistrictsTest extends Story {
     enum Stop {
         ENTRANCE,
         JUNCTION,
-        GATEWAY,
+        PROXY,
         LEADER
     }
 
@@ -176,13 +176,13 @@ class DistrictsTest extends Story {
         save(key);
         String entrance = only(writes, writer.host.name());
         String junction = only(passes, entrance);
-        String gateway = only(passes, junction);
+        String proxy = only(passes, junction);
         network.isolate(
                 switch (stop) {
                     case ENTRANCE -> entrance;
                     case JUNCTION -> junction;
-                    case GATEWAY -> gateway;
-                    case LEADER -> only(writes, gateway);
+                    case PROXY -> proxy;
+                    case LEADER -> only(writes, proxy);
                 });
 
         Write late = writer.write(orders, key, "value");
@@ -222,7 +222,7 @@ class DistrictsTest extends Story {
     }
 
     @Test
-    void aLaneThatWasIdleThroughTheLossOfItsEntranceDoesNotWaitForIt() {
+    void aSessionThatWasIdleThroughTheLossOfItsEntranceDoesNotWaitForIt() {
         start(36, SHARDS, 5_000, 12);
         Map<String, Set<String>> writes = watch(WriteProtocol.Write.class);
         save(keyIn(0));
@@ -260,7 +260,7 @@ class DistrictsTest extends Story {
     }
 
     @Test
-    void aDistrictTakesWritesWithAllItsGatewaysDead() {
+    void aDistrictTakesWritesWithAllItsProxiesDead() {
         start(36, SHARDS, 5_000, 12);
         Map<String, Set<String>> writes = watch(WriteProtocol.Write.class);
         Map<String, Set<String>> passes = watch(WriteProtocol.Pass.class);
@@ -270,8 +270,8 @@ class DistrictsTest extends Story {
             writes.clear();
             passes.clear();
             save(key);
-            String gateway = only(passes, only(passes, only(writes, writer.host.name())));
-            cluster.nodes.stream().filter(node -> node.name().equals(gateway)).forEach(node -> node.host.kill());
+            String proxy = only(passes, only(passes, only(writes, writer.host.name())));
+            cluster.nodes.stream().filter(node -> node.name().equals(proxy)).forEach(node -> node.host.kill());
         }
         Write late = writer.write(orders, key, "value");
         assertThat(await(writer::isDone)).isLessThan(Duration.ofSeconds(1));

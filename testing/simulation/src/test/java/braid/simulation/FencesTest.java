@@ -35,7 +35,7 @@ class FencesTest extends Story {
     private String own;
 
     @BeforeEach
-    void startWithTwoCells() {
+    void startWithTwoReplicaSets() {
         start(new Plan(6, 4, keeping(Duration.ofSeconds(20)), SMALL), 40, 4);
         gained = keyOfStream(0);
         own = keyOfStream(3);

@@ -8,7 +8,7 @@ import braid.testing.SimHost;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** The HTTP door and the command line write with such a client. */
+/** The HTTP frontend and the command line write with such a client. */
 class FullDiskRefusalTest extends Story {
     private BraidClient client;
 

@@ -44,7 +44,7 @@ class KafkaProducersTest {
     private World world;
     private SimCluster cluster;
     private Table orders;
-    private BraidClient door;
+    private BraidClient frontend;
 
     @Test
     void overtakenFirstBatchIsSavedThoughYoungerProducersWereForgotten() {
@@ -163,7 +163,7 @@ class KafkaProducersTest {
         intake.forEach(SimNode::restart);
         world.runFor(Duration.ofSeconds(3));
         world.await(cluster.operator.admin().recover(1));
-        world.await(door.writer().put("orders", keyIn(1), "newer"));
+        world.await(frontend.writer().put("orders", keyIn(1), "newer"));
         world.network().intercept(null);
         world.runFor(Duration.ofSeconds(5));
 
@@ -223,7 +223,7 @@ class KafkaProducersTest {
         start(1, 6);
         assertThat(produce(0, 1, 0, "kept")).isEmpty();
         holdBackPartsForShardOne();
-        var answer = door.call(new Produce(0, List.of(batch(1, 0, SHARDS, "under way"))));
+        var answer = frontend.call(new Produce(0, List.of(batch(1, 0, SHARDS, "under way"))));
         world.runFor(Duration.ofSeconds(1));
         List<SimDisk.Image> backup = backUp(cluster.nodes);
         world.network().intercept(null);
@@ -242,12 +242,12 @@ class KafkaProducersTest {
     void shardTakesWritesAfterAPowerCutThoughAnIntakeNeverReturns() {
         start(1, 6);
         assertThat(produce(0, 1, 0, "before")).isEmpty();
-        world.await(door.writer().put("orders", keyIn(1), "before")); // Looking the table up needs the catalog.
+        world.await(frontend.writer().put("orders", keyIn(1), "before")); // Looking the table up needs the catalog.
         world.runFor(Duration.ofSeconds(5)); // Every node stores its copy of it.
         List<SimNode> returning = cluster.replicasOf(1);
         cluster.nodes.forEach(node -> node.host.crash());
         returning.forEach(SimNode::restart);
-        var saved = door.writer().put("orders", keyIn(1), "after");
+        var saved = frontend.writer().put("orders", keyIn(1), "after");
 
         world.runFor(Duration.ofSeconds(40));
         assertThat(saved).isCompleted();
@@ -278,7 +278,7 @@ class KafkaProducersTest {
                 world, new Plan(nodes, SHARDS, Policy.DEFAULT, Story.tuning(1 << 20, 4, 64 << 10, 1 << 20)));
         orders = cluster.createTable("orders", 20, "");
         awaitHealth();
-        door = cluster.client(cluster.newHost("door"));
+        frontend = cluster.client(cluster.newHost("door"));
     }
 
     private void awaitHealth() {
@@ -381,7 +381,7 @@ class KafkaProducersTest {
     }
 
     private long newProducer() {
-        return world.await(door.call(new NewProducer())).id();
+        return world.await(frontend.call(new NewProducer())).id();
     }
 
     /** Has many producers write once each. */
@@ -390,7 +390,7 @@ class KafkaProducersTest {
             List<ProducerBatch> batches = LongStream.range(id, Math.min(id + 2_000, firstId + count))
                     .mapToObj(producer -> batch(producer, 0, 0, "other"))
                     .toList();
-            assertThat(world.await(door.call(new Produce(0, batches))).outcomes())
+            assertThat(world.await(frontend.call(new Produce(0, batches))).outcomes())
                     .allMatch(outcome -> outcome.refusal() == null);
         }
     }
@@ -401,7 +401,7 @@ class KafkaProducersTest {
     }
 
     private Optional<ErrorCode> produce(int section, ProducerBatch batch) {
-        var produced = world.await(door.call(new Produce(section, List.of(batch))));
+        var produced = world.await(frontend.call(new Produce(section, List.of(batch))));
         return Optional.ofNullable(produced.outcomes().get(0).refusal()).map(Failure::code);
     }
 
@@ -433,7 +433,7 @@ class KafkaProducersTest {
     private List<Change> read() {
         List<Change> changes = new ArrayList<>();
         try (Reader reader =
-                world.await(door.openReader(ReadOptions.feed("orders").untilNow()))) {
+                world.await(frontend.openReader(ReadOptions.feed("orders").untilNow()))) {
             world.runUntil(() -> {
                 for (Batch batch = reader.poll(); batch != null; batch = reader.poll()) {
                     changes.addAll(batch.changes());

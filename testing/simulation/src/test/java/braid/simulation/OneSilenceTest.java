@@ -14,7 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class OneSilenceTest extends Story {
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2})
-    void aNodeOfEveryCellIsCutOff(int place) {
+    void aNodeOfEveryReplicaSetIsCutOff(int place) {
         start(24, 48, 2_000, 16);
         List<SimReader> readers = new ArrayList<>();
         for (int i = 0; i < 8; i++) {

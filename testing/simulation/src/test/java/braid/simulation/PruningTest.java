@@ -25,7 +25,7 @@ class PruningTest extends Story {
     private String visitor;
 
     @BeforeEach
-    void startWithTwoCells() {
+    void startWithTwoReplicaSets() {
         start(
                 new Plan(6, 4, keeping(Duration.ofSeconds(10)), Simulation.tuning(4_096, 4, 1_024, 64 << 10, 0, 0)),
                 40,

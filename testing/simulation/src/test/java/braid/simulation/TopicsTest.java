@@ -31,7 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** What nodes do for the Kafka door: intakes and offsets. */
+/** What nodes do for the Kafka frontend: intakes and offsets. */
 class TopicsTest {
     private static final int KEYS = 12;
 

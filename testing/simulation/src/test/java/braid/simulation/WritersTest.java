@@ -58,14 +58,14 @@ class WritersTest extends Story {
         Write unheard = writer.mayBeRefused(answers::add).write(orders, "key", "saved, but its writer never hears");
         pass(1);
         cluster.nodes.forEach(node -> node.setClockOffset(Duration.ofHours(2)));
-        saveFromNewLanes(others);
+        saveFromNewSessions(others);
         network.heal();
         world.runUntil(writer::isDone);
         assertThat(readToEnd(reader(0)).changes).containsOnlyOnce(unheard);
         assertThat(answers).isEqualTo(others < 10_000 ? List.of() : List.of(ErrorCode.WRITER_FORGOTTEN));
     }
 
-    private void saveFromNewLanes(int count) {
+    private void saveFromNewSessions(int count) {
         Table table = cluster.createTable("others", 1, "");
         ByteWriter changes = new ByteWriter();
         changes.writeVarint(PartitionIds.of(table.id(), 0));
@@ -73,7 +73,7 @@ class WritersTest extends Story {
         SimNode leader = leaderOf(0);
         long since = SimCluster.shardOn(leader, 0).closedStamp();
         List<Batch> batches = LongStream.range(0, count)
-                .mapToObj(lane -> new Batch(0, lane, since, 1, 0, changes.view(), false))
+                .mapToObj(session -> new Batch(0, session, since, 1, 0, changes.view(), false))
                 .toList();
         leader.host.loop().execute(() -> {
             var unused = SimCluster.shardOn(leader, 0).submit(new Command.Append(batches));

@@ -143,7 +143,7 @@ public final class Run {
         Thread.sleep(LINGER_MILLIS);
         teams.parallelStream().forEach(Team::drop);
         return new Report(crew.pool(
-                new Reckoning(stage, writers, teams).findings(waitsBySet, usage),
+                new FindingsBuilder(stage, writers, teams).findings(waitsBySet, usage),
                 Findings.class,
                 parts -> new ReportWriter(stage, parts).write(last, endedAt, events.outcomes(), usage),
                 ObjectNode.class));

@@ -49,7 +49,7 @@ public final class KafkaBench implements Callable<Integer> {
             paramLabel = "read|write|both|http",
             description =
                     "Start Braid instead, and use the same Kafka clients for this part of the work, or read over HTTP.")
-    DoorTarget.@Nullable Use door;
+    FrontendTarget.@Nullable Use frontend;
 
     @Option(names = "--node-set", paramLabel = "NAME=VALUE", description = "A setting for every Braid node.")
     Map<String, String> nodeSettings = new LinkedHashMap<>();
@@ -93,11 +93,11 @@ public final class KafkaBench implements Callable<Integer> {
 
     private Report conduct(Workload workload, PrintStream progress) throws Exception {
         Tuning tuning = new Tuning(goal, fsync, workload.nodes(), overrides);
-        if (door != null) {
+        if (frontend != null) {
             var options =
                     new LocalNodes.Options(Files.createTempDirectory(dir, "braid-"), port, nodeSettings, nodeOptions);
             try (LocalNodes nodes = new LocalNodes(workload, options);
-                    DoorTarget target = new DoorTarget(workload, door, nodes, tuning)) {
+                    FrontendTarget target = new FrontendTarget(workload, frontend, nodes, tuning)) {
                 return Run.conduct(workload, target, Crew.alone(), run.observer(progress));
             }
         }

@@ -35,7 +35,7 @@ record Access(Recorder recorder, LocalCluster cluster) {
             cluster.start(node);
             cluster.awaitReady();
 
-            // The rightful reader goes first, so that the doors' caches hold what the others must not get.
+            // The rightful reader goes first, so that the frontends' caches hold what the others must not get.
             for (Probe probe : Probe.everywhereIn(cluster)) {
                 expect(probe + " reader", "[second]", probe.readAfter(mark, reader));
                 expect(probe + " writer", probe.refusal("FORBIDDEN"), probe.readAfter(mark, writer));

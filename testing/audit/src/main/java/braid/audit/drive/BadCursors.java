@@ -1,6 +1,6 @@
 package braid.audit.drive;
 
-import braid.audit.drive.Probe.Door;
+import braid.audit.drive.Probe.Frontend;
 import braid.audit.drive.Probe.Mark;
 import braid.audit.record.Event.Probed;
 import braid.audit.record.Event.Probed.Subject;
@@ -46,7 +46,7 @@ record BadCursors(Recorder recorder, LocalCluster cluster) {
             ofOtherStream = new Mark(FEED, 0, startOf(client, 1), 0);
         }
         for (Probe probe : Probe.everywhereIn(cluster)) {
-            if (probe.door() == Door.KAFKA) {
+            if (probe.frontend() == Frontend.KAFKA) {
                 continue;
             }
             expect(probe, "a sound cursor", sound, "[second]");

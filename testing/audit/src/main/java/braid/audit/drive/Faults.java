@@ -53,7 +53,7 @@ final class Faults {
         }
     }
 
-    /** Outlasts the 10 s for which the HTTP door retries. */
+    /** Outlasts the 10 s for which the HTTP frontend retries. */
     private static final int LONG_CUT_MILLIS = 11_000;
 
     /** Outlasts the time that the others may take to go on without the nodes. */

@@ -15,7 +15,7 @@ import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 
 /**
- * More writes than a record could hold, to a table of their own. A reader at each door follows them, and more come
+ * More writes than a record could hold, to a table of their own. A reader at each frontend follows them, and more come
  * late, close together.
  */
 final class Flood {

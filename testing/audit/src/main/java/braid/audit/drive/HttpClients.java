@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 /** Writers and readers that use plain HTTP, and send each request to a random node. */
 final class HttpClients {
     static final ObjectMapper JSON = new ObjectMapper();
-    /** Longer than the door retries by itself, so that its refusals are seen. */
+    /** Longer than the frontend retries by itself, so that its refusals are seen. */
     private static final Duration PATIENT = Duration.ofSeconds(12);
 
     private final Scene scene;

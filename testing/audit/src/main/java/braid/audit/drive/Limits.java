@@ -1,6 +1,6 @@
 package braid.audit.drive;
 
-import braid.audit.drive.Probe.Door;
+import braid.audit.drive.Probe.Frontend;
 import braid.audit.drive.Probe.Mark;
 import braid.audit.record.Event.Probed;
 import braid.audit.record.Event.Probed.Subject;
@@ -12,7 +12,9 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Random;
 
-/** Writes the largest change through each door, and ones that are just larger. Then it reads through every door. */
+/**
+ * Writes the largest change through each frontend, and ones that are just larger. Then it reads through every frontend.
+ */
 record Limits(Recorder recorder, LocalCluster cluster) {
     private static final int KEY_BYTES = 16 << 10;
     private static final int VALUE_BYTES = 1 << 20;
@@ -26,17 +28,17 @@ record Limits(Recorder recorder, LocalCluster cluster) {
         Login login = Login.to(cluster);
         String value = text(VALUE_BYTES, random);
         try (BraidClient client = login.connect(cluster.servers(), Probe.TIMEOUT)) {
-            for (Door door : Door.values()) {
-                Probe writer = new Probe(cluster, random.nextInt(cluster.size()), door);
-                String key = text(door == Door.KAFKA ? KAFKA_KEY_BYTES : KEY_BYTES, random);
-                String table = "largest-" + door;
+            for (Frontend frontend : Frontend.values()) {
+                Probe writer = new Probe(cluster, random.nextInt(cluster.size()), frontend);
+                String key = text(frontend == Frontend.KAFKA ? KAFKA_KEY_BYTES : KEY_BYTES, random);
+                String table = "largest-" + frontend;
                 Probe.createTable(client, table);
                 Mark mark = Probe.save(client, table, "first");
-                String longer = key + "x".repeat(door == Door.KAFKA ? KAFKA_FRAMING_BYTES : 1);
+                String longer = key + "x".repeat(frontend == Frontend.KAFKA ? KAFKA_FRAMING_BYTES : 1);
                 expect(writer + " writes a longer key", TOO_LARGE, writer.write(table, longer, value, login));
                 expect(writer + " writes a longer value", TOO_LARGE, writer.write(table, "key", value + "x", login));
                 expect(writer + " writes the largest", Probe.SAVED, writer.write(table, key, value, login));
-                for (Door other : Door.values()) {
+                for (Frontend other : Frontend.values()) {
                     Probe reader = new Probe(cluster, random.nextInt(cluster.size()), other);
                     String largest = List.of(Probe.describe(key, value)).toString();
                     expect(reader + " reads " + table, largest, reader.readAfter(mark, login));

@@ -22,7 +22,7 @@ import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a client shows at each door.
+ * What a client shows at each frontend.
  *
  * @param ca the authority's certificate, or null for a cluster without security
  */

@@ -1,6 +1,6 @@
 package braid.audit.drive;
 
-import braid.audit.drive.Probe.Door;
+import braid.audit.drive.Probe.Frontend;
 import braid.audit.drive.Probe.Mark;
 import braid.audit.record.Event.Probed;
 import braid.audit.record.Event.Probed.Subject;
@@ -60,7 +60,7 @@ record OldLayouts(Recorder recorder, LocalCluster cluster) {
             expect("a new group", "[second]", readAsGroup(client));
             for (Probe probe : Probe.everywhereIn(cluster)) {
                 expect(probe + " of the whole feed", "[second]", probe.readAfter(ofWholeFeed, login));
-                if (probe.door() != Door.KAFKA) {
+                if (probe.frontend() != Frontend.KAFKA) {
                     expect(probe + " after the moves", "[second]", probe.readAfter(afterMoves, login));
                     expect(probe + " of a stream that took no part", "[]", probe.readAfter(ofBystander, login));
                     expect(probe + " before the moves", Retention.EXPIRED, probe.readAfter(beforeMoves, login));

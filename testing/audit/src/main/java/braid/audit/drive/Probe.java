@@ -31,12 +31,12 @@ import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.jspecify.annotations.Nullable;
 
-/** One door of one node, through which a small table is read or written. */
-record Probe(LocalCluster cluster, int node, Door door) {
+/** One frontend of one node, through which a small table is read or written. */
+record Probe(LocalCluster cluster, int node, Frontend frontend) {
     static final Duration TIMEOUT = Duration.ofSeconds(15);
     static final String SAVED = "saved";
 
-    enum Door {
+    enum Frontend {
         NATIVE,
         HTTP,
         KAFKA
@@ -56,7 +56,7 @@ record Probe(LocalCluster cluster, int node, Door door) {
 
     static List<Probe> everywhereIn(LocalCluster cluster) {
         return cluster.running().stream()
-                .flatMap(node -> Arrays.stream(Door.values()).map(door -> new Probe(cluster, node, door)))
+                .flatMap(node -> Arrays.stream(Frontend.values()).map(frontend -> new Probe(cluster, node, frontend)))
                 .toList();
     }
 
@@ -91,14 +91,14 @@ record Probe(LocalCluster cluster, int node, Door door) {
                 : "%d+%d:%x".formatted(key.length(), value.length(), (key + value).hashCode());
     }
 
-    /** Returns how this door words a refusal to read. */
+    /** Returns how this frontend words a refusal to read. */
     String refusal(String code) {
-        return door == Door.KAFKA ? Event.KAFKA_REFUSAL : code;
+        return frontend == Frontend.KAFKA ? Event.KAFKA_REFUSAL : code;
     }
 
     /** Asks where a table's history begins. HTTP tells that only by reading, so the library asks for it. */
     Mark earliest(String table, Login login) {
-        if (door == Door.KAFKA) {
+        if (frontend == Frontend.KAFKA) {
             try (var consumer = kafkaConsumer(login)) {
                 TopicPartition partition = new TopicPartition(table, 0);
                 consumer.assign(List.of(partition));
@@ -114,7 +114,7 @@ record Probe(LocalCluster cluster, int node, Door door) {
 
     /** Describes the changes that follow the mark, or returns an error's code. */
     String readAfter(Mark mark, Login login) throws IOException, InterruptedException {
-        return switch (door) {
+        return switch (frontend) {
             case NATIVE -> readNative(mark, login);
             case HTTP -> readHttp(mark, login);
             case KAFKA -> readKafka(mark, login);
@@ -123,7 +123,7 @@ record Probe(LocalCluster cluster, int node, Door door) {
 
     /** Returns {@link #SAVED}, or an error's code in Braid's words. */
     String write(String table, String key, String value, Login login) throws IOException, InterruptedException {
-        return switch (door) {
+        return switch (frontend) {
             case NATIVE -> writeNative(table, key, value, login);
             case HTTP -> writeHttp(table, key, value, login);
             case KAFKA -> writeKafka(table, key, value, login);
@@ -227,6 +227,6 @@ record Probe(LocalCluster cluster, int node, Door door) {
 
     @Override
     public String toString() {
-        return door + "-" + node;
+        return frontend + "-" + node;
     }
 }

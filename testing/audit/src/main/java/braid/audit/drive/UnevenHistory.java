@@ -44,8 +44,8 @@ record UnevenHistory(Recorder recorder, LocalCluster cluster) {
             write(client, keys("kept"));
         }
         List<Probe> probes = Probe.everywhereIn(cluster);
-        // The changes must outlast the reads, so one node's doors are asked.
-        for (Probe probe : probes.subList(0, Probe.Door.values().length)) {
+        // The changes must outlast the reads, so one node's frontends are asked.
+        for (Probe probe : probes.subList(0, Probe.Frontend.values().length)) {
             expectFromEarliest(probe, "after a wrong clock", keys("kept"));
         }
     }
@@ -83,7 +83,7 @@ record UnevenHistory(Recorder recorder, LocalCluster cluster) {
                     Boolean.toString(trimmed && !kept.isEmpty()));
         }
         for (Probe probe : Probe.everywhereIn(cluster)) {
-            if (probe.door() == Probe.Door.KAFKA) {
+            if (probe.frontend() == Probe.Frontend.KAFKA) {
                 expectAllFromFirstOffset(probe);
             } else {
                 expectFromEarliest(probe, "with one shard trimmed by size", kept);

@@ -6,7 +6,7 @@ import java.util.List;
 /** One line of a record. All clients run in one process, so times are milliseconds on one steady clock. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "event")
 public sealed interface Event {
-    /** Stands for a number that this door does not give. */
+    /** Stands for a number that this frontend does not give. */
     int UNKNOWN = -1;
 
     /** Is in the name of each writer that is a Kafka producer. */

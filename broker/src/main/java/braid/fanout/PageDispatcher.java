@@ -1,0 +1,58 @@
+package braid.fanout;
+
+import braid.link.Gather;
+import braid.model.Page;
+import braid.peer.NodeContext;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Decides when new pages go out, and keeps count of those that go to clients. */
+final class PageDispatcher {
+    /** Short, since one late page keeps all the others waiting, and a second message costs only this last step. */
+    private static final int LINGER_DIVISOR = 8;
+
+    private final NodeContext context;
+    private final Gather gather;
+    private final Set<Flow> due = new LinkedHashSet<>();
+    private long deliveredChanges;
+    private long deliveredBytes;
+
+    PageDispatcher(NodeContext context) {
+        this.context = context;
+        this.gather = new Gather(context.loop(), context::tickMicros, LINGER_DIVISOR, this::flush);
+        context.counters().add("delivered_changes_total", () -> deliveredChanges);
+        context.counters().add("delivered_bytes_total", () -> deliveredBytes);
+    }
+
+    /**
+     * Sends a flow's new page. A worker takes many streams on one connection, so waiting for the other live ones makes
+     * it one write a tick. A flow that is behind keeps no tick: nobody waits for it, and it waits for nobody.
+     */
+    void onPage(Flow flow, boolean trailing) {
+        if (flow.topic.relayed() && !trailing) {
+            due.add(flow);
+            gather.heard(flow);
+        } else {
+            flow.pump();
+        }
+    }
+
+    void onDelivered(Subscriber subscriber, Page page) {
+        if (subscriber.topic.relayed()) {
+            context.counters().waits().record(page, subscriber.subscribedAt, wallMicros());
+            deliveredChanges += page.changes();
+            deliveredBytes += page.weight();
+        }
+    }
+
+    long wallMicros() {
+        return context.loop().wallMicros();
+    }
+
+    private void flush() {
+        List<Flow> flows = List.copyOf(due);
+        due.clear();
+        flows.forEach(Flow::pump);
+    }
+}

@@ -1,0 +1,137 @@
+package braid.merge;
+
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.model.Lineage;
+import braid.model.Position;
+import braid.model.Run;
+import braid.model.Stamps;
+import braid.peer.IncomingSubscription;
+import braid.peer.IncomingSubscriptions;
+import braid.peer.NodeContext;
+import braid.shard.ShardProtocol.News;
+import braid.shard.ShardProtocol.OpenWatch;
+import braid.shard.ShardProtocol.Raise;
+import braid.shard.Timeline;
+import braid.wire.Message;
+import java.util.ArrayDeque;
+import java.util.List;
+
+/** What one shard gives to a merger: its runs, and how far they are complete. */
+final class ShardSubscription extends IncomingSubscription {
+    private final Merger merger;
+    private final OpenWatch interest;
+    private final ArrayDeque<Run> runs = new ArrayDeque<>();
+    private final Timeline epochs = new Timeline(List.of());
+    private Position position;
+    private long raised = Stamps.NONE;
+    private boolean answered;
+
+    /**
+     * Makes a shard subscription for a watch like {@code interest}, whose credit is the most that the shard
+     * subscription holds.
+     */
+    ShardSubscription(IncomingSubscriptions incomingSubscriptions, Merger merger, OpenWatch interest) {
+        super(incomingSubscriptions, interest.shard(), interest.credit());
+        this.merger = merger;
+        this.interest = interest;
+        this.position = interest.after();
+    }
+
+    boolean hasAnswered() {
+        return answered;
+    }
+
+    /** Returns the stamp up to which nothing more will arrive. */
+    long through() {
+        return position.completeStamp();
+    }
+
+    /** Returns the shard's leader epochs from the shard subscription's start on, as far as it has come. */
+    Timeline epochs() {
+        return epochs;
+    }
+
+    /** Returns the stamp of the last run that waits here, or {@link Stamps#NONE}. */
+    long lastHeld() {
+        return runs.isEmpty() ? Stamps.NONE : runs.getLast().stamp();
+    }
+
+    /**
+     * Asks the shard to close a stamp at which something waits, and to say so. It asks again only after the answer.
+     * Runs that wait here are no reason to hold back: a wide merger would then gain only one tick in a round of asking.
+     *
+     * @return whether it asked
+     */
+    boolean askToClose(long stamp) {
+        if (stamp <= through() || raised > through()) {
+            return false;
+        }
+        raised = stamp;
+        await(stamp);
+        send(new Raise(interest.shard(), stamp));
+        return true;
+    }
+
+    void drainTo(List<Run> into, long stamp) {
+        int weight = 0;
+        while (!runs.isEmpty() && runs.getFirst().stamp() <= stamp) {
+            weight += News.weightOf(runs.getFirst());
+            into.add(runs.removeFirst());
+        }
+        release(weight);
+    }
+
+    void onNews(News news) {
+        received(news.weight());
+        if (!news.epochs().isEmpty()) {
+            Timeline.Step first = news.epochs().get(0);
+            if (first.after() < position.stamp()
+                    && Lineage.conflict((int) first.value(), (int)
+                            epochs.at(position.stamp()).value())) {
+                // Whether that concerns a reader depends on its own cursor, with which it will come back.
+                merger.onSubscriptionFailed(new BraidException(
+                        ErrorCode.UNAVAILABLE, "The log of shard " + interest.shard() + " was replaced."));
+                return;
+            }
+            news.epochs().forEach(epochs::add);
+        }
+        answered = true;
+        runs.addAll(news.runs());
+        if (news.through() > through()) {
+            position = Position.endOf(news.through());
+        }
+        merger.advanceSoon();
+    }
+
+    @Override
+    protected Message subscription(int id, int credit) {
+        return new OpenWatch(
+                id,
+                interest.shard(),
+                interest.partitions(),
+                interest.prefixes(),
+                position,
+                interest.earliestAt(),
+                interest.recoveries(),
+                credit,
+                interest.fencing());
+    }
+
+    @Override
+    protected int firstChoice(NodeContext context, List<Integer> replicas) {
+        return Math.max(0, replicas.indexOf(context.self()));
+    }
+
+    @Override
+    protected void onAttached() {
+        if (raised > through()) {
+            send(new Raise(interest.shard(), raised));
+        }
+    }
+
+    @Override
+    protected void onFailed(BraidException reason) {
+        merger.onSubscriptionFailed(reason);
+    }
+}

@@ -1,0 +1,190 @@
+package braid.peer;
+
+import braid.host.Loop;
+import braid.link.Link;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.model.Stamps;
+import braid.protocol.ReadProtocol.Await;
+import braid.protocol.ReadProtocol.Credit;
+import braid.protocol.ReadProtocol.Unsubscribe;
+import braid.wire.Message;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The receiving end of a subscription that any replica of a shard can serve. When one refuses or falls silent it moves
+ * to the next, and only when none has served it for a while does it give up.
+ */
+public abstract class IncomingSubscription {
+    private static final long RETRY_MICROS = 10_000;
+    private static final long GIVE_UP_MICROS = 300_000;
+    private static final long GREETING_MICROS = 300_000;
+    private static final long SECOND_LOOK_MICROS = 600_000;
+
+    private final IncomingSubscriptions incomingSubscriptions;
+    private final int shard;
+    private final int window;
+    private Loop.@Nullable Timer retry;
+    private Loop.@Nullable Timer giveUp;
+    private Loop.@Nullable Timer detour;
+    private @Nullable Link link;
+    private int node = Leaders.UNKNOWN;
+    private int id;
+    private int held;
+    private int owed;
+    private long awaited = Stamps.NONE;
+    private String trouble = "";
+
+    /** Makes an incoming subscription that holds about {@code window} bytes at most. */
+    protected IncomingSubscription(IncomingSubscriptions incomingSubscriptions, int shard, int window) {
+        this.incomingSubscriptions = incomingSubscriptions;
+        this.shard = shard;
+        this.window = window;
+    }
+
+    /** Returns the message that subscribes to all that has not arrived yet. */
+    protected abstract Message subscription(int newId, int credit);
+
+    /** Returns the place of the replica to try first, in the shard's list that starts with its preferred leader. */
+    protected abstract int firstChoice(NodeContext context, List<Integer> replicas);
+
+    /** The incoming subscription has closed itself, for a final refusal or for want of a replica. */
+    protected abstract void onFailed(BraidException reason);
+
+    /** Follows each subscription, for whatever the earlier replica had been told. */
+    protected void onAttached() {}
+
+    public final void open() {
+        attach();
+        Link first = link;
+        if (first != null && first.remote() == null) {
+            detour = incomingSubscriptions.context.loop().schedule(GREETING_MICROS, () -> passOverIfSilent(first));
+        }
+    }
+
+    public final void close() {
+        send(new Unsubscribe(id));
+        detach();
+        retry = cancel(retry);
+        giveUp = cancel(giveUp);
+        detour = cancel(detour);
+    }
+
+    /** Asks to hear of all progress up to a stamp. */
+    public final void await(long stamp) {
+        if (stamp > awaited) {
+            awaited = stamp;
+            send(new Await(id, stamp));
+        }
+    }
+
+    /** Gives back the credit of what has been used, in steps large enough to be worth a message. */
+    public final void release(int weight) {
+        held -= weight;
+        owed += weight;
+        if (owed >= window / 2) {
+            send(new Credit(id, owed));
+            owed = 0;
+        }
+    }
+
+    /** Accounts for something that the replica sent. */
+    protected final void received(int weight) {
+        held += weight;
+        giveUp = cancel(giveUp);
+    }
+
+    protected final void send(Message message) {
+        if (link != null) {
+            link.send(message);
+        }
+    }
+
+    final int node() {
+        return node;
+    }
+
+    final void refused(BraidException reason) {
+        detach();
+        if (!reason.isRetryable()) {
+            fail(reason);
+            return;
+        }
+        trouble = reason.getMessage();
+        retry = incomingSubscriptions.context.loop().schedule(RETRY_MICROS, this::attach);
+        if (giveUp == null) {
+            giveUp = incomingSubscriptions.context
+                    .loop()
+                    .schedule(
+                            incomingSubscriptions.context.peers().isCutOff() ? 0 : GIVE_UP_MICROS,
+                            () -> fail(new BraidException(ErrorCode.UNAVAILABLE, trouble)));
+        }
+    }
+
+    /** A reader that flees a dead node must not sit out a second silence here. One that was only slow is gone back to. */
+    private void passOverIfSilent(Link first) {
+        if (link == first && first.remote() == null) {
+            moveOn();
+            detour = incomingSubscriptions.context.loop().schedule(SECOND_LOOK_MICROS, () -> {
+                if (link != null && link != first && first.isOpen() && first.remote() != null) {
+                    node = Leaders.UNKNOWN;
+                    moveOn();
+                }
+            });
+        }
+    }
+
+    private void moveOn() {
+        send(new Unsubscribe(id));
+        detach();
+        attach();
+    }
+
+    private void attach() {
+        Link next = nextReplica();
+        if (next == null) {
+            refused(incomingSubscriptions.context.leaders().unreachable(shard));
+            return;
+        }
+        link = next;
+        id = incomingSubscriptions.register(this);
+        owed = 0;
+        next.send(subscription(id, window - held));
+        if (awaited != Stamps.NONE) {
+            next.send(new Await(id, awaited));
+        }
+        onAttached();
+    }
+
+    private @Nullable Link nextReplica() {
+        NodeContext context = incomingSubscriptions.context;
+        List<Integer> replicas = context.catalog().replicasOf(shard);
+        int first = node == Leaders.UNKNOWN ? firstChoice(context, replicas) : replicas.indexOf(node) + 1;
+        for (int i = 0; i < replicas.size(); i++) {
+            int candidate = replicas.get((first + i) % replicas.size());
+            if (context.peers().isReachable(candidate)) {
+                node = candidate;
+                return context.peers().to(candidate);
+            }
+        }
+        return null;
+    }
+
+    private void detach() {
+        incomingSubscriptions.unregister(id);
+        link = null;
+    }
+
+    private void fail(BraidException reason) {
+        close();
+        onFailed(reason);
+    }
+
+    private static Loop.@Nullable Timer cancel(Loop.@Nullable Timer timer) {
+        if (timer != null) {
+            timer.cancel();
+        }
+        return null;
+    }
+}

@@ -1,0 +1,64 @@
+package braid.peer;
+
+import static java.util.Objects.requireNonNull;
+
+import braid.link.Link;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.protocol.ReadProtocol.Ended;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Leads what other nodes send, and the loss of those nodes, to this node's {@link IncomingSubscription}s. */
+public final class IncomingSubscriptions {
+    private static final long KEEP_LINKS_MICROS = 5_000_000;
+
+    final NodeContext context;
+    private final Map<Integer, IncomingSubscription> byId = new LinkedHashMap<>();
+    private int lastId;
+
+    public IncomingSubscriptions(NodeContext context) {
+        this.context = context;
+        context.dispatcher()
+                .on(
+                        Ended.class,
+                        (link, ended) -> with(
+                                link,
+                                ended.id(),
+                                IncomingSubscription.class,
+                                incoming -> incoming.refused(ended.failure().toException())));
+        context.peers().onLost(this::onLost);
+        context.loop()
+                .every(
+                        KEEP_LINKS_MICROS,
+                        () -> byId.values().forEach(incoming -> context.peers().to(incoming.node())));
+    }
+
+    /** Acts on the incoming subscription that a message is for, unless it has moved on. */
+    public <I extends IncomingSubscription> void with(Link from, int id, Class<I> type, Consumer<I> action) {
+        IncomingSubscription incoming = byId.get(id);
+        if (type.isInstance(incoming) && requireNonNull(incoming).node() == from.node()) {
+            action.accept(type.cast(incoming));
+        }
+    }
+
+    int register(IncomingSubscription incoming) {
+        byId.put(++lastId, incoming);
+        return lastId;
+    }
+
+    void unregister(int id) {
+        byId.remove(id);
+    }
+
+    private void onLost(int node) {
+        for (int id : List.copyOf(byId.keySet())) {
+            IncomingSubscription incoming = byId.get(id);
+            if (incoming != null && incoming.node() == node) {
+                incoming.refused(new BraidException(ErrorCode.UNAVAILABLE, "Node " + node + " is unreachable."));
+            }
+        }
+    }
+}

@@ -1,0 +1,94 @@
+package braid.peer;
+
+import braid.link.Dispatcher;
+import braid.link.Link;
+import braid.link.LinkProtocol;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.protocol.ReadProtocol.Await;
+import braid.protocol.ReadProtocol.Credit;
+import braid.protocol.ReadProtocol.Unsubscribe;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** Leads a receiver's messages, and the fate of its link, to its {@link OutgoingSubscription}s. */
+public final class OutgoingSubscriptions {
+    private static final int MAX_FOR_A_LINK = 16_384;
+
+    /** Several times what a subscription of its own view takes, with its flow and its merger. */
+    private static final int HEAP_BYTES_FOR_ONE = 8 << 10;
+
+    /** A link's outgoing subscriptions, and those of them that have found it full, in the order of their turns. */
+    private record OfLink(Map<Integer, OutgoingSubscription> outgoingSubscriptions, Set<OutgoingSubscription> blocked) {}
+
+    private final Map<Link, OfLink> byLink = new HashMap<>();
+    private final long maxForClients;
+    private int ofClients;
+
+    public OutgoingSubscriptions(Dispatcher dispatcher, long heapBytes) {
+        maxForClients = heapBytes / HEAP_BYTES_FOR_ONE;
+        dispatcher.on(Credit.class, (link, credit) -> with(link, credit.id(), outgoing -> outgoing.grant(credit.bytes())));
+        dispatcher.on(Await.class, (link, await) -> with(link, await.id(), outgoing -> outgoing.await(await.stamp())));
+        dispatcher.on(Unsubscribe.class, (link, message) -> with(link, message.id(), OutgoingSubscription::close));
+    }
+
+    /**
+     * Opens an outgoing subscription. A client's is ended at once if the node has too many, and throws if its link has.
+     * A node's is never refused: it is on behalf of clients that were admitted, and the link also carries replication.
+     */
+    public void open(OutgoingSubscription outgoing) {
+        OfLink ofLink = byLink.computeIfAbsent(outgoing.link(), this::follow);
+        Map<Integer, OutgoingSubscription> outgoingSubscriptions = ofLink.outgoingSubscriptions;
+        with(outgoing.link(), outgoing.id(), OutgoingSubscription::close);
+        boolean toClient = outgoing.link().node() == LinkProtocol.CLIENT;
+        if (toClient && outgoingSubscriptions.size() >= MAX_FOR_A_LINK) {
+            throw new BraidException(
+                    ErrorCode.TOO_LARGE, "A connection may have " + MAX_FOR_A_LINK + " subscriptions.");
+        }
+        outgoingSubscriptions.put(outgoing.id(), outgoing);
+        ofClients += toClient ? 1 : 0;
+        outgoing.opened(() -> ofLink.blocked.add(outgoing), () -> {
+            ofLink.blocked.remove(outgoing);
+            outgoingSubscriptions.remove(outgoing.id());
+            ofClients -= toClient ? 1 : 0;
+        });
+        if (ofClients > maxForClients) {
+            outgoing.end(new BraidException(
+                    ErrorCode.OVERLOADED,
+                    "This node has its limit of " + maxForClients
+                            + " subscriptions. Read fewer streams, or add memory.",
+                    1000));
+        }
+    }
+
+    private OfLink follow(Link link) {
+        Map<Integer, OutgoingSubscription> outgoingSubscriptions = new LinkedHashMap<>();
+        Set<OutgoingSubscription> blocked = new LinkedHashSet<>();
+        link.onWritable(() -> {
+            // One that fills the link again goes to the back, so that all get their turn.
+            for (int left = blocked.size(); left > 0 && !blocked.isEmpty() && link.isWritable(); left--) {
+                OutgoingSubscription next = blocked.iterator().next();
+                blocked.remove(next);
+                next.pump();
+            }
+        });
+        link.onClosed(reason -> {
+            byLink.remove(link);
+            List.copyOf(outgoingSubscriptions.values()).forEach(OutgoingSubscription::close);
+        });
+        return new OfLink(outgoingSubscriptions, blocked);
+    }
+
+    private void with(Link link, int id, Consumer<OutgoingSubscription> action) {
+        OfLink ofLink = byLink.get(link);
+        OutgoingSubscription outgoing = ofLink == null ? null : ofLink.outgoingSubscriptions.get(id);
+        if (outgoing != null) {
+            action.accept(outgoing);
+        }
+    }
+}

@@ -1,0 +1,103 @@
+package braid.proxy;
+
+import braid.link.Link;
+import braid.link.Pacer;
+import braid.peer.NodeContext;
+import braid.protocol.WriteProtocol.Ack;
+import braid.protocol.WriteProtocol.Batch;
+import braid.protocol.WriteProtocol.Written;
+import braid.wire.Message;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.agrona.collections.Long2ObjectHashMap;
+
+/** The writers and nodes that send to this node, and the way back to them: one message each a tick. */
+final class Senders {
+    private static final long FORGET_SESSIONS_MICROS = 30_000_000;
+
+    private final NodeContext context;
+    private final Pacer pacer;
+    private final Map<Link, Sender> byLink = new LinkedHashMap<>();
+    private Long2ObjectHashMap<Sender> bySession = new Long2ObjectHashMap<>();
+    private Long2ObjectHashMap<Sender> byOlderSession = new Long2ObjectHashMap<>();
+    private List<Sender> owed = new ArrayList<>();
+
+    private static final class Sender {
+        final Link link;
+        /** The first stop that this node has been for it. */
+        Stop stop = Stop.PROXY;
+
+        List<Ack> answers = new ArrayList<>();
+
+        Sender(Link link) {
+            this.link = link;
+        }
+    }
+
+    Senders(NodeContext context) {
+        this.context = context;
+        this.pacer = new Pacer(context.loop(), context.beat()::micros, this::flush);
+        context.loop().every(FORGET_SESSIONS_MICROS, () -> {
+            byOlderSession = bySession;
+            bySession = new Long2ObjectHashMap<>();
+        });
+    }
+
+    /** Notes that the answers on these batches' sessions go to this link from now on. */
+    void heard(Link link, Stop stop, List<Batch> batches) {
+        Sender sender = byLink.computeIfAbsent(link, this::follow);
+        sender.stop = stop.compareTo(sender.stop) < 0 ? stop : sender.stop;
+        for (Batch batch : batches) {
+            long key = key(batch.session(), batch.shard());
+            if (bySession.get(key) != sender) { // Storing what is there already would make work for the collector.
+                bySession.put(key, sender);
+            }
+        }
+        long tick = context.tickMicros();
+        pacer.setTick(tick, tick * stop.answersAtPercent / 100);
+    }
+
+    void answer(Ack ack) {
+        long key = key(ack.session(), ack.shard());
+        Sender sender = bySession.get(key);
+        sender = sender != null ? sender : byOlderSession.get(key);
+        if (sender == null) {
+            return;
+        }
+        if (sender.answers.isEmpty()) {
+            owed.add(sender);
+            pacer.request();
+        }
+        sender.answers.add(ack);
+    }
+
+    /** Tells those for whom this node is this stop, or an earlier one. */
+    void tell(Stop last, Message message) {
+        byLink.values().stream()
+                .filter(sender -> sender.stop.compareTo(last) <= 0)
+                .forEach(sender -> sender.link.send(message));
+    }
+
+    private Sender follow(Link link) {
+        link.onClosed(reason -> byLink.remove(link));
+        return new Sender(link);
+    }
+
+    private void flush() {
+        List<Sender> due = owed;
+        owed = new ArrayList<>(due.size());
+        for (Sender sender : due) {
+            List<Ack> answers = sender.answers;
+            sender.answers = new ArrayList<>(answers.size());
+            if (sender.link.isWritable()) { // One that does not read its answers will send again, and be answered then.
+                sender.link.send(new Written(answers));
+            }
+        }
+    }
+
+    private static long key(long session, int shard) {
+        return session + shard * 0x9E37_79B9_7F4A_7C15L;
+    }
+}

@@ -1,0 +1,155 @@
+package braid.shard;
+
+import braid.host.Loop;
+import braid.link.Futures;
+import braid.link.Link;
+import braid.model.Position;
+import braid.model.Run;
+import braid.model.Stamps;
+import braid.partition.Registration;
+import braid.partition.Slice;
+import braid.peer.OutgoingSubscription;
+import braid.shard.ShardProtocol.Fencing;
+import braid.shard.ShardProtocol.News;
+import braid.shard.ShardProtocol.OpenWatch;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One merger's interest in one replica. It registers its partitions once and sleeps until one of them is ready, or
+ * until the merger waits for the shard to close.
+ */
+final class MergerSubscription extends OutgoingSubscription {
+    private static final int MIN_READ_BYTES = 32 << 10;
+    private static final int MAX_READ_BYTES = 512 << 10;
+
+    /** A reader this near the end of the log counts as live. */
+    private static final long LIVE_STAMPS = Stamps.ofMillis(1_500);
+
+    private final Shard shard;
+    private final Loop loop;
+    private final HistoryPace pace;
+    private final OpenWatch request;
+    private final KeyFilter filter;
+    private @Nullable Registration registration;
+    private Position position;
+    private long fence = Fences.NO_LIMIT;
+    /** Whether a watched partition may have changed after {@link #position}. */
+    private boolean ready = true;
+
+    private boolean reading;
+    private boolean answered;
+
+    MergerSubscription(Shard shard, Loop loop, HistoryPace pace, Link link, OpenWatch request) {
+        super(link, request.id(), request.credit());
+        this.shard = shard;
+        this.loop = loop;
+        this.pace = pace;
+        this.request = request;
+        this.filter = new KeyFilter(request.prefixes());
+        this.position = request.after();
+    }
+
+    /** Registers before the first look, so that no change can fall in between. */
+    void start() {
+        registration = shard.logs().register(request.partitions(), () -> ready = true);
+        shard.watches().add(this);
+        findFence();
+        pump();
+    }
+
+    void findFence() {
+        Fencing fencing = request.fencing();
+        if (fencing != null) {
+            fence = Fences.limit(shard.registers(), fencing);
+        }
+    }
+
+    @Override
+    protected void pump() {
+        while (!reading && canSend()) {
+            long limit = limit();
+            if (limit <= position.completeStamp()) {
+                if (!answered) {
+                    report(position.completeStamp(), List.of());
+                }
+                return;
+            }
+            if (ready) {
+                read(limit);
+            } else if (awaited() > position.completeStamp()) {
+                report(limit, List.of());
+            } else {
+                return;
+            }
+        }
+    }
+
+    void heartbeat() {
+        if (!ready && !reading && canSend() && limit() > position.completeStamp()) {
+            report(limit(), List.of());
+        }
+    }
+
+    @Override
+    protected void onClosed() {
+        if (registration != null) {
+            registration.cancel();
+            shard.watches().remove(this);
+        }
+    }
+
+    /** Where the log began for a reader from the earliest change is not settled until the stamp of its start is closed. */
+    private long limit() {
+        boolean settled = request.earliestAt() <= shard.closedStamp()
+                || request.partitions().isEmpty();
+        return settled ? Math.min(shard.closedStamp(), fence) : Stamps.NONE - 1;
+    }
+
+    private void read(long limit) {
+        reading = true;
+        ready = limit < shard.closedStamp();
+        int maxBytes = (int) Math.max(MIN_READ_BYTES, Math.min(MAX_READ_BYTES, credit()));
+        long start = shard.marks().startAt(request.earliestAt());
+        Position after = position.completeStamp() < start ? Position.endOf(start) : position;
+        CompletableFuture<Slice> result = shard.logs().read(request.partitions(), after, limit, maxBytes);
+        boolean fromMemory = result.isDone();
+        boolean live = shard.closedStamp() - position.stamp() < LIVE_STAMPS;
+        Futures.whenDone(
+                loop,
+                result,
+                slice -> {
+                    if (fromMemory) {
+                        passOn(slice, limit);
+                    } else {
+                        pace.admit(slice.runs(), live, () -> {
+                            passOn(slice, limit);
+                            pump();
+                            return isOpen();
+                        });
+                    }
+                },
+                this::end);
+    }
+
+    private void passOn(Slice slice, long limit) {
+        reading = false;
+        ready |= slice.through() < limit;
+        if (isOpen()) {
+            report(slice.through(), filter.apply(slice.runs()));
+        }
+    }
+
+    private void report(long through, List<Run> runs) {
+        answered = true;
+        List<Timeline.Step> epochs = limit() < position.stamp()
+                ? List.of()
+                : shard.marks().epochs.between(position.stamp(), Math.max(through, position.stamp()));
+        if (through > position.completeStamp()) {
+            position = Position.endOf(through);
+        }
+        News news = new News(id(), through, runs, epochs);
+        send(news, news.weight());
+    }
+}

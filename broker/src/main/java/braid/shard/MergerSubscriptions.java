@@ -1,0 +1,84 @@
+package braid.shard;
+
+import braid.host.Loop;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.peer.NodeContext;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The mergers that read one replica. They are sent away when it cannot tell being idle from being behind. */
+final class MergerSubscriptions {
+    /** Long enough for an ordinary election, which is no reason to move. */
+    private static final long GRACE_MICROS = 200_000;
+
+    private final Shard shard;
+    private final NodeContext context;
+    private final Set<MergerSubscription> open = new LinkedHashSet<>();
+    private Loop.@Nullable Timer grace;
+
+    MergerSubscriptions(Shard shard, NodeContext context) {
+        this.shard = shard;
+        this.context = context;
+    }
+
+    void add(MergerSubscription watch) {
+        open.add(watch);
+        shard.replica().wantPromptCommits(true);
+    }
+
+    void remove(MergerSubscription watch) {
+        open.remove(watch);
+        shard.replica().wantPromptCommits(!open.isEmpty());
+    }
+
+    int size() {
+        return open.size();
+    }
+
+    boolean canServe() {
+        return shard.replica().isTrusted() && shard.replica().isInTouch();
+    }
+
+    void pump() {
+        if (!open.isEmpty()) {
+            List.copyOf(open).forEach(MergerSubscription::pump);
+        }
+    }
+
+    /** Lets quiet watches learn how far the shard has come. */
+    void heartbeat() {
+        List.copyOf(open).forEach(MergerSubscription::heartbeat);
+    }
+
+    void onRegistersChanged() {
+        open.forEach(MergerSubscription::findFence);
+    }
+
+    void onStatusChanged() {
+        if (canServe() && grace != null) {
+            grace.cancel();
+            grace = null;
+        } else if (!canServe() && grace == null && !open.isEmpty()) {
+            grace = context.loop().schedule(GRACE_MICROS, () -> {
+                grace = null;
+                refuseAll();
+            });
+        }
+    }
+
+    void refuseAll() {
+        BraidException reason = refusal();
+        List.copyOf(open).forEach(watch -> watch.end(reason));
+    }
+
+    BraidException refusal() {
+        String why = shard.replica().isTrusted() ? "is out of touch with a majority" : "has not caught up";
+        return new BraidException(
+                ErrorCode.UNAVAILABLE,
+                "Waiting for shard %d, on nodes %s: its replica on node %d %s."
+                        .formatted(shard.id(), context.catalog().replicasOf(shard.id()), context.self(), why));
+    }
+}

@@ -1,0 +1,201 @@
+package braid.shard;
+
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.model.Stamps;
+import braid.protocol.WriteProtocol.Ack;
+import braid.protocol.WriteProtocol.Batch;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a shard remembers of writers, so that it saves each batch once and in order, and answers a repeat as it answered
+ * the first. Replicated state: it depends on the log alone.
+ */
+final class ProducerStates {
+    /** Beyond this many, the least recently used session is forgotten. No clock has a say. */
+    private static final int MAX_SESSIONS = 10_000;
+
+    /** A log whose terms have no ids also forgot sessions by their stamps, and must replay as it ran. */
+    private static final int FEW_SESSIONS = 256;
+
+    private static final long IDLE_STAMPS = Stamps.ofMillis(3_600_000);
+    private static final int MAX_UNACKNOWLEDGED = 4096;
+
+    /**
+     * Keeps a checkpoint small: beyond this many numbers in all receipts, the least recently used sessions lose theirs.
+     */
+    private static final long MAX_NUMBERS = 1 << 20;
+
+    /** The state in a checkpoint, with the least recently used session first. */
+    record Saved(long forgottenThrough, List<SavedSession> sessions, boolean byCountOnly) {
+        static final Saved NONE = new Saved(Stamps.NONE, List.of(), false);
+    }
+
+    record SavedSession(long id, List<Receipt> receipts) {}
+
+    record Receipt(long number, long stamp, int checksum, long[] sequences) {}
+
+    private static final class ProducerSession {
+        final long id;
+        final Receipts receipts = new Receipts();
+        long lastUse;
+        long useWhenQueued;
+
+        ProducerSession(long id) {
+            this.id = id;
+        }
+    }
+
+    private final Long2ObjectHashMap<ProducerSession> byId = new Long2ObjectHashMap<>();
+
+    /** The sessions that may be forgotten. A use does not move one; that is made up for when it comes to the front. */
+    private final PriorityQueue<ProducerSession> leastUsed =
+            new PriorityQueue<>(Comparator.comparingLong(session -> session.useWhenQueued));
+
+    private long uses;
+    private boolean byCountOnly;
+
+    /** No forgotten session had a batch saved above this stamp. */
+    private long forgottenThrough;
+
+    ProducerStates(Saved saved) {
+        forgottenThrough = saved.forgottenThrough;
+        byCountOnly = saved.byCountOnly;
+        for (SavedSession session : saved.sessions) {
+            Receipts receipts = open(session.id).receipts;
+            for (Receipt receipt : session.receipts) {
+                receipts.add(receipt.number, receipt.stamp, receipt.checksum, receipt.sequences.length);
+                receipts.fill(receipt.number, receipt.sequences, 0);
+            }
+        }
+    }
+
+    /** Returns the state for a checkpoint. Called at the same entries on every replica, as it may drop receipts. */
+    Saved toCheckpoint() {
+        List<ProducerSession> sessions = new ArrayList<>(byId.values());
+        sessions.sort(Comparator.comparingLong(session -> session.lastUse));
+        long numbers = sessions.stream().mapToLong(session -> session.receipts.numbers()).sum();
+        List<SavedSession> saved = new ArrayList<>(sessions.size());
+        for (ProducerSession session : sessions) {
+            if (numbers > MAX_NUMBERS) {
+                numbers -= session.receipts.numbers();
+                session.receipts.strip();
+            }
+            saved.add(new SavedSession(session.id, session.receipts.all()));
+        }
+        return new Saved(forgottenThrough, saved, byCountOnly);
+    }
+
+    void forgetByCountOnly() {
+        byCountOnly = true;
+    }
+
+    /** Returns the answer to a batch that must not be saved, being a repeat or out of turn; null if it is the next. */
+    @Nullable
+    Ack answerWithoutSaving(Batch batch) {
+        ProducerSession session = byId.get(batch.session());
+        if (session == null) {
+            return batch.since() < forgottenThrough
+                    ? refusal(
+                            batch,
+                            ErrorCode.WRITER_FORGOTTEN,
+                            "The shard has forgotten this writer, so it cannot tell whether the write was saved before.")
+                    : refusalUnlessNext(batch, 0);
+        }
+        session.lastUse = ++uses;
+        Receipts receipts = session.receipts;
+        if (batch.number() <= receipts.lastNumber()) {
+            return answerRepeat(batch, receipts);
+        }
+        Ack refusal = refusalUnlessNext(batch, receipts.lastNumber());
+        if (refusal == null && receipts.size() >= MAX_UNACKNOWLEDGED && receipts.firstNumber() > batch.acknowledged()) {
+            return refusal(
+                    batch, ErrorCode.OVERLOADED, "A producer session may have " + MAX_UNACKNOWLEDGED + " batches in flight.");
+        }
+        return refusal;
+    }
+
+    /** Records a batch as saved. The caller {@linkplain Receipts#fill fills in} its receipt before the entry is done. */
+    Receipts save(Batch batch, long stamp, int checksum, int changes) {
+        ProducerSession session = byId.get(batch.session());
+        if (session == null) {
+            forgetIdle(stamp);
+            session = open(batch.session());
+        }
+        session.receipts.dropThrough(batch.acknowledged());
+        session.receipts.add(batch.number(), stamp, checksum, changes);
+        return session.receipts;
+    }
+
+    private ProducerSession open(long id) {
+        ProducerSession session = new ProducerSession(id);
+        session.lastUse = ++uses;
+        byId.put(id, session);
+        if (!Batch.isPermanent(id)) {
+            queue(session);
+        }
+        return session;
+    }
+
+    private void queue(ProducerSession session) {
+        session.useWhenQueued = session.lastUse;
+        leastUsed.add(session);
+    }
+
+    private void forgetIdle(long now) {
+        while (byId.size() >= FEW_SESSIONS && !leastUsed.isEmpty()) {
+            ProducerSession session = leastUsed.element();
+            if (session.useWhenQueued < session.lastUse) {
+                queue(leastUsed.remove());
+            } else if (byId.size() < MAX_SESSIONS && (byCountOnly || now - session.receipts.lastStamp() < IDLE_STAMPS)) {
+                return;
+            } else {
+                forgottenThrough = Math.max(forgottenThrough, session.receipts.lastStamp());
+                byId.remove(leastUsed.remove().id);
+            }
+        }
+    }
+
+    private static @Nullable Ack refusalUnlessNext(Batch batch, long last) {
+        if (!batch.sparse() && batch.acknowledged() > last) {
+            return refusal(
+                    batch,
+                    ErrorCode.WRITER_FORGOTTEN,
+                    "The shard was restored or recovered by force, and has lost writes that it had acknowledged to this writer.");
+        }
+        if (!batch.sparse() && batch.number() != last + 1) {
+            return refusal(
+                    batch,
+                    ErrorCode.OUT_OF_ORDER,
+                    "Batch " + batch.number() + " came before batch " + (last + 1) + ".");
+        }
+        return null;
+    }
+
+    private static Ack answerRepeat(Batch batch, Receipts receipts) {
+        Receipt receipt = receipts.find(batch.number());
+        if (receipt != null && receipt.sequences.length > 0) {
+            return receipt.checksum == batch.changes().checksum()
+                    ? new Ack(batch.shard(), batch.session(), receipt.number, receipt.stamp, receipt.sequences, null)
+                    : refusal(batch, ErrorCode.CONFLICT, "Number " + batch.number() + " was used for other changes.");
+        }
+        if (receipts.isStripped() && batch.number() > batch.acknowledged()) {
+            return refusal(
+                    batch, ErrorCode.WRITER_FORGOTTEN, "The shard no longer has its answer to this writer's batch.");
+        }
+        // A dense session's writer has had this answer, and only a delayed copy of the batch can get here.
+        return refusal(
+                batch,
+                batch.sparse() ? ErrorCode.CONFLICT : ErrorCode.OUT_OF_ORDER,
+                "Number " + batch.number() + " came after number " + receipts.lastNumber() + ".");
+    }
+
+    private static Ack refusal(Batch batch, ErrorCode code, String why) {
+        return Ack.refusing(batch, new BraidException(code, why));
+    }
+}

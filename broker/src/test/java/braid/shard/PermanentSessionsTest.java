@@ -1,0 +1,30 @@
+package braid.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.model.Stamps;
+import braid.protocol.WriteProtocol.Batch;
+import braid.wire.Bytes;
+import org.junit.jupiter.api.Test;
+
+class PermanentSessionsTest {
+    private static final int CHECKSUM = Bytes.utf8("a").checksum();
+
+    @Test
+    void repeatOnAPermanentSessionIsKnownHoweverLongItIdledAmongOthers() {
+        ProducerStates sessions = new ProducerStates(ProducerStates.Saved.NONE);
+        sessions.save(batch(Batch.permanentSession(3)), 10, CHECKSUM, 1);
+        sessions.save(batch(0), 11, CHECKSUM, 1);
+        for (int session = 1; session < 300; session++) {
+            sessions.save(batch(session), Stamps.ofMillis(7_200_000), CHECKSUM, 1);
+        }
+
+        assertThat(sessions.answerWithoutSaving(batch(0))).as("an ordinary session").isNull();
+        assertThat(sessions.answerWithoutSaving(batch(Batch.permanentSession(3))).stamp())
+                .isEqualTo(10);
+    }
+
+    private static Batch batch(long session) {
+        return new Batch(0, session, Long.MAX_VALUE, 1, 0, Bytes.utf8("a"), true);
+    }
+}

@@ -1,0 +1,384 @@
+package braid.client;
+
+import braid.host.Loop;
+import braid.link.Futures;
+import braid.link.Link;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.protocol.WriteProtocol.Ack;
+import braid.protocol.WriteProtocol.Batch;
+import braid.protocol.WriteProtocol.SessionOpened;
+import braid.protocol.WriteProtocol.OpenSession;
+import braid.wire.ByteWriter;
+import braid.wire.Bytes;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A writer's way to one shard. Writes become numbered batches, which are sent until acknowledged.
+ *
+ * <p>Only a refusal of the oldest batch is acted on, since a later one is refused merely for following it. So one
+ * fault causes one resend, however many batches it caught.
+ */
+final class ProducerSession {
+    private static final long STALL_MICROS = 800_000;
+    /** Longer than a change of leader takes. */
+    private static final long PATIENCE_MICROS = 2_000_000;
+
+    private static final int MAX_STALL_DOUBLINGS = 2;
+    private static final int QUICK_MOVES = 8;
+    private static final long MIN_PAUSE_MICROS = 10_000;
+    /** Well within the time for which a shard remembers a silent session. */
+    private static final long IDLE_MICROS = 300_000_000;
+    /** The shard keeps the outcome of every batch in flight. */
+    private static final int MAX_BATCHES = 16;
+
+    private static final class InFlight {
+        final long number;
+        final Bytes changes;
+        final List<PendingWrite> writes;
+        boolean sent;
+        long sentAt;
+
+        @Nullable
+        Ack answer;
+
+        InFlight(long number, Bytes changes, List<PendingWrite> writes) {
+            this.number = number;
+            this.changes = changes;
+            this.writes = writes;
+        }
+
+        boolean isSaved() {
+            return answer != null && answer.failure() == null;
+        }
+    }
+
+    final Route route;
+
+    /** Whether {@link ProducerSessions} has it among those with work. */
+    boolean listed;
+
+    private final int shard;
+    private final Loop loop;
+    private final Outcomes outcomes;
+    private final Progress progress;
+    private final Runnable wantsToSend;
+    private final ArrayDeque<PendingWrite> waiting = new ArrayDeque<>();
+    private final ArrayDeque<InFlight> inFlight = new ArrayDeque<>();
+    private final SendWindow window = new SendWindow();
+    private long bytesWaiting;
+    private @Nullable SessionOpened opened;
+    private long id;
+    private long lastNumber;
+    /** Where the present attempt went. A refusal from anywhere else is stale. */
+    private @Nullable Link link;
+
+    private long attempt;
+    private boolean windowWasFull;
+    private boolean opening;
+
+    /** Whether the shard was recovered by force, and takes no batch until the session has heard of it. */
+    private boolean fenced;
+
+    private boolean paused;
+    private long savedAt;
+    private long waitingSince;
+    private int silentStalls;
+    /** How many proxies have been left since the last progress. */
+    private int stalls;
+
+    ProducerSession(int shard, Loop loop, Route route, Outcomes outcomes, Progress progress, Runnable wantsToSend) {
+        this.shard = shard;
+        this.loop = loop;
+        this.route = route;
+        this.outcomes = outcomes;
+        this.progress = progress;
+        this.wantsToSend = wantsToSend;
+    }
+
+    void add(PendingWrite write) {
+        if (isIdle()) {
+            route.tryReturn();
+            route.avoidLostNode();
+            waitingSince = loop.nowMicros();
+            if (waitingSince - savedAt > IDLE_MICROS) {
+                opened = null;
+            }
+        }
+        waiting.add(write);
+        bytesWaiting += write.batchBytes();
+    }
+
+    /**
+     * Opens the session before it is needed, if it is not open or soon will not be. A failure costs only that head
+     * start.
+     */
+    void openAhead() {
+        if (isIdle() && (opened == null || loop.nowMicros() - savedAt > IDLE_MICROS / 2)) {
+            long before = id;
+            Futures.whenDone(
+                    loop,
+                    route.link().call(new OpenSession(shard)),
+                    answer -> {
+                        if (isIdle() && id == before) {
+                            onOpened(answer);
+                        }
+                    },
+                    refusal -> {});
+        }
+    }
+
+    boolean isIdle() {
+        return waiting.isEmpty() && inFlight.isEmpty();
+    }
+
+    /** Hands over the batches that should go now. */
+    void send(BiConsumer<Link, Batch> out) {
+        if (isIdle() || paused || opening) {
+            return;
+        }
+        Link through = route.link();
+        link = through;
+        if (opened == null || fenced) {
+            open(through);
+            return;
+        }
+        if (!through.isWritable()) {
+            return;
+        }
+        long now = loop.nowMicros();
+        int bytes = 0;
+        for (InFlight each : inFlight) {
+            if (!each.sent && window.hasRoom(bytes)) {
+                out.accept(through, sending(each, opened, now));
+            }
+            bytes += each.changes.length();
+        }
+        while (window.hasRoom(bytes) && isBatchDue(now)) {
+            InFlight next = nextBatch();
+            inFlight.add(next);
+            out.accept(through, sending(next, opened, now));
+            bytes += next.changes.length();
+        }
+        windowWasFull = !window.hasRoom(bytes);
+    }
+
+    void onAck(Link from, Ack ack) {
+        if (ack.session() != id || (ack.failure() != null && from != link)) {
+            return;
+        }
+        for (InFlight each : inFlight) {
+            if (each.number == ack.number() && each.sent && !each.isSaved()) {
+                each.answer = ack;
+            }
+        }
+        while (!inFlight.isEmpty() && inFlight.peek().answer != null) {
+            Ack answer = inFlight.peek().answer;
+            if (answer.failure() != null) {
+                onRefused(answer.failure().toException());
+                return;
+            }
+            InFlight saved = inFlight.remove();
+            onProgress();
+            window.onSaved(saved.changes.length(), savedAt - saved.sentAt, windowWasFull);
+            outcomes.save(saved.writes, answer);
+        }
+        if (!waiting.isEmpty() || (!inFlight.isEmpty() && !inFlight.getLast().sent)) {
+            wantsToSend.run();
+        }
+    }
+
+    void onResend(Link from) {
+        if (from == link && !isIdle() && !paused) {
+            startOver(MIN_PAUSE_MICROS);
+        }
+    }
+
+    void onLost(Link lost, BraidException why) {
+        if (lost != link) {
+            return;
+        }
+        if (isIdle()) {
+            link = null;
+        } else if (why.isRetryable()) {
+            waitingSince = loop.nowMicros();
+            startOver(route.moveOn(why));
+        } else {
+            fail(why);
+        }
+    }
+
+    /**
+     * Tries another proxy if nothing has been saved for a while: one that is cut off still answers pings. It waits
+     * longer with one that works for other shards.
+     */
+    void watch() {
+        long now = loop.nowMicros();
+        if (isIdle() || now - waitingSince <= STALL_MICROS << silentStalls) {
+            return;
+        }
+        if (now - waitingSince > PATIENCE_MICROS || !progress.isMadeThrough(route.link())) {
+            // Silence may be overload, which resending at a steady rate would only feed.
+            silentStalls = Math.min(silentStalls + 1, MAX_STALL_DOUBLINGS);
+            leaveProxy();
+            startOver(0);
+        }
+    }
+
+    void returnToPreferredProxy() {
+        if (route.tryReturn()) {
+            startOver(0);
+        }
+    }
+
+    /** Fails every write, sent or not. */
+    void fail(BraidException why) {
+        List<PendingWrite> unsent = List.copyOf(waiting);
+        waiting.clear();
+        bytesWaiting = 0;
+        abandon(why);
+        outcomes.fail(unsent, why);
+    }
+
+    private void open(Link through) {
+        opening = true;
+        long asked = attempt;
+        Futures.whenDone(
+                loop,
+                through.call(new OpenSession(shard)),
+                answer -> {
+                    if (asked == attempt) {
+                        opening = false;
+                        onOpened(answer);
+                        wantsToSend.run();
+                    }
+                },
+                refusal -> {
+                    if (asked == attempt && refusal.isRetryable()) {
+                        onRefused(refusal);
+                    } else if (asked == attempt) {
+                        fail(refusal);
+                    }
+                });
+    }
+
+    private void onOpened(SessionOpened answer) {
+        fenced = false;
+        if (opened != null && !inFlight.isEmpty()) {
+            opened = new SessionOpened(opened.since(), answer.recoveries());
+            return;
+        }
+        opened = answer;
+        id = loop.random().nextLong();
+        lastNumber = 0;
+        onProgress();
+    }
+
+    /**
+     * A batch costs the shard more than the few changes in it, so only about three that are not full go in a round trip:
+     * a shard that is behind gets less work for the same writes.
+     */
+    private boolean isBatchDue(long now) {
+        if (waiting.isEmpty() || inFlight.size() >= MAX_BATCHES) {
+            return false;
+        }
+        return inFlight.size() < 2
+                || bytesWaiting >= window.batchBytes()
+                || 3 * (now - inFlight.getLast().sentAt) >= now - inFlight.getFirst().sentAt;
+    }
+
+    /** Says anew each time what has been acknowledged, by which a shard that has lost some of that can tell. */
+    private Batch sending(InFlight batch, SessionOpened session, long now) {
+        batch.sent = true;
+        batch.sentAt = now;
+        long acknowledged = lastNumber - inFlight.size();
+        return new Batch(shard, id, session.since(), batch.number, acknowledged, batch.changes, false, session.recoveries());
+    }
+
+    private InFlight nextBatch() {
+        List<PendingWrite> writes = new ArrayList<>();
+        int size = 0;
+        while (!waiting.isEmpty() && (size == 0 || size + waiting.peek().batchBytes() <= window.batchBytes())) {
+            size += waiting.peek().batchBytes();
+            writes.add(waiting.remove());
+        }
+        ByteWriter changes = new ByteWriter(size);
+        for (PendingWrite write : writes) {
+            write.moveInto(changes);
+        }
+        bytesWaiting -= size;
+        return new InFlight(++lastNumber, changes.view(), writes);
+    }
+
+    private void onProgress() {
+        savedAt = loop.nowMicros();
+        waitingSince = savedAt;
+        silentStalls = 0;
+        stalls = 0;
+        route.onProgress();
+    }
+
+    private void leaveProxy() {
+        stalls++;
+        waitingSince = loop.nowMicros();
+        route.moveOn();
+    }
+
+    private void onRefused(BraidException why) {
+        silentStalls = 0;
+        if (outcomes.waitsOut(why)) {
+            // The session may have fled from a sound proxy to the very node that is cut off. That gets no second stall.
+            if (stalls > 0 && stalls <= QUICK_MOVES && !progress.isMade()) {
+                leaveProxy();
+            }
+            startOver(Math.max(MIN_PAUSE_MICROS, why.retryAfterMillis() * 1000L));
+        } else if (why.code() == ErrorCode.FENCED) {
+            fenced = true;
+            inFlight.forEach(each -> each.answer = null); // What was saved and not yet reported may be lost.
+            startOver(MIN_PAUSE_MICROS);
+        } else {
+            abandon(why);
+        }
+    }
+
+    /** Gives up the batches in flight. The writes that wait behind them get a new session. */
+    private void abandon(BraidException why) {
+        List<InFlight> abandoned = List.copyOf(inFlight);
+        inFlight.clear();
+        opened = null;
+        startOver(0);
+        BraidException doubt = new BraidException(
+                why.code(), why.getMessage() + " The write was under way, and may or may not have been saved.");
+        for (InFlight each : abandoned) {
+            if (each.answer != null && each.isSaved()) {
+                outcomes.save(each.writes, each.answer);
+            } else {
+                outcomes.fail(each.writes, doubt);
+            }
+        }
+    }
+
+    private void startOver(long pauseMicros) {
+        long current = ++attempt;
+        link = null;
+        opening = false;
+        paused = true;
+        window.onSetback();
+        for (InFlight each : inFlight) {
+            if (!each.isSaved()) {
+                each.sent = false;
+                each.answer = null;
+            }
+        }
+        loop.schedule(pauseMicros, () -> {
+            if (current == attempt) {
+                paused = false;
+                wantsToSend.run();
+            }
+        });
+    }
+}

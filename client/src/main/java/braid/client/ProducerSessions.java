@@ -1,0 +1,200 @@
+package braid.client;
+
+import braid.link.Link;
+import braid.model.BraidException;
+import braid.model.Limits;
+import braid.protocol.WriteProtocol.Ack;
+import braid.protocol.WriteProtocol.Batch;
+import braid.protocol.WriteProtocol.District;
+import braid.protocol.WriteProtocol.Resend;
+import braid.protocol.WriteProtocol.Routes;
+import braid.protocol.WriteProtocol.Write;
+import braid.protocol.WriteProtocol.Written;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** A writer's producer sessions, whose batches travel together: one message to each proxy a tick. Owned by the loop. */
+final class ProducerSessions {
+    private static final long WATCH_MICROS = 100_000;
+    private static final long OPEN_AHEAD_AFTER_MICROS = 100_000;
+    private static final int MOST_OPENED_AHEAD = 128;
+    private static final int MESSAGE_BYTES = Limits.FRAME_BYTES / 4;
+
+    private final Nodes nodes;
+    private final Outcomes outcomes;
+    private final Progress progress;
+    private final Runnable wantsToSend;
+    private final TreeMap<Integer, List<String>> proxiesFromShard = new TreeMap<>();
+    private final List<@Nullable ProducerSession> byShard = new ArrayList<>();
+    private final List<ProducerSession> all = new ArrayList<>();
+
+    /** Every session that is not idle, and those that have become so since the last tick. */
+    private final List<ProducerSession> busy = new ArrayList<>();
+
+    private boolean watching;
+    private boolean closed;
+    private long dice;
+
+    ProducerSessions(Nodes nodes, Outcomes outcomes, Runnable wantsToSend) {
+        this.nodes = nodes;
+        this.outcomes = outcomes;
+        this.progress = new Progress(nodes.loop);
+        this.wantsToSend = wantsToSend;
+        nodes.dispatcher.on(Written.class, this::onWritten);
+        nodes.dispatcher.on(Resend.class, this::onResend);
+        nodes.onWritable(wantsToSend);
+        nodes.onLost((link, why) -> progress.onLost(link));
+        nodes.onLost((link, why) -> all.forEach(session -> session.onLost(link, why)));
+    }
+
+    void follow(Routes routes) {
+        if (proxiesFromShard.isEmpty()) {
+            dice = nodes.loop.random().nextLong();
+        }
+        proxiesFromShard.clear();
+        for (District district : routes.districts()) {
+            nodes.learn(district.proxies());
+            proxiesFromShard.put(district.firstShard(), inOrder(district));
+        }
+        for (int shard = 0; shard < byShard.size(); shard++) {
+            ProducerSession session = byShard.get(shard);
+            if (session != null) {
+                session.route.prefer(proxiesOf(shard));
+            }
+        }
+    }
+
+    void add(PendingWrite write) {
+        ProducerSession session = sessionTo(write.shard);
+        if (!session.listed) {
+            session.listed = true;
+            busy.add(session);
+        }
+        session.add(write);
+    }
+
+    /**
+     * Opens a session to each shard, a little later. A writer with few writes would otherwise spend a round trip on
+     * nearly every one. One that ends after its first write never gets this far.
+     */
+    void openAhead(int shards) {
+        if (shards <= MOST_OPENED_AHEAD) {
+            nodes.loop.schedule(OPEN_AHEAD_AFTER_MICROS, () -> {
+                for (int shard = 0; shard < shards && !closed; shard++) {
+                    sessionTo(shard).openAhead();
+                }
+            });
+        }
+    }
+
+    void send() {
+        Map<Link, List<Batch>> byProxy = new LinkedHashMap<>();
+        BiConsumer<Link, Batch> out = (link, batch) ->
+                byProxy.computeIfAbsent(link, unused -> new ArrayList<>()).add(batch);
+        forgetIdle();
+        busy.forEach(session -> session.send(out));
+        byProxy.forEach(ProducerSessions::send);
+        keepWatching();
+    }
+
+    void close(BraidException why) {
+        closed = true;
+        all.forEach(session -> session.fail(why));
+    }
+
+    /**
+     * Returns a district's proxies in the order in which to try them: at random, but the same again when the routes
+     * have not changed. The zones take turns, so that the loss of one costs one silence.
+     */
+    private List<String> inOrder(District district) {
+        List<String> named = district.proxies().isEmpty() ? nodes.known() : district.proxies();
+        List<Integer> places =
+                new ArrayList<>(IntStream.range(0, named.size()).boxed().toList());
+        Collections.shuffle(places, new Random(dice));
+        Map<String, Integer> turnsOfZone = new HashMap<>();
+        int[] turns = new int[named.size()];
+        for (int place : places) {
+            String zone = place < district.zones().size() ? district.zones().get(place) : "";
+            turns[place] = turnsOfZone.merge(zone, 1, Integer::sum);
+        }
+        places.sort(Comparator.comparingInt(place -> turns[place]));
+        return places.stream().map(named::get).toList();
+    }
+
+    private static void send(Link proxy, List<Batch> batches) {
+        Batch.inMessages(batches, MESSAGE_BYTES, part -> proxy.send(new Write(part)));
+    }
+
+    private void onWritten(Link from, Written written) {
+        if (written.acks().stream().anyMatch(ack -> ack.failure() == null)) {
+            progress.onSaved(from);
+        }
+        for (Ack ack : written.acks()) {
+            ProducerSession session = find(ack.shard());
+            if (session != null) {
+                session.onAck(from, ack);
+            }
+        }
+    }
+
+    private void onResend(Link from, Resend resend) {
+        for (int shard : resend.shards()) {
+            ProducerSession session = find(shard);
+            if (session != null) {
+                session.onResend(from);
+            }
+        }
+    }
+
+    private void keepWatching() {
+        if (!watching && !busy.isEmpty()) {
+            watching = true;
+            nodes.loop.schedule(WATCH_MICROS, this::watch);
+        }
+    }
+
+    private void watch() {
+        watching = false;
+        forgetIdle();
+        for (ProducerSession session : busy) {
+            session.watch();
+            session.returnToPreferredProxy();
+        }
+        keepWatching();
+    }
+
+    private void forgetIdle() {
+        busy.forEach(session -> session.listed = !session.isIdle());
+        busy.removeIf(session -> !session.listed);
+    }
+
+    private ProducerSession sessionTo(int shard) {
+        ProducerSession session = find(shard);
+        if (session == null) {
+            session = new ProducerSession(
+                    shard, nodes.loop, Route.preferring(nodes, proxiesOf(shard)), outcomes, progress, wantsToSend);
+            byShard.addAll(Collections.nCopies(Math.max(0, shard + 1 - byShard.size()), null));
+            byShard.set(shard, session);
+            all.add(session);
+        }
+        return session;
+    }
+
+    private List<String> proxiesOf(int shard) {
+        return proxiesFromShard.floorEntry(shard).getValue();
+    }
+
+    private @Nullable ProducerSession find(int shard) {
+        return shard >= 0 && shard < byShard.size() ? byShard.get(shard) : null;
+    }
+}

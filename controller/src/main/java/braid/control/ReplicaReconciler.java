@@ -1,0 +1,143 @@
+package braid.control;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import braid.catalog.Catalog;
+import braid.catalog.CatalogCopy;
+import braid.catalog.Schema.Holding;
+import braid.control.ControlProtocol.Arrived;
+import braid.link.Futures;
+import braid.model.Stamps;
+import braid.peer.NodeContext;
+import braid.raft.Members;
+import braid.raft.Role;
+import braid.replication.ReplicaStatus;
+import braid.replication.Replicas;
+import braid.shard.Shards;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Brings this node's replicas in line with the catalog: it starts those that it should hold, moves those that it leads,
+ * drops those that have moved away, and hands each shard to its preferred leader.
+ *
+ * <p>The copy may be old, or from an old disk. Starting an untrusted replica and handing over leadership are harmless
+ * then. For all else it asks the catalog's leader first.
+ */
+final class ReplicaReconciler {
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicaReconciler.class);
+    private static final long TICK_MICROS = 250_000;
+
+    private final NodeContext context;
+    private final Shards shards;
+    private final Replicas replicas;
+    private final CatalogCopy catalog;
+    private final Joiner joiner;
+    private final Handover handover;
+    private boolean confirming;
+
+    ReplicaReconciler(NodeContext context, Shards shards, CatalogCopy catalog, Joiner joiner, Handover handover) {
+        this.context = context;
+        this.shards = shards;
+        this.replicas = shards.replicas();
+        this.catalog = catalog;
+        this.joiner = joiner;
+        this.handover = handover;
+    }
+
+    void start() {
+        catalog.onChange(() -> context.loop().execute(this::startReplicas));
+        context.loop().execute(this::startReplicas);
+        context.loop().every(TICK_MICROS, this::tick);
+    }
+
+    /** A node that is only a target starts one too: it may be a voter already, and have lost its disk since. */
+    void startReplicas() {
+        if (!joiner.isKnownHere()) {
+            return;
+        }
+        for (Holding holding : catalog.holdings()) {
+            boolean neverLed =
+                    holding.shard() != Catalog.SHARD && !catalog.charter().formed();
+            // An old copy can say that a shard is new when it has a history, and must not start a second.
+            if (holding.nodes().contains(context.self()) && (!neverLed || catalog.hasBeenCurrent())) {
+                replicas.ensure(holding.shard(), new Members(holding.replicas(), List.of()), neverLed);
+            }
+        }
+    }
+
+    private void tick() {
+        List<ReplicaStatus> held = held();
+        held.forEach(handover::prefer);
+        if (!confirming && held.stream().anyMatch(replica -> isStray(replica) || isOutOfPlace(replica))) {
+            confirming = true;
+            Futures.whenDone(
+                    context.loop(),
+                    catalog.refresh().thenCompose(fresh -> align()),
+                    done -> confirming = false,
+                    refusal -> confirming = false);
+        }
+    }
+
+    /** A replica goes only once the copy that says so is durable, or a restart would bring it back empty. */
+    private CompletableFuture<?> align() {
+        held().stream().filter(this::isOutOfPlace).forEach(this::move);
+        List<Integer> strays =
+                held().stream().filter(this::isStray).map(ReplicaStatus::shard).toList();
+        if (strays.isEmpty()) {
+            return completedFuture(null);
+        }
+        return catalog.save().thenRun(() -> {
+            for (ReplicaStatus replica : held()) {
+                if (strays.contains(replica.shard()) && isStray(replica)) {
+                    LOG.info("Dropping the replica of shard {}, which has moved away", replica.shard());
+                    replicas.remove(replica.shard());
+                }
+            }
+        });
+    }
+
+    private void move(ReplicaStatus leader) {
+        Holding holding = requireNonNull(catalog.holding(leader.shard()));
+        if (isAt(leader, holding.wanted())) {
+            // The members count only once committed, which a later entry proves. The next tick repeats a failure.
+            var unused = requireNonNull(shards.get(holding.shard()))
+                    .close(Stamps.NONE)
+                    .thenCompose(
+                            committed -> context.leaders().callOnce(new Arrived(holding.shard(), holding.target())));
+        } else {
+            replicas.changeMembers(holding.shard(), holding.wanted());
+        }
+    }
+
+    private boolean isOutOfPlace(ReplicaStatus replica) {
+        Holding holding = catalog.holding(replica.shard());
+        return replica.role() == Role.LEADER
+                && holding != null
+                && (holding.isMoving() || !isAt(replica, holding.replicas()));
+    }
+
+    private static boolean isAt(ReplicaStatus leader, List<Integer> nodes) {
+        Members members = leader.members();
+        return members.learners().isEmpty()
+                && members.voters().size() == nodes.size()
+                && members.voters().containsAll(nodes);
+    }
+
+    private boolean isStray(ReplicaStatus replica) {
+        Holding holding = catalog.holding(replica.shard());
+        boolean stillNeeded = replica.inTouch() && replica.members().voters().contains(context.self());
+        return holding != null && !holding.nodes().contains(context.self()) && !stillNeeded;
+    }
+
+    private List<ReplicaStatus> held() {
+        return replicas.shards().stream()
+                .map(replicas::status)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+}

@@ -1,0 +1,100 @@
+package braid.raft;
+
+import braid.wire.Fields;
+import braid.wire.Tag;
+import java.util.List;
+
+/**
+ * What one replica of a shard says to another.
+ *
+ * @param term the sender's
+ * @param from the sender's incarnation: a random number that a replica draws each time it starts
+ * @param to the incarnation that it is meant for, or {@link #ANYONE}
+ */
+public record RaftMessage(int shard, long term, long from, long to, Body body) {
+    static final Fields<RaftMessage> FIELDS = RaftFields.RAFT_MESSAGE;
+
+    public static final long ANYONE = 0;
+
+    /** The content of a message. */
+    public sealed interface Body {}
+
+    /** A replica that has started asks for the receiver's term. */
+    @Tag(1)
+    public record Inquiry() implements Body {}
+
+    /** Answers an {@link Inquiry}, with what the asker needs to find out whom else to ask. */
+    @Tag(2)
+    public record Answer(Members members, LogPosition last, long commit, boolean trusted) implements Body {}
+
+    /**
+     * Asks for a vote in the sender's term if binding, and otherwise whether it would get one in the next.
+     *
+     * @param asWitness whether the receiver is no voter, and is asked only if it has entries of a later term
+     */
+    @Tag(3)
+    public record Canvass(boolean binding, LogPosition last, boolean asWitness) implements Body {}
+
+    /**
+     * Grants a {@link Canvass}. A refusal is not sent.
+     *
+     * @param blank as in {@link HardState}
+     * @param mayFound whether the voter knows of no sign that the shard has had a leader
+     */
+    @Tag(4)
+    public record Vote(boolean binding, boolean trusted, boolean blank, boolean mayFound) implements Body {}
+
+    /**
+     * Entries from the leader. With none, it is a commit notice, or a probe if it wants an ack.
+     *
+     * @param trustIndex how much of the log the receiving incarnation must save to be trusted, or 0 if not yet known
+     * @param inTouch whether the leader hears from a trusted majority
+     */
+    @Tag(5)
+    public record Append(
+            LogPosition previous, List<Entry> entries, long commit, long trustIndex, boolean inTouch, boolean wantsAck)
+            implements Body {
+        static final Fields<Append> FIELDS = RaftFields.APPEND;
+    }
+
+    /** Stands in for entries that the leader no longer has. */
+    @Tag(6)
+    public record Install(Checkpoint checkpoint) implements Body {}
+
+    /**
+     * A follower's report.
+     *
+     * @param matched how far its log is known to equal the leader's
+     * @param saved how much of that is durable
+     * @param wantsAppend whether it asks for a sign that the receiver leads
+     */
+    @Tag(7)
+    public record Ack(long matched, long saved, boolean trusted, boolean wantsCommits, boolean wantsAppend)
+            implements Body {
+        static final Fields<Ack> FIELDS = RaftFields.ACK;
+    }
+
+    /** The follower lacks the entry before an {@link Append}; the logs cannot agree beyond {@code hint}. */
+    @Tag(8)
+    public record Reject(long previousIndex, LogPosition hint, boolean trusted) implements Body {}
+
+    /** The sender does not lead the receiver, or no longer does. */
+    @Tag(9)
+    public record Resign() implements Body {}
+
+    /** The leader asks the receiver to stand at once, and then to go on toward these voters, if there are any. */
+    @Tag(10)
+    public record TakeOver(List<Integer> wantedVoters) implements Body {}
+
+    /** The node has no replica of this shard. */
+    @Tag(11)
+    public record Absent() implements Body {}
+
+    /** The leader's answer to {@link Absent}: make a replica. */
+    @Tag(12)
+    public record Invite(Members members) implements Body {}
+
+    /** Only carries the sender's term, to one that is behind. */
+    @Tag(13)
+    public record Outdated() implements Body {}
+}

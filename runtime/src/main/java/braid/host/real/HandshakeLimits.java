@@ -1,0 +1,55 @@
+package braid.host.real;
+
+import braid.link.LinkProtocol;
+import braid.link.LinkProtocol.Failure;
+import braid.link.LinkProtocol.Hello;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.wire.ByteWriter;
+import braid.wire.Bytes;
+import braid.wire.Envelope;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.handler.ssl.SslHandler;
+import javax.net.ssl.SSLPeerUnverifiedException;
+
+/** What holds on a connection with TLS before the other side has said who it is. */
+public final class HandshakeLimits {
+    /** Room for a greeting, and too little for strangers to fill a node's memory. */
+    static final int FRAME_BYTES = 4 << 10;
+
+    private HandshakeLimits() {}
+
+    /** Returns all that is sent on a connection which is refused before it has begun. */
+    public static Bytes refusal(BraidException why) {
+        ByteWriter out = new ByteWriter();
+        out.writeRaw(Frames.PREAMBLE);
+        out.writeRaw(new Frames.Encoder().encode(new Envelope(0, Failure.of(why))));
+        return out.view();
+    }
+
+    /** Returns whether a caller's first bytes are those of Braid's own protocol. */
+    public static boolean isNative(ByteBuf first) {
+        int length = Frames.PREAMBLE.length();
+        return first.readableBytes() >= length
+                && first.slice(first.readerIndex(), length).equals(Unpooled.wrappedBuffer(Frames.PREAMBLE.copy()));
+    }
+
+    static boolean hasTls(Channel channel) {
+        return channel.pipeline().get(SslHandler.class) != null;
+    }
+
+    /** Throws if the other side greets as a node, and has shown no certificate. TLS has checked any that it showed. */
+    static void checkClaim(Channel channel, Hello hello) {
+        SslHandler tls = channel.pipeline().get(SslHandler.class);
+        if (tls != null && hello.node() != LinkProtocol.CLIENT) {
+            try {
+                var unused = tls.engine().getSession().getPeerCertificates();
+            } catch (SSLPeerUnverifiedException none) {
+                throw new BraidException(
+                        ErrorCode.UNAUTHENTICATED, "A node must show a certificate of this cluster's.");
+            }
+        }
+    }
+}

@@ -1,0 +1,49 @@
+package braid.history;
+
+import java.io.IOException;
+import java.util.Arrays;
+
+/**
+ * A shard's durable history at one moment. A read checks for expiry and finds its files in the same history view, so a
+ * trim cannot come between the two.
+ *
+ * @param edition changes whenever bytes that were in an earlier history view may have moved; no two shards share one
+ * @param starts of the retained files, rising; the last is the open file's
+ * @param trimmedThrough lies in the first retained file, unless that one is missing
+ */
+record HistoryView(int shard, long edition, long[] starts, long trimmedThrough, Manifest manifest) {
+    /** Returns the start of the first retained file, up to which everything has been trimmed. */
+    long firstStart() {
+        return startBefore(trimmedThrough);
+    }
+
+    /** Returns the start of the file that should hold what follows a retained stamp. */
+    long startBefore(long stamp) {
+        int at = Arrays.binarySearch(starts, stamp);
+        if (at == -1) {
+            throw missing(stamp);
+        }
+        return starts[at >= 0 ? at : -at - 2];
+    }
+
+    /** Returns the number of windows in the open file, or -1 for a file that has ended. */
+    int openWindows(long start) {
+        return start == manifest.openStart() ? manifest.openWindows() : -1;
+    }
+
+    /** Reads an ended file's summary, or makes one for the open file. */
+    Summary summary(long start, HistoryFile file) throws IOException {
+        return openWindows(start) < 0 ? file.summary() : Summary.of(shard, start, file.windows(openWindows(start)));
+    }
+
+    /** Throws unless the file that {@link #startBefore} chose does hold what follows the stamp. */
+    void checkChain(Summary summary, long stamp) {
+        if (summary.through() <= stamp) {
+            throw missing(stamp);
+        }
+    }
+
+    private DamageException missing(long stamp) {
+        return new DamageException(stamp, "no file has the changes after stamp " + stamp);
+    }
+}
