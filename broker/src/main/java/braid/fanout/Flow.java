@@ -46,7 +46,12 @@ final class Flow implements PageSource.Sink {
 
     private long patientUntil = Long.MIN_VALUE;
 
-    Flow(Flows flows, Topic topic, SharedRead sharedRead, Position start, Function<PageSource.Sink, PageSource> sources) {
+    Flow(
+            Flows flows,
+            Topic topic,
+            SharedRead sharedRead,
+            Position start,
+            Function<PageSource.Sink, PageSource> sources) {
         this.flows = flows;
         this.topic = topic;
         this.sharedRead = sharedRead;

@@ -158,7 +158,8 @@ final class Flows {
 
     private void dropIfEmpty(Topic topic) {
         sharedReads.computeIfPresent(
-                topic, (key, sharedRead) -> sharedRead.flows.isEmpty() && sharedRead.waiting.isEmpty() ? null : sharedRead);
+                topic,
+                (key, sharedRead) -> sharedRead.flows.isEmpty() && sharedRead.waiting.isEmpty() ? null : sharedRead);
     }
 
     private SharedRead enqueue(Subscriber subscriber) {
@@ -205,7 +206,8 @@ final class Flows {
             return;
         }
         Position from = first.position();
-        Flow flow = new Flow(this, first.topic, sharedRead, from, sink -> sources.create(feed, first.topic, from, sink));
+        Flow flow =
+                new Flow(this, first.topic, sharedRead, from, sink -> sources.create(feed, first.topic, from, sink));
         all.add(flow);
         topicsWithFlows += sharedRead.flows.isEmpty() ? 1 : 0;
         sharedRead.flows.add(flow);

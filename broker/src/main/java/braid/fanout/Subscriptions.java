@@ -28,7 +28,11 @@ public final class Subscriptions {
     private final Flows flows;
     private int recoveries;
 
-    public Subscriptions(NodeContext context, OutgoingSubscriptions outgoingSubscriptions, IncomingSubscriptions incomingSubscriptions, Mergers mergers) {
+    public Subscriptions(
+            NodeContext context,
+            OutgoingSubscriptions outgoingSubscriptions,
+            IncomingSubscriptions incomingSubscriptions,
+            Mergers mergers) {
         this.context = context;
         this.outgoingSubscriptions = outgoingSubscriptions;
         this.incomingSubscriptions = incomingSubscriptions;
@@ -55,7 +59,8 @@ public final class Subscriptions {
         dispatcher.on(Subscribe.class, this::subscribe);
         dispatcher.on(
                 Deliver.class,
-                (link, deliver) -> incomingSubscriptions.with(link, deliver.id(), Upstream.class, up -> up.onPage(deliver.page())));
+                (link, deliver) -> incomingSubscriptions.with(
+                        link, deliver.id(), Upstream.class, up -> up.onPage(deliver.page())));
         recoveries = catalog.recoveries().size();
         catalog.onChange(this::onCatalogChanged);
     }

@@ -20,7 +20,13 @@ final class Upstream extends IncomingSubscription implements PageSource {
     private Position position;
     private Lineage lineage;
 
-    Upstream(IncomingSubscriptions incomingSubscriptions, int home, View view, Position after, Lineage lineage, Sink sink) {
+    Upstream(
+            IncomingSubscriptions incomingSubscriptions,
+            int home,
+            View view,
+            Position after,
+            Lineage lineage,
+            Sink sink) {
         super(incomingSubscriptions, home, WINDOW_BYTES);
         this.view = view;
         this.position = after;

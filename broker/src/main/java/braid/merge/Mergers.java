@@ -30,7 +30,8 @@ public final class Mergers {
         context.dispatcher()
                 .on(
                         News.class,
-                        (link, news) -> incomingSubscriptions.with(link, news.id(), ShardSubscription.class, subscription -> subscription.onNews(news)));
+                        (link, news) -> incomingSubscriptions.with(
+                                link, news.id(), ShardSubscription.class, subscription -> subscription.onNews(news)));
         context.catalog().onChange(() -> List.copyOf(running).forEach(Merger::onCatalogChanged));
         // Progress that was not worth a page when it came must not wait for news that may never come.
         context.loop().every(Merger.HEARTBEAT_MICROS, () -> running.forEach(Merger::advanceSoon));

@@ -114,7 +114,8 @@ public abstract class IncomingSubscription {
         trouble = reason.getMessage();
         retry = incomingSubscriptions.context.loop().schedule(RETRY_MICROS, this::attach);
         if (giveUp == null) {
-            giveUp = incomingSubscriptions.context
+            giveUp = incomingSubscriptions
+                    .context
                     .loop()
                     .schedule(
                             incomingSubscriptions.context.peers().isCutOff() ? 0 : GIVE_UP_MICROS,

@@ -24,7 +24,8 @@ public final class OutgoingSubscriptions {
     private static final int HEAP_BYTES_FOR_ONE = 8 << 10;
 
     /** A link's outgoing subscriptions, and those of them that have found it full, in the order of their turns. */
-    private record OfLink(Map<Integer, OutgoingSubscription> outgoingSubscriptions, Set<OutgoingSubscription> blocked) {}
+    private record OfLink(
+            Map<Integer, OutgoingSubscription> outgoingSubscriptions, Set<OutgoingSubscription> blocked) {}
 
     private final Map<Link, OfLink> byLink = new HashMap<>();
     private final long maxForClients;
@@ -32,7 +33,8 @@ public final class OutgoingSubscriptions {
 
     public OutgoingSubscriptions(Dispatcher dispatcher, long heapBytes) {
         maxForClients = heapBytes / HEAP_BYTES_FOR_ONE;
-        dispatcher.on(Credit.class, (link, credit) -> with(link, credit.id(), outgoing -> outgoing.grant(credit.bytes())));
+        dispatcher.on(
+                Credit.class, (link, credit) -> with(link, credit.id(), outgoing -> outgoing.grant(credit.bytes())));
         dispatcher.on(Await.class, (link, await) -> with(link, await.id(), outgoing -> outgoing.await(await.stamp())));
         dispatcher.on(Unsubscribe.class, (link, message) -> with(link, message.id(), OutgoingSubscription::close));
     }

@@ -14,10 +14,10 @@ import braid.peer.NodeContext;
 import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;
 import braid.protocol.WriteProtocol.GetRoutes;
-import braid.protocol.WriteProtocol.SessionOpened;
 import braid.protocol.WriteProtocol.OpenSession;
 import braid.protocol.WriteProtocol.Pass;
 import braid.protocol.WriteProtocol.Resend;
+import braid.protocol.WriteProtocol.SessionOpened;
 import braid.protocol.WriteProtocol.Write;
 import braid.protocol.WriteProtocol.Written;
 import braid.shard.ShardProtocol.ReadSessionStart;
@@ -60,12 +60,7 @@ public final class Proxy {
         this.senders = new Senders(context);
         this.toLeaders = new Onward(context, 1, context.leaders()::of, Write::new, this::refuse, this::answer);
         this.toProxies = new Onward(
-                context,
-                Districts.SHARDS,
-                ways::proxyTo,
-                part -> new Pass(part, false),
-                toLeaders::add,
-                this::answer);
+                context, Districts.SHARDS, ways::proxyTo, part -> new Pass(part, false), toLeaders::add, this::answer);
         this.toJunctions = new Onward(
                 context,
                 Districts.SHARDS,
@@ -146,7 +141,8 @@ public final class Proxy {
                 throw new BraidException(ErrorCode.INVALID_ARGUMENT, "A batch has no shard, or is over the limit.");
             }
             if (Batch.isPermanent(batch.session())) {
-                throw new BraidException(ErrorCode.INVALID_ARGUMENT, "Producer session " + batch.session() + " belongs to the nodes.");
+                throw new BraidException(
+                        ErrorCode.INVALID_ARGUMENT, "Producer session " + batch.session() + " belongs to the nodes.");
             }
         }
         senders.heard(sender, sentTo, batches);

@@ -31,8 +31,8 @@ public final class Lineages {
     static void serve(Shards shards, Catalog catalog) {
         shards.serve(
                 ReadSessionStart.class,
-                (shard, read) -> completedFuture(
-                        new SessionOpened(shard.closedStamp(), catalog.recoveries().size())));
+                (shard, read) -> completedFuture(new SessionOpened(
+                        shard.closedStamp(), catalog.recoveries().size())));
         shards.serve(
                 ReadColdStart.class,
                 (shard, read) -> completedFuture(new Stamped(shard.marks().coldStartAfter())));

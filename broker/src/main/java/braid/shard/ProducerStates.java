@@ -79,7 +79,9 @@ final class ProducerStates {
     Saved toCheckpoint() {
         List<ProducerSession> sessions = new ArrayList<>(byId.values());
         sessions.sort(Comparator.comparingLong(session -> session.lastUse));
-        long numbers = sessions.stream().mapToLong(session -> session.receipts.numbers()).sum();
+        long numbers = sessions.stream()
+                .mapToLong(session -> session.receipts.numbers())
+                .sum();
         List<SavedSession> saved = new ArrayList<>(sessions.size());
         for (ProducerSession session : sessions) {
             if (numbers > MAX_NUMBERS) {
@@ -115,7 +117,9 @@ final class ProducerStates {
         Ack refusal = refusalUnlessNext(batch, receipts.lastNumber());
         if (refusal == null && receipts.size() >= MAX_UNACKNOWLEDGED && receipts.firstNumber() > batch.acknowledged()) {
             return refusal(
-                    batch, ErrorCode.OVERLOADED, "A producer session may have " + MAX_UNACKNOWLEDGED + " batches in flight.");
+                    batch,
+                    ErrorCode.OVERLOADED,
+                    "A producer session may have " + MAX_UNACKNOWLEDGED + " batches in flight.");
         }
         return refusal;
     }
@@ -152,7 +156,8 @@ final class ProducerStates {
             ProducerSession session = leastUsed.element();
             if (session.useWhenQueued < session.lastUse) {
                 queue(leastUsed.remove());
-            } else if (byId.size() < MAX_SESSIONS && (byCountOnly || now - session.receipts.lastStamp() < IDLE_STAMPS)) {
+            } else if (byId.size() < MAX_SESSIONS
+                    && (byCountOnly || now - session.receipts.lastStamp() < IDLE_STAMPS)) {
                 return;
             } else {
                 forgottenThrough = Math.max(forgottenThrough, session.receipts.lastStamp());

@@ -41,7 +41,10 @@ public final class Shard implements StateMachine {
 
     /** The state in a checkpoint. */
     private record Saved(
-            Bytes logs, ProducerStates.Saved sessions, List<Registers.Register> registers, LogMarks.@Nullable Saved marks) {}
+            Bytes logs,
+            ProducerStates.Saved sessions,
+            List<Registers.Register> registers,
+            LogMarks.@Nullable Saved marks) {}
 
     private final Shards shards;
     private final NodeContext context;

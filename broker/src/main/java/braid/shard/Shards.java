@@ -78,7 +78,8 @@ public final class Shards {
     private final DiskSpace diskSpace;
 
     /** Replays the journal, and starts every replica in it. */
-    public Shards(NodeContext context, Storage storage, Fetcher fetcher, OutgoingSubscriptions outgoingSubscriptions) throws IOException {
+    public Shards(NodeContext context, Storage storage, Fetcher fetcher, OutgoingSubscriptions outgoingSubscriptions)
+            throws IOException {
         this.context = context;
         this.storage = storage;
         this.fetcher = fetcher;

@@ -1,6 +1,5 @@
 package braid.topic;
 
-import braid.proxy.Proxy;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.peer.NodeContext;
@@ -14,6 +13,7 @@ import braid.protocol.KafkaProtocol.Produced;
 import braid.protocol.KafkaProtocol.Producer;
 import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;
+import braid.proxy.Proxy;
 import braid.shard.Shard;
 import braid.shard.Shards;
 import braid.topic.TopicProtocol.GetBroker;

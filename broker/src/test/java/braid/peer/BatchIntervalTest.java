@@ -17,7 +17,8 @@ class BatchIntervalTest {
 
     @Test
     void manyShardsLengthenTheTickThatTheBeatAsksFor() {
-        assertThat(IntStream.of(12, 13, 48, 49).mapToLong(shards -> BatchInterval.tickMicros(Tuning.DEFAULT, shards, 3, 0)))
+        assertThat(IntStream.of(12, 13, 48, 49)
+                        .mapToLong(shards -> BatchInterval.tickMicros(Tuning.DEFAULT, shards, 3, 0)))
                 .containsExactly(5_000L, 10_000L, 10_000L, 20_000L);
         assertThat(BatchInterval.tickMicros(Tuning.DEFAULT, 12, 3, 20_000)).isEqualTo(20_000);
     }

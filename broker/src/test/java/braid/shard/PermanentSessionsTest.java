@@ -19,8 +19,11 @@ class PermanentSessionsTest {
             sessions.save(batch(session), Stamps.ofMillis(7_200_000), CHECKSUM, 1);
         }
 
-        assertThat(sessions.answerWithoutSaving(batch(0))).as("an ordinary session").isNull();
-        assertThat(sessions.answerWithoutSaving(batch(Batch.permanentSession(3))).stamp())
+        assertThat(sessions.answerWithoutSaving(batch(0)))
+                .as("an ordinary session")
+                .isNull();
+        assertThat(sessions.answerWithoutSaving(batch(Batch.permanentSession(3)))
+                        .stamp())
                 .isEqualTo(10);
     }
 

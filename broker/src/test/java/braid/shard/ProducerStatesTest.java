@@ -22,8 +22,8 @@ class ProducerStatesTest {
     void aRepeatGetsTheFirstAnswerAlsoAfterACheckpoint() {
         offer(batch(1, 0, 1), 10);
         offer(batch(1, 0, 2), 11);
-        sessions = new ProducerStates(
-                Records.decode(ProducerStates.Saved.class, Records.encode(ProducerStates.Saved.class, sessions.toCheckpoint())));
+        sessions = new ProducerStates(Records.decode(
+                ProducerStates.Saved.class, Records.encode(ProducerStates.Saved.class, sessions.toCheckpoint())));
         Ack again = offer(batch(1, 0, 1), 12);
         assertThat(again.stamp()).isEqualTo(10);
         assertThat(again.sequences()).containsExactly(10);
@@ -97,7 +97,8 @@ class ProducerStatesTest {
         for (int session = 1; session <= 100; session++) {
             save(batch(session, 0, 1), session, new long[100_000]);
         }
-        assertThat(Records.encode(ProducerStates.Saved.class, sessions.toCheckpoint()).length())
+        assertThat(Records.encode(ProducerStates.Saved.class, sessions.toCheckpoint())
+                        .length())
                 .isLessThan(2 << 20);
         assertThat(offer(batch(1, 0, 1), 200).failure().code()).isEqualTo(ErrorCode.WRITER_FORGOTTEN);
         assertThat(offer(batch(1, 0, 2), 201).stamp()).isEqualTo(201);
@@ -113,7 +114,8 @@ class ProducerStatesTest {
     }
 
     private void save(Batch batch, long stamp, long[] sequences) {
-        sessions.save(batch, stamp, batch.changes().checksum(), sequences.length).fill(batch.number(), sequences, 0);
+        sessions.save(batch, stamp, batch.changes().checksum(), sequences.length)
+                .fill(batch.number(), sequences, 0);
     }
 
     private static Batch batch(long session, long since, long number) {

@@ -40,7 +40,8 @@ class SequencerTest {
 
     private IntFunction<Ack> apply(long stamp, Batch... batches) {
         Bytes entry = Records.encode(Command.class, new Command.Append(List.of(batches)));
-        return sequencer.apply(stamp, ((Command.Append) Records.decode(Command.class, entry)).batches(), sessions, logs);
+        return sequencer.apply(
+                stamp, ((Command.Append) Records.decode(Command.class, entry)).batches(), sessions, logs);
     }
 
     private static Batch batch(long session, long number, long... partitions) {

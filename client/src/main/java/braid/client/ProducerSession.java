@@ -7,8 +7,8 @@ import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;
-import braid.protocol.WriteProtocol.SessionOpened;
 import braid.protocol.WriteProtocol.OpenSession;
+import braid.protocol.WriteProtocol.SessionOpened;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
 import java.util.ArrayDeque;
@@ -296,7 +296,8 @@ final class ProducerSession {
         batch.sent = true;
         batch.sentAt = now;
         long acknowledged = lastNumber - inFlight.size();
-        return new Batch(shard, id, session.since(), batch.number, acknowledged, batch.changes, false, session.recoveries());
+        return new Batch(
+                shard, id, session.since(), batch.number, acknowledged, batch.changes, false, session.recoveries());
     }
 
     private InFlight nextBatch() {

@@ -179,7 +179,9 @@ class ReaderTest {
 
         cluster.restart("b");
         world.runFor(Duration.ofSeconds(15));
-        assertThat(outgoingSubscriptions).extracting(outgoing -> outgoing.node).containsExactly("b", "b", "c", "c", "b", "b");
+        assertThat(outgoingSubscriptions)
+                .extracting(outgoing -> outgoing.node)
+                .containsExactly("b", "b", "c", "c", "b", "b");
     }
 
     @Test
@@ -256,7 +258,8 @@ class ReaderTest {
     @Test
     void creditIsBoundedAndReturnsInLargeStepsAsPagesAreTaken() {
         Reader reader = open(ReadOptions.feed("changes").streams(0, 1).bufferBytes(100_000));
-        assertThat(outgoingSubscriptions.get(0).credit + outgoingSubscriptions.get(1).credit).isEqualTo(100_000);
+        assertThat(outgoingSubscriptions.get(0).credit + outgoingSubscriptions.get(1).credit)
+                .isEqualTo(100_000);
         int pages = 0;
         for (OutgoingSubscription outgoing = last(); outgoing.credit > 0; pages++) {
             outgoing.send(page(outgoing.position, pages + 1, "key"));
@@ -373,7 +376,9 @@ class ReaderTest {
                                     case LATEST -> LATEST;
                                 },
                                 0)));
-        dispatcher.on(Subscribe.class, (link, subscribe) -> outgoingSubscriptions.add(new OutgoingSubscription(node, link, subscribe)));
+        dispatcher.on(
+                Subscribe.class,
+                (link, subscribe) -> outgoingSubscriptions.add(new OutgoingSubscription(node, link, subscribe)));
         dispatcher.on(
                 Credit.class,
                 (link, credit) -> outgoingSubscriptions.stream()

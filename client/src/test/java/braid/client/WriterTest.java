@@ -14,10 +14,10 @@ import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;
 import braid.protocol.WriteProtocol.District;
 import braid.protocol.WriteProtocol.GetRoutes;
-import braid.protocol.WriteProtocol.SessionOpened;
 import braid.protocol.WriteProtocol.OpenSession;
 import braid.protocol.WriteProtocol.Resend;
 import braid.protocol.WriteProtocol.Routes;
+import braid.protocol.WriteProtocol.SessionOpened;
 import braid.protocol.WriteProtocol.Write;
 import braid.protocol.WriteProtocol.Written;
 import braid.testing.World;
@@ -184,7 +184,8 @@ class WriterTest {
     void aForgottenSessionFailsItsWritesAndIsReplaced() {
         world.await(writer.put("orders", "key", "1"));
         long forgotten = lastSession();
-        answer = (node, batch) -> batch.session() == forgotten ? refusal(batch, ErrorCode.WRITER_FORGOTTEN) : save(batch);
+        answer = (node, batch) ->
+                batch.session() == forgotten ? refusal(batch, ErrorCode.WRITER_FORGOTTEN) : save(batch);
 
         assertRefused(
                 ErrorCode.WRITER_FORGOTTEN, "may or may not", () -> world.await(writer.put("orders", "key", "2")));

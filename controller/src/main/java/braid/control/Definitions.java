@@ -177,7 +177,8 @@ final class Definitions {
     private int streamsOf(int wanted, long partitions) {
         int streams = wanted != 0
                 ? wanted
-                : (int) Math.max(1, Math.min(Math.min(catalog.shards() / ReplicaSets.COPIES, Limits.STREAMS), partitions));
+                : (int) Math.max(
+                        1, Math.min(Math.min(catalog.shards() / ReplicaSets.COPIES, Limits.STREAMS), partitions));
         Layouts.checkCount(streams);
         return streams;
     }

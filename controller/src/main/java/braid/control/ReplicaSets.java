@@ -36,7 +36,9 @@ final class ReplicaSets {
         for (int at = 0; at < order.size(); at++) {
             int replicaSet = at / COPIES;
             boolean inFullReplicaSet = replicaSet < order.size() / COPIES - 1 || order.size() % COPIES == 0;
-            int leader = inFullReplicaSet && Leaderships.formsBundles(order.size()) ? replicaSet * COPIES + replicaSet % COPIES : at;
+            int leader = inFullReplicaSet && Leaderships.formsBundles(order.size())
+                    ? replicaSet * COPIES + replicaSet % COPIES
+                    : at;
             List<Integer> replicas = replicasLedBy(leader, order, zones.values(), followed);
             int end = (int) ((at + 1L) * shards / order.size());
             while (holdings.size() < end) {
@@ -71,7 +73,8 @@ final class ReplicaSets {
     /** The first three nodes hold the catalog. In three replica sets, the loss of its majority stops no shard. */
     private static void partFounders(List<Card> order) {
         for (int founder = 1; founder < COPIES; founder++) {
-            int inLaterReplicaSet = (COPIES - founder) * COPIES + founder; // Where it follows, as it would in the first.
+            int inLaterReplicaSet =
+                    (COPIES - founder) * COPIES + founder; // Where it follows, as it would in the first.
             if (order.get(founder).zone().equals(order.get(inLaterReplicaSet).zone())) {
                 Collections.swap(order, founder, inLaterReplicaSet);
             }

@@ -40,7 +40,8 @@ final class BatchedCounts {
     private final Map<Count, Counted> settledBefore;
     private long settledBounds;
 
-    BatchedCounts(NodeContext context, RemoteQueries remoteQueries, Sighting sighting, @Nullable BatchedCounts previous) {
+    BatchedCounts(
+            NodeContext context, RemoteQueries remoteQueries, Sighting sighting, @Nullable BatchedCounts previous) {
         this.settledBefore = previous == null ? new HashMap<>() : previous.settled;
         this.context = context;
         this.remoteQueries = remoteQueries;

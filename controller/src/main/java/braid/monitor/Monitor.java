@@ -75,8 +75,9 @@ public final class Monitor {
                 (link, all) -> Futures.all(
                                 all.counts().stream().map(probe::count).toList())
                         .thenCombine(
-                                Futures.all(
-                                        all.remoteQueries().stream().map(remoteQueries::run).toList()),
+                                Futures.all(all.remoteQueries().stream()
+                                        .map(remoteQueries::run)
+                                        .toList()),
                                 Answers::new));
         dispatcher.serve(GetSummary.class, (link, get) -> reporter.summary());
         dispatcher.serve(

@@ -6,9 +6,6 @@ import braid.catalog.CatalogCopy;
 import braid.config.NodeConfig;
 import braid.control.Control;
 import braid.fanout.Subscriptions;
-import braid.proxy.Districts;
-import braid.proxy.Proxy;
-import braid.proxy.RelayAssigner;
 import braid.group.Groups;
 import braid.host.Host;
 import braid.host.Loop;
@@ -28,6 +25,9 @@ import braid.peer.OutgoingSubscriptions;
 import braid.peer.Peers;
 import braid.protocol.StatsProtocol.GetStats;
 import braid.protocol.StatsProtocol.Stats;
+import braid.proxy.Districts;
+import braid.proxy.Proxy;
+import braid.proxy.RelayAssigner;
 import braid.shard.DropSweeper;
 import braid.shard.Fences;
 import braid.shard.Shards;
@@ -69,7 +69,12 @@ public final class Node {
         Proxy proxy = new Proxy(context, districts, shards);
         proxy.start();
         TopicService.start(context, shards, proxy);
-        new Subscriptions(context, outgoingSubscriptions, incomingSubscriptions, new Mergers(context, incomingSubscriptions)).start();
+        new Subscriptions(
+                        context,
+                        outgoingSubscriptions,
+                        incomingSubscriptions,
+                        new Mergers(context, incomingSubscriptions))
+                .start();
         RelayAssigner.start(context, districts);
         upkeep.start(shards);
         DropSweeper.start(context, shards, shard -> Fences.sweep(shard, catalog));

@@ -19,8 +19,9 @@ class FullJournalTest {
         replicaSet.write(200);
         replicaSet.runFor(1);
         ReplicaSet.NODES.forEach(node -> replicaSet.host(node).disk().fill(0));
-        var tooLarge =
-                replicaSet.shard(replicaSet.leader()).update(List.of(new Put("key", WRONG_STAMP, Bytes.of(new byte[200_000]))));
+        var tooLarge = replicaSet
+                .shard(replicaSet.leader())
+                .update(List.of(new Put("key", WRONG_STAMP, Bytes.of(new byte[200_000]))));
         replicaSet.runFor(70);
         assertThat(tooLarge).isNotDone();
         assertThat(replicaSet.retainedChanges()).isEqualTo(800);

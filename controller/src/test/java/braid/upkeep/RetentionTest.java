@@ -97,8 +97,8 @@ class RetentionTest {
         replicaSet.runFor(3);
 
         assertThat(ReplicaSet.NODES)
-                .allSatisfy(node ->
-                        assertThat(replicaSet.counter(node, "history_stored_bytes")).isBetween(170_000L, 200_000L));
+                .allSatisfy(node -> assertThat(replicaSet.counter(node, "history_stored_bytes"))
+                        .isBetween(170_000L, 200_000L));
         assertThat(replicaSet.retainedChanges()).isBetween(150, 200);
     }
 
@@ -110,7 +110,8 @@ class RetentionTest {
         ReplicaSet.NODES.forEach(node -> replicaSet.host(node).disk().fill(0));
         replicaSet.write(1);
         replicaSet.runFor(1);
-        assertThat(ReplicaSet.NODES).allMatch(node -> replicaSet.shard(node).logs().isBackedUp());
+        assertThat(ReplicaSet.NODES)
+                .allMatch(node -> replicaSet.shard(node).logs().isBackedUp());
 
         replicaSet.runFor(95);
         replicaSet.write(5);

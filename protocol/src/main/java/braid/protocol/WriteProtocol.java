@@ -113,7 +113,8 @@ public final class WriteProtocol implements Vocabulary.Protocol {
         };
 
         /** Makes a batch whose sender sees to forced recoveries by other means. */
-        public Batch(int shard, long session, long since, long number, long acknowledged, Bytes changes, boolean sparse) {
+        public Batch(
+                int shard, long session, long since, long number, long acknowledged, Bytes changes, boolean sparse) {
             this(shard, session, since, number, acknowledged, changes, sparse, Integer.MAX_VALUE);
         }
 

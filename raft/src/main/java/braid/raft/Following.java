@@ -90,7 +90,8 @@ final class Following {
         LogPosition previous = append.previous();
         if (!has(previous.index(), previous.term())) {
             long hint = Math.max(self.log.lastPossibleMatch(previous), self.log.baseIndex());
-            self.send(node, RaftMessage.ANYONE, new Reject(previous.index(), self.log.position(hint), self.isTrusted()));
+            self.send(
+                    node, RaftMessage.ANYONE, new Reject(previous.index(), self.log.position(hint), self.isTrusted()));
             return;
         }
         boolean hasRoom = self.log.bytesAfter(self.log.savedIndex()) < self.budgets.unsavedBytes();

@@ -257,7 +257,9 @@ final class FuzzRun {
         cluster.run(1_000);
         long raftMessages = cluster.wires.raftMessages;
         cluster.run(1_000);
-        assertThat(cluster.wires.raftMessages).as("Raft messages of idle shards").isEqualTo(raftMessages);
+        assertThat(cluster.wires.raftMessages)
+                .as("Raft messages of idle shards")
+                .isEqualTo(raftMessages);
     }
 
     /** A shard with a single voter has no other disk to make up for a lost one. */

@@ -91,11 +91,13 @@ class ReturningReplicaTest {
         cluster.await(() -> cluster.status(B).term() == term);
         List<Wires.Sent> votes = cluster.wires.trap(sent -> sent.isBetween(B, A) && sent.has(Vote.class));
 
-        cluster.wires.slipIn(A, B, new RaftMessage(0, term, 1, RaftMessage.ANYONE, new Canvass(true, sharedLog, false)));
+        cluster.wires.slipIn(
+                A, B, new RaftMessage(0, term, 1, RaftMessage.ANYONE, new Canvass(true, sharedLog, false)));
         cluster.run(20);
         assertThat(votes).isEmpty();
 
-        cluster.wires.slipIn(A, B, new RaftMessage(0, term + 1, 1, RaftMessage.ANYONE, new Canvass(true, sharedLog, false)));
+        cluster.wires.slipIn(
+                A, B, new RaftMessage(0, term + 1, 1, RaftMessage.ANYONE, new Canvass(true, sharedLog, false)));
         cluster.run(20);
         assertThat(votes).hasSize(1);
     }

@@ -89,7 +89,8 @@ final class Wires {
         send(
                 from,
                 to,
-                new PeerMessage(last.incarnation(), sequence, last.token(), last.echo(), true, List.of(raftMessage), false));
+                new PeerMessage(
+                        last.incarnation(), sequence, last.token(), last.echo(), true, List.of(raftMessage), false));
     }
 
     long incarnation(int from, int to) {

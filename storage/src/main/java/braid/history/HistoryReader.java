@@ -53,7 +53,8 @@ final class HistoryReader {
     }
 
     RunCollector read(HistoryView historyView, PartitionSet partitions, Position after, long through, int maxBytes) {
-        RunCollector collector = new RunCollector(Math.min(through, historyView.manifest().through()), maxBytes);
+        RunCollector collector =
+                new RunCollector(Math.min(through, historyView.manifest().through()), maxBytes);
         Position at = skipTrimmed(historyView, partitions, after);
         for (int step = 0; step < STEPS && !collector.isFull() && at.completeStamp() < collector.through(); step++) {
             at = Position.endOf(step(historyView, partitions, at, collector, maxBytes));
@@ -65,7 +66,9 @@ final class HistoryReader {
     /** Returns the stamp of these partitions' last trimmed change, or 0. */
     long earliest(HistoryView historyView, PartitionSet partitions) {
         List<Position> endPositions = endPositionsAt(historyView, historyView.firstStart(), partitions);
-        return endPositions.isEmpty() ? Stamps.NONE : endPositions.get(endPositions.size() - 1).stamp();
+        return endPositions.isEmpty()
+                ? Stamps.NONE
+                : endPositions.get(endPositions.size() - 1).stamp();
     }
 
     /** Returns the {@link Tally} of these partitions' sequence numbers at the end of a stamp. */
@@ -73,7 +76,8 @@ final class HistoryReader {
         Position at = skipTrimmed(historyView, partitions, Position.endOf(stamp));
         long start = historyView.startBefore(at.stamp());
         Tally tally = new Tally(cuts);
-        endPositionsAt(historyView, start, partitions).forEach(endPosition -> tally.add(endPosition.partition(), endPosition.sequence()));
+        endPositionsAt(historyView, start, partitions)
+                .forEach(endPosition -> tally.add(endPosition.partition(), endPosition.sequence()));
         if (at.stamp() == start) {
             return tally.sums();
         }
@@ -96,7 +100,8 @@ final class HistoryReader {
     }
 
     /** Skips windows without news, or reads on in one with some. Returns the stamp up to which all is done. */
-    private long step(HistoryView historyView, PartitionSet partitions, Position at, RunCollector collector, int maxBytes) {
+    private long step(
+            HistoryView historyView, PartitionSet partitions, Position at, RunCollector collector, int maxBytes) {
         Route route = routeAfter(historyView, partitions, at.completeStamp());
         Summary summary = route.windows;
         int index = summary.windowAfter(at.completeStamp());
@@ -125,7 +130,8 @@ final class HistoryReader {
      * header is the last trimmed position of every partition, so the answer is exact.
      */
     private Position skipTrimmed(HistoryView historyView, PartitionSet partitions, Position after) {
-        if (after.completeStamp() >= historyView.trimmedThrough() || after.completeStamp() >= historyView.firstStart()) {
+        if (after.completeStamp() >= historyView.trimmedThrough()
+                || after.completeStamp() >= historyView.firstStart()) {
             return after;
         }
         List<Position> endPositions = endPositionsAt(historyView, historyView.firstStart(), partitions);
@@ -149,7 +155,8 @@ final class HistoryReader {
     /** Returns the way through the file that holds what follows a stamp. */
     private Route routeAfter(HistoryView historyView, PartitionSet partitions, long stamp) {
         long start = historyView.startBefore(stamp);
-        RouteKey key = new RouteKey(new FileKey(historyView.edition(), start, historyView.openWindows(start)), partitions);
+        RouteKey key =
+                new RouteKey(new FileKey(historyView.edition(), start, historyView.openWindows(start)), partitions);
         Route route = routes.get(key);
         if (route == null) {
             Summary summary = summary(historyView, key.file);
@@ -174,7 +181,8 @@ final class HistoryReader {
         WindowKey key = new WindowKey(historyView.edition(), summary.ends()[index]);
         Window window = windows.get(key);
         if (window == null) {
-            window = use(historyView, summary.start(), file -> file.window(summary.offsets()[index], summary.after(index)));
+            window = use(
+                    historyView, summary.start(), file -> file.window(summary.offsets()[index], summary.after(index)));
             windows.put(key, window, 200 + 56L * window.directory().entries().size());
         }
         return window;

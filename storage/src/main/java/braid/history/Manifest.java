@@ -41,7 +41,8 @@ public record Manifest(
             long trimmedThrough,
             Bytes endPositions) {}
 
-    public static final Manifest EMPTY = new Manifest(HistoryFile.VERSION, 0, 0, 0, 0, 0, new EndPositions(Bytes.EMPTY));
+    public static final Manifest EMPTY =
+            new Manifest(HistoryFile.VERSION, 0, 0, 0, 0, 0, new EndPositions(Bytes.EMPTY));
 
     public static Manifest decode(Bytes state) {
         Stored stored = Records.decode(Stored.class, Bytes.of(state.copy())); // Let go of the enclosing buffer.
@@ -65,7 +66,14 @@ public record Manifest(
     public Bytes encode() {
         return Records.encode(
                 Stored.class,
-                new Stored(version, through, openStart, openWindows, openFirstStamp, trimmedThrough, endPositions.encode()));
+                new Stored(
+                        version,
+                        through,
+                        openStart,
+                        openWindows,
+                        openFirstStamp,
+                        trimmedThrough,
+                        endPositions.encode()));
     }
 
     public List<Position> lastPositions() {

@@ -3,8 +3,8 @@ package braid.partition;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import braid.history.Manifest;
 import braid.history.EndPositions;
+import braid.history.Manifest;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.PartitionIds;

@@ -118,8 +118,8 @@ final class WriteRoutes {
                 AdminRoutes.table(exchange)
                         .thenCompose(feed -> exchange.client()
                                 .call(new Locate(feed.id(), List.of(), Edge.LATEST))
-                                .thenApply(now ->
-                                        new NewWriter(new WriterId(feed.identity(), session, now.stamp(), now.recoveries())
+                                .thenApply(now -> new NewWriter(
+                                        new WriterId(feed.identity(), session, now.stamp(), now.recoveries())
                                                 .toString()))));
     }
 

@@ -44,7 +44,8 @@ final class MonitoringTest extends FrontendFixture {
         assertThat(namesIn(Files.readString(Path.of("../../docs/monitoring.md")), "`(braid_[a-z_]+)`"))
                 .filteredOn(name -> !name.equals("braid_tokens_refused_total"))
                 .containsExactlyInAnyOrderElementsOf(served);
-        assertThat(namesIn(Files.readString(Path.of("../../release/prometheus/alerts.yml")), "(braid_\\w+?)(_bucket)?\\b"))
+        assertThat(namesIn(
+                        Files.readString(Path.of("../../release/prometheus/alerts.yml")), "(braid_\\w+?)(_bucket)?\\b"))
                 .isNotEmpty()
                 .isSubsetOf(served);
     }

@@ -56,10 +56,12 @@ final class WritingTest extends FrontendFixture {
                 killed = CompletableFuture.runAsync(() -> cluster.kill(1));
             }
             try {
-                frontend.post(writer + number, lines(20 * number, 20 * number + 20)).ok();
+                frontend.post(writer + number, lines(20 * number, 20 * number + 20))
+                        .ok();
             } catch (CompletionException lost) {
                 frontend = node(2);
-                frontend.post(writer + number, lines(20 * number, 20 * number + 20)).ok();
+                frontend.post(writer + number, lines(20 * number, 20 * number + 20))
+                        .ok();
             }
         }
         assertThat(saved())

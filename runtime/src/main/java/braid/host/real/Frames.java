@@ -92,7 +92,8 @@ final class Frames {
                 throw reader.decodedBytes() > decodedLimit ? new TooLarge(frame, bad) : bad;
             }
             if (envelope.message() instanceof Hello) {
-                FrameReader.checkLength(frame.length, HandshakeLimits.FRAME_BYTES); // It is kept as long as its connection.
+                FrameReader.checkLength(
+                        frame.length, HandshakeLimits.FRAME_BYTES); // It is kept as long as its connection.
             }
             lastBytes = frame.length + reader.decodedBytes();
             return envelope;

@@ -45,7 +45,8 @@ final class ArchitectureTest {
         Path root = Path.of("../..");
         MODULE.matcher(read(root.resolve("pom.xml")))
                 .results()
-                .forEach(module -> findPackages("", root.resolve(module.group(1)).resolve("src/main/java/braid")));
+                .forEach(
+                        module -> findPackages("", root.resolve(module.group(1)).resolve("src/main/java/braid")));
     }
 
     @Test

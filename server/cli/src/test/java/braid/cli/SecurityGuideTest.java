@@ -37,7 +37,8 @@ final class SecurityGuideTest {
         String guide = Files.readString(Path.of("../../docs/security.md"));
         for (int host = 0; host < HOSTS; host++) {
             for (int frontend = 0; frontend < 3; frontend++) {
-                guide = guide.replace("braid" + host + ".internal:740" + frontend, "localhost:" + ports[3 * host + frontend]);
+                guide = guide.replace(
+                        "braid" + host + ".internal:740" + frontend, "localhost:" + ports[3 * host + frontend]);
             }
         }
         guide = guide.replaceAll("braid\\d\\.internal", "localhost");

@@ -315,7 +315,9 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     private String frontendAddress(int node, FrontendSettings frontend) {
-        return frontend.listenIn(node(node).configuration()).map(Address::toString).orElse("");
+        return frontend.listenIn(node(node).configuration())
+                .map(Address::toString)
+                .orElse("");
     }
 
     private static BraidException invalid(String message) {

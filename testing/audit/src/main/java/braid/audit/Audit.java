@@ -56,7 +56,8 @@ import picocli.CommandLine.Option;
 /** The command. It exits with 0 only if every promise that the run can test was tested and kept. */
 @Command(
         name = "testing/audit/run",
-        description = "Records clients of all three frontends through faults, and checks the record against the promises.",
+        description =
+                "Records clients of all three frontends through faults, and checks the record against the promises.",
         showDefaultValues = true)
 public final class Audit implements Callable<Integer> {
     private static final String RECORD = "record.jsonl";
