@@ -10,8 +10,8 @@ import braid.model.HandOff;
 import braid.model.Lineage;
 import braid.model.Page;
 import braid.model.PartitionSet;
+import braid.model.Piece;
 import braid.model.Position;
-import braid.model.Run;
 import braid.model.Stamps;
 import braid.model.View;
 import braid.peer.NodeContext;
@@ -55,8 +55,8 @@ public final class Merger implements PageSource {
     private final View view;
     private final Sink sink;
     private final List<ShardSubscription> subscriptions = new ArrayList<>();
-    /** Runs in stream order that are complete up to {@link #merged}, and not yet in a page. */
-    private final ArrayDeque<Run> ready = new ArrayDeque<>();
+    /** Pieces in stream order that are complete up to {@link #merged}, and not yet in a page. */
+    private final ArrayDeque<Piece> ready = new ArrayDeque<>();
 
     private Feed feed;
     private @Nullable HandOff handOff;
@@ -251,13 +251,13 @@ public final class Merger implements PageSource {
             through = Math.min(through, subscription.through());
             needed = Math.max(needed, Math.min(subscription.lastHeld(), end()));
         }
-        List<Run> runs = new ArrayList<>();
+        List<Piece> pieces = new ArrayList<>();
         for (ShardSubscription subscription : subscriptions) {
-            subscription.drainTo(runs, through);
+            subscription.drainTo(pieces, through);
         }
         askToClose(needed);
-        runs.sort(Run.STREAM_ORDER);
-        ready.addAll(runs);
+        pieces.sort(Piece.STREAM_ORDER);
+        ready.addAll(pieces);
         merged = through;
         return true;
     }
@@ -293,28 +293,31 @@ public final class Merger implements PageSource {
     }
 
     private void packNextPage() {
-        List<Run> runs = new ArrayList<>();
+        List<Piece> pieces = new ArrayList<>();
         int limit = context.config().tuning().pageBytes();
         int bytes = 0;
+        int bytesToCompress = 0;
         long last = Math.min(merged, endOfEpochAt(position.completeStamp() + 1));
         while (bytes < limit && !ready.isEmpty() && ready.getFirst().stamp() <= last) {
-            bytes += ready.getFirst().changes().length();
-            runs.add(ready.removeFirst());
+            Piece piece = ready.removeFirst();
+            bytes += piece.rawBytes();
+            bytesToCompress += piece.isCompressed() ? 0 : piece.rawBytes();
+            pieces.add(piece);
         }
         Position to = !ready.isEmpty() && ready.getFirst().stamp() <= last
-                ? runs.get(runs.size() - 1).end()
+                ? pieces.get(pieces.size() - 1).end()
                 : last > position.completeStamp() ? Position.endOf(last) : position;
         Position from = position;
         Lineage ofPage = from.equals(to) ? lineage : lineage.withEpoch(epochAt(to.stamp()));
-        if (bytes < limit / LARGE_PAGE_DIVISOR) {
-            emit(Page.of(from, to, ofPage, runs));
+        if (bytesToCompress < limit / LARGE_PAGE_DIVISOR) {
+            emit(Page.of(from, to, ofPage, pieces));
             return;
         }
         packing = true;
         int begunIn = stretches;
         Futures.whenDone(
                 context.loop(),
-                context.host().calculator().submit(() -> Page.of(from, to, ofPage, runs)),
+                context.host().calculator().submit(() -> Page.of(from, to, ofPage, pieces)),
                 page -> onPacked(begunIn, page),
                 context.loop()::fail);
     }

@@ -3,8 +3,8 @@ package braid.merge;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Lineage;
+import braid.model.Piece;
 import braid.model.Position;
-import braid.model.Run;
 import braid.model.Stamps;
 import braid.peer.IncomingSubscription;
 import braid.peer.IncomingSubscriptions;
@@ -17,11 +17,11 @@ import braid.wire.Message;
 import java.util.ArrayDeque;
 import java.util.List;
 
-/** What one shard gives to a merger: its runs, and how far they are complete. */
+/** What one shard gives to a merger: its pieces, and how far they are complete. */
 final class ShardSubscription extends IncomingSubscription {
     private final Merger merger;
     private final OpenWatch interest;
-    private final ArrayDeque<Run> runs = new ArrayDeque<>();
+    private final ArrayDeque<Piece> pieces = new ArrayDeque<>();
     private final Timeline epochs = new Timeline(List.of());
     private Position position;
     private long raised = Stamps.NONE;
@@ -52,14 +52,14 @@ final class ShardSubscription extends IncomingSubscription {
         return epochs;
     }
 
-    /** Returns the stamp of the last run that waits here, or {@link Stamps#NONE}. */
+    /** Returns the stamp of the last piece that waits here, or {@link Stamps#NONE}. */
     long lastHeld() {
-        return runs.isEmpty() ? Stamps.NONE : runs.getLast().stamp();
+        return pieces.isEmpty() ? Stamps.NONE : pieces.getLast().stamp();
     }
 
     /**
      * Asks the shard to close a stamp at which something waits, and to say so. It asks again only after the answer.
-     * Runs that wait here are no reason to hold back: a wide merger would then gain only one tick in a round of asking.
+     * Pieces that wait here are no reason to hold back: a wide merger would then gain only one tick in a round of asking.
      *
      * @return whether it asked
      */
@@ -73,11 +73,11 @@ final class ShardSubscription extends IncomingSubscription {
         return true;
     }
 
-    void drainTo(List<Run> into, long stamp) {
+    void drainTo(List<Piece> into, long stamp) {
         int weight = 0;
-        while (!runs.isEmpty() && runs.getFirst().stamp() <= stamp) {
-            weight += News.weightOf(runs.getFirst());
-            into.add(runs.removeFirst());
+        while (!pieces.isEmpty() && pieces.getFirst().stamp() <= stamp) {
+            weight += News.weightOf(pieces.getFirst());
+            into.add(pieces.removeFirst());
         }
         release(weight);
     }
@@ -97,7 +97,7 @@ final class ShardSubscription extends IncomingSubscription {
             news.epochs().forEach(epochs::add);
         }
         answered = true;
-        runs.addAll(news.runs());
+        pieces.addAll(news.pieces());
         if (news.through() > through()) {
             position = Position.endOf(news.through());
         }

@@ -1,11 +1,18 @@
 package braid.shard;
 
+import braid.model.Piece;
 import braid.protocol.WriteProtocol.Batch;
+import braid.wire.ByteReader;
+import braid.wire.ByteWriter;
+import braid.wire.Bytes;
+import braid.wire.Fields;
+import braid.wire.Records;
 import braid.wire.Tag;
 import java.util.List;
 
 /** The payload of a log entry. */
 public sealed interface Command {
+    /** Writers' batches as they came, repeats and all. Only logs from before {@link Block} have it. */
     @Tag(1)
     record Append(List<Batch> batches) implements Command {}
 
@@ -23,4 +30,29 @@ public sealed interface Command {
     /** From now on, readers that start at the earliest change leave out those at or below a stamp. */
     @Tag(5)
     record MoveStart(long throughStamp) implements Command {}
+
+    /**
+     * Writers' changes, sorted and compressed by the leader, which has dropped the repeats.
+     *
+     * @param receipts for each batch: its session, number, acknowledged number and checksum, and how many changes it
+     * has;
+     *     then, for each change in the order of the batches, its place among the pieces' changes
+     * @param pieces with no stamp and no sequence numbers yet
+     */
+    @Tag(6)
+    record Block(int batches, Bytes receipts, List<Piece> pieces) implements Command {
+        static final Fields<Block> FIELDS = new Fields<>() {
+            @Override
+            public void write(ByteWriter out, Block block) {
+                out.writeSigned(block.batches);
+                out.writeSized(block.receipts);
+                Records.writeList(out, Piece.class, block.pieces);
+            }
+
+            @Override
+            public Block read(ByteReader in) {
+                return new Block((int) in.readSigned(), in.readSized(), Records.readList(in, Piece.class));
+            }
+        };
+    }
 }

@@ -1,7 +1,7 @@
 package braid.shard;
 
 import braid.host.Loop;
-import braid.model.Run;
+import braid.model.Piece;
 import braid.shard.ShardProtocol.News;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -28,10 +28,10 @@ final class HistoryPace {
     }
 
     /** Runs {@code passOn} when its turn has come. It returns false if the reader has left, which then costs no time. */
-    void admit(List<Run> read, boolean live, BooleanSupplier passOn) {
+    void admit(List<Piece> read, boolean live, BooleanSupplier passOn) {
         long bytes = 0;
-        for (Run run : read) {
-            bytes += News.weightOf(run);
+        for (Piece piece : read) {
+            bytes += News.weightOf(piece);
         }
         if (live || bytes == 0) {
             var unused = passOn.getAsBoolean(); // A sparse reader, skipping what is not for it, waits for nobody.

@@ -1,6 +1,7 @@
 package braid.shard;
 
 import braid.model.ChangeFormat;
+import braid.model.Piece;
 import braid.model.Run;
 import braid.wire.ByteReader;
 import braid.wire.Bytes;
@@ -16,12 +17,12 @@ final class KeyFilter {
         this.prefixes = prefixes.stream().map(Bytes::utf8).toList();
     }
 
-    List<Run> apply(List<Run> runs) {
+    List<Piece> apply(List<Piece> pieces) {
         if (prefixes.isEmpty()) {
-            return runs;
+            return pieces;
         }
         List<Run> kept = new ArrayList<>();
-        for (Run run : runs) {
+        for (Run run : Piece.runsOf(pieces)) {
             ByteReader in = run.changes().reader();
             for (long sequence = run.firstSequence(); in.hasRemaining(); sequence++) {
                 int start = in.position();
@@ -36,6 +37,6 @@ final class KeyFilter {
                 }
             }
         }
-        return kept;
+        return Piece.of(kept);
     }
 }

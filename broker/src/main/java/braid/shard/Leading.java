@@ -1,5 +1,6 @@
 package braid.shard;
 
+import braid.link.Futures;
 import braid.link.Gather;
 import braid.link.Link;
 import braid.link.Pacer;
@@ -9,12 +10,14 @@ import braid.model.Stamps;
 import braid.peer.NodeContext;
 import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Written;
+import braid.shard.Proposer.Draft;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * What the leaders on one node share: the moment at which they propose, the stamp of that moment, and their answers.
@@ -27,11 +30,17 @@ final class Leading {
     /** Most of the last tick's batches have arrived by then, and clocks that differ a little still give one stamp. */
     private static final int PROPOSES_AT_PERCENT = 10;
 
+    /** A block of at least this part of a window is made off the loop. For less, the trip costs more. */
+    private static final int OFF_LOOP_DIVISOR = 16;
+
     private final NodeContext context;
     private final Gather gather;
     private final Pacer timetable;
     private final Set<Proposer> due = new LinkedHashSet<>();
     private final Map<Link, List<Ack>> answers = new LinkedHashMap<>();
+
+    private boolean encoding;
+    private boolean flushAfterEncoding;
 
     Leading(NodeContext context) {
         this.context = context;
@@ -49,6 +58,17 @@ final class Leading {
         } else {
             gather.heard(proxy);
         }
+    }
+
+    /** Flushes a proposer that has enough for an entry. */
+    void flushNow(Proposer proposer) {
+        due.add(proposer);
+        gather.flushSoon();
+    }
+
+    /** Returns the size from which a piece compresses well alone. Less is compressed with its neighbours, in a page or a window. */
+    int compressFrom() {
+        return context.config().tuning().windowBytes() / 256;
     }
 
     /** Flushes a proposer with the batches now being gathered, or at once if there are none. */
@@ -81,9 +101,38 @@ final class Leading {
     }
 
     private void flush() {
+        if (encoding) {
+            flushAfterEncoding = true;
+            return;
+        }
         List<Proposer> proposers = List.copyOf(due);
         due.clear();
-        proposers.forEach(Proposer::flush);
+        Map<Proposer, Draft> drafts = new LinkedHashMap<>();
+        List<CompletableFuture<Draft>> jobs = new ArrayList<>();
+        for (Proposer proposer : proposers) {
+            Draft draft = proposer.draft();
+            if (draft == null) {
+                continue;
+            }
+            drafts.put(proposer, draft);
+            if (draft.bytes() < context.config().tuning().windowBytes() / OFF_LOOP_DIVISOR) {
+                draft.encode();
+            } else {
+                jobs.add(context.host().calculator().submit(draft::encode));
+            }
+        }
+        encoding = true;
+        Futures.whenDone(context.loop(), Futures.all(jobs), all -> propose(drafts), context.loop()::fail);
+    }
+
+    /** Proposes all together, so that they share their messages and their sync. */
+    private void propose(Map<Proposer, Draft> drafts) {
+        encoding = false;
+        drafts.forEach(Proposer::propose);
+        if (flushAfterEncoding) {
+            flushAfterEncoding = false;
+            gather.flushSoon();
+        }
     }
 
     private void sendAnswers() {

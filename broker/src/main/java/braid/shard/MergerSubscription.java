@@ -3,8 +3,8 @@ package braid.shard;
 import braid.host.Loop;
 import braid.link.Futures;
 import braid.link.Link;
+import braid.model.Piece;
 import braid.model.Position;
-import braid.model.Run;
 import braid.model.Stamps;
 import braid.partition.Registration;
 import braid.partition.Slice;
@@ -123,7 +123,7 @@ final class MergerSubscription extends OutgoingSubscription {
                     if (fromMemory) {
                         passOn(slice, limit);
                     } else {
-                        pace.admit(slice.runs(), live, () -> {
+                        pace.admit(slice.pieces(), live, () -> {
                             passOn(slice, limit);
                             pump();
                             return isOpen();
@@ -137,11 +137,11 @@ final class MergerSubscription extends OutgoingSubscription {
         reading = false;
         ready |= slice.through() < limit;
         if (isOpen()) {
-            report(slice.through(), filter.apply(slice.runs()));
+            report(slice.through(), filter.apply(slice.pieces()));
         }
     }
 
-    private void report(long through, List<Run> runs) {
+    private void report(long through, List<Piece> pieces) {
         answered = true;
         List<Timeline.Step> epochs = limit() < position.stamp()
                 ? List.of()
@@ -149,7 +149,7 @@ final class MergerSubscription extends OutgoingSubscription {
         if (through > position.completeStamp()) {
             position = Position.endOf(through);
         }
-        News news = new News(id(), through, runs, epochs);
+        News news = new News(id(), through, pieces, epochs);
         send(news, news.weight());
     }
 }

@@ -109,13 +109,12 @@ final class ProducerStates {
                             "The shard has forgotten this writer, so it cannot tell whether the write was saved before.")
                     : refusalUnlessNext(batch, 0);
         }
-        session.lastUse = ++uses;
         Receipts receipts = session.receipts;
         if (batch.number() <= receipts.lastNumber()) {
             return answerRepeat(batch, receipts);
         }
         Ack refusal = refusalUnlessNext(batch, receipts.lastNumber());
-        if (refusal == null && receipts.size() >= MAX_UNACKNOWLEDGED && receipts.firstNumber() > batch.acknowledged()) {
+        if (refusal == null && hasTooManyInFlight(batch, receipts)) {
             return refusal(
                     batch,
                     ErrorCode.OVERLOADED,
@@ -124,16 +123,39 @@ final class ProducerStates {
         return refusal;
     }
 
-    /** Records a batch as saved. The caller {@linkplain Receipts#fill fills in} its receipt before the entry is done. */
-    Receipts save(Batch batch, long stamp, int checksum, int changes) {
+    /**
+     * Returns whether a batch follows one of its session that is in the log but not yet applied, and may be saved too.
+     */
+    boolean follows(Batch batch, long pending) {
         ProducerSession session = byId.get(batch.session());
+        return batch.number() > pending
+                && refusalUnlessNext(batch, pending) == null
+                && (session == null || !hasTooManyInFlight(batch, session.receipts));
+    }
+
+    /** Counts a use of a session, if it is known. */
+    void touch(long id) {
+        ProducerSession session = byId.get(id);
+        if (session != null) {
+            session.lastUse = ++uses;
+        }
+    }
+
+    /** Records a batch as saved. The caller {@linkplain Receipts#fill fills in} its receipt before the entry is done. */
+    Receipts save(long id, long number, long acknowledged, long stamp, int checksum, int changes) {
+        ProducerSession session = byId.get(id);
         if (session == null) {
             forgetIdle(stamp);
-            session = open(batch.session());
+            session = open(id);
         }
-        session.receipts.dropThrough(batch.acknowledged());
-        session.receipts.add(batch.number(), stamp, checksum, changes);
+        session.lastUse = ++uses;
+        session.receipts.dropThrough(acknowledged);
+        session.receipts.add(number, stamp, checksum, changes);
         return session.receipts;
+    }
+
+    private static boolean hasTooManyInFlight(Batch batch, Receipts receipts) {
+        return receipts.size() >= MAX_UNACKNOWLEDGED && receipts.firstNumber() > batch.acknowledged();
     }
 
     private ProducerSession open(long id) {

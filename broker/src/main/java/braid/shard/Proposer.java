@@ -2,12 +2,14 @@ package braid.shard;
 
 import braid.link.Link;
 import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.model.Piece;
 import braid.model.Stamps;
 import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;
 import braid.raft.Entry;
 import braid.replication.Replica;
-import braid.shard.Command.Append;
+import braid.shard.Command.Block;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
 import braid.wire.Records;
@@ -15,43 +17,106 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntFunction;
+import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A shard's leader side: it gathers batches and requests to close, makes entries of them, and answers each sender once
  * its entry is applied.
+ *
+ * <p>A block holds no repeats, so the leader must foresee what the sessions will have saved by then: what is applied,
+ * and what it has proposed in this term. Answers come from the applied state alone, so a deposed leader gives no false
+ * one.
  */
 final class Proposer {
     private static final int ENTRY_BYTES = 1 << 20;
     private static final int BATCH_OVERHEAD_BYTES = 48;
-    /** What waits for one entry: the senders of its batches, in order, and whoever wants its stamp. */
-    private record Proposal(
-            long index, long term, List<Link> senders, List<Batch> batches, CompletableFuture<Long> applied) {}
+    private static final long NO_NUMBER = Long.MIN_VALUE;
 
+    /** A batch, and whether it is in its entry's block, being neither a repeat nor out of turn. */
+    private static final class Write {
+        final Link sender;
+        final Batch batch;
+        boolean fresh;
+
+        Write(Link sender, Batch batch) {
+            this.sender = sender;
+            this.batch = batch;
+        }
+    }
+
+    /** What waits for one entry: the senders of its batches, in order, and whoever wants its stamp. */
+    private record Proposal(long index, long term, List<Write> writes, CompletableFuture<Long> applied) {}
+
+    /** The next entry while its block is made. A shard has one at most, so that it knows all that comes before it. */
+    static final class Draft {
+        private final List<Write> writes = new ArrayList<>();
+        private final List<Batch> fresh = new ArrayList<>();
+        private final long term;
+        private final long stamp;
+        private final long[] cuts;
+        private final int compressFrom;
+        private int bytes;
+        private Bytes payload = Bytes.EMPTY;
+
+        private Draft(long term, long stamp, long[] cuts, int compressFrom) {
+            this.term = term;
+            this.stamp = stamp;
+            this.cuts = cuts;
+            this.compressFrom = compressFrom;
+        }
+
+        int bytes() {
+            return bytes;
+        }
+
+        /** Does the work, on any thread. */
+        Draft encode() {
+            if (!fresh.isEmpty()) {
+                Block block = BlockEncoder.encode(fresh, cuts, compressFrom);
+                int size = block.receipts().length();
+                for (Piece piece : block.pieces()) {
+                    size += piece.storedBytes() + 32;
+                }
+                payload = Proposer.encode(block, size);
+            }
+            return this;
+        }
+    }
+
+    private final Shard shard;
     private final Replica replica;
     private final Leading leading;
+    private final ArrayDeque<Write> gathered = new ArrayDeque<>();
     private final ArrayDeque<Proposal> proposed = new ArrayDeque<>();
-    private List<Link> senders = new ArrayList<>();
-    private List<Batch> batches = new ArrayList<>();
+
+    /** By session, the last number that is proposed and not applied. It outlasts a handover that is called off. */
+    private final Long2LongHashMap pending = new Long2LongHashMap(NO_NUMBER);
+
+    private final Long2LongHashMap drafted = new Long2LongHashMap(NO_NUMBER);
+    private long pendingTerm;
     private CompletableFuture<Long> nextEntry = new CompletableFuture<>();
-    private int bytes;
+    private long gatheredBytes;
     private boolean entryWanted;
     private long lowestStamp = Stamps.NONE;
 
-    Proposer(Replica replica, Leading leading) {
-        this.replica = replica;
+    Proposer(Shard shard, Leading leading) {
+        this.shard = shard;
+        this.replica = shard.replica();
         this.leading = leading;
     }
 
+    long gatheredBytes() {
+        return gatheredBytes;
+    }
+
     void add(Link sender, Batch batch) {
-        senders.add(sender);
-        batches.add(batch);
-        bytes += batch.changes().length() + BATCH_OVERHEAD_BYTES;
-        if (bytes >= ENTRY_BYTES) {
-            flush();
-        }
+        gathered.add(new Write(sender, batch));
+        gatheredBytes += weightOf(batch);
         leading.flushAfterProxies(this, sender);
+        if (gatheredBytes >= ENTRY_BYTES) {
+            leading.flushNow(this);
+        }
     }
 
     /** Asks for an entry soon, even an empty one, at or above a stamp. Returns that entry's stamp. */
@@ -62,28 +127,63 @@ final class Proposer {
         return nextEntry;
     }
 
-    void flush() {
+    /** Takes what has been gathered for the next entry, if anything. The caller encodes it and then proposes it. */
+    @Nullable
+    Draft draft() {
         if (!replica.isLeader()) {
             abandonGathered();
-        } else if (entryWanted || !batches.isEmpty()) {
-            // An empty entry takes the least stamp that will do, or closing one shard would mean closing all again.
-            boolean onlyCloses = batches.isEmpty() && lowestStamp > replica.lastStamp();
-            long stamp = onlyCloses ? lowestStamp : Math.max(lowestStamp, nextStamp());
-            Bytes payload = batches.isEmpty() ? Bytes.EMPTY : encode(new Append(batches), bytes);
-            proposed.add(new Proposal(replica.propose(stamp, payload), replica.term(), senders, batches, nextEntry));
-            startAnew();
         }
+        if (!entryWanted && gathered.isEmpty()) {
+            return null;
+        }
+        if (pendingTerm != replica.term()) {
+            pendingTerm = replica.term();
+            pending.clear();
+        }
+        Draft draft = new Draft(pendingTerm, leading.tickStamp(), shard.logs().watchedBounds(), leading.compressFrom());
+        while (!gathered.isEmpty() && draft.bytes < ENTRY_BYTES) {
+            Write write = gathered.remove();
+            draft.bytes += weightOf(write.batch);
+            draft.writes.add(write);
+            write.fresh = isNext(write.batch);
+            if (write.fresh) {
+                draft.fresh.add(write.batch);
+                drafted.put(write.batch.session(), write.batch.number());
+            }
+        }
+        if (!drafted.isEmpty()) {
+            drafted.clear();
+        }
+        gatheredBytes -= draft.bytes;
+        if (!gathered.isEmpty()) {
+            leading.flushNow(this);
+        }
+        return draft;
+    }
+
+    void propose(Draft draft) {
+        if (!replica.isLeader() || replica.term() != draft.term) {
+            refuse(draft.writes);
+            return;
+        }
+        // An empty entry takes the least stamp that will do, or closing one shard would mean closing all again.
+        boolean onlyCloses = draft.writes.isEmpty() && lowestStamp > replica.lastStamp();
+        long stamp = onlyCloses ? lowestStamp : Math.max(lowestStamp, Math.max(replica.lastStamp() + 1, draft.stamp));
+        draft.fresh.forEach(batch -> pending.put(batch.session(), batch.number()));
+        proposed.add(new Proposal(replica.propose(stamp, draft.payload), draft.term, draft.writes, nextEntry));
+        nextEntry = new CompletableFuture<>();
+        entryWanted = false;
     }
 
     CompletableFuture<Long> propose(Command command) {
         CompletableFuture<Long> applied = new CompletableFuture<>();
         long index = replica.propose(nextStamp(), encode(command, 0));
-        proposed.add(new Proposal(index, replica.term(), List.of(), List.of(), applied));
+        proposed.add(new Proposal(index, replica.term(), List.of(), applied));
         return applied;
     }
 
-    /** Answers those who wait for an entry, if this replica proposed it. */
-    void onApplied(Entry entry, @Nullable IntFunction<Ack> acks, @Nullable BraidException refusal) {
+    /** Answers those who wait for an entry, if this replica proposed it. The sequencer has just applied its block. */
+    void onApplied(Entry entry, Sequencer sequencer, @Nullable BraidException refusal) {
         Proposal proposal = proposed.peek();
         if (proposal == null || proposal.index > entry.index()) {
             return;
@@ -93,8 +193,23 @@ final class Proposer {
             return;
         }
         proposed.remove();
-        for (int i = 0; acks != null && i < proposal.senders.size(); i++) {
-            leading.answer(proposal.senders.get(i), acks.apply(i));
+        int saved = 0;
+        for (Write write : proposal.writes) {
+            Batch batch = write.batch;
+            leading.answer(
+                    write.sender,
+                    write.fresh
+                            ? new Ack(
+                                    batch.shard(),
+                                    batch.session(),
+                                    batch.number(),
+                                    entry.stamp(),
+                                    sequencer.sequencesOf(saved++),
+                                    null)
+                            : answerToUnsaved(batch));
+            if (write.fresh && pending.get(batch.session()) == batch.number()) {
+                pending.remove(batch.session());
+            }
         }
         if (refusal == null) {
             proposal.applied.complete(entry.stamp());
@@ -107,30 +222,48 @@ final class Proposer {
     void abandon() {
         List<Proposal> inDoubt = List.copyOf(proposed);
         proposed.clear();
-        inDoubt.forEach(this::refuse);
+        for (Proposal proposal : inDoubt) {
+            refuse(proposal.writes);
+            proposal.applied.completeExceptionally(leading.notLeader(replica.shard()));
+        }
         abandonGathered();
     }
 
+    private boolean isNext(Batch batch) {
+        long last = drafted.get(batch.session());
+        last = last != NO_NUMBER ? last : pending.get(batch.session());
+        return last != NO_NUMBER
+                ? shard.sessions().follows(batch, last)
+                : shard.sessions().answerWithoutSaving(batch) == null;
+    }
+
+    private Ack answerToUnsaved(Batch batch) {
+        Ack answer = shard.sessions().answerWithoutSaving(batch);
+        return answer != null
+                ? answer
+                : Ack.refusing(
+                        batch,
+                        new BraidException(ErrorCode.OUT_OF_ORDER, "Batch " + batch.number() + " came too soon."));
+    }
+
     private void abandonGathered() {
-        Proposal gathered = new Proposal(0, 0, senders, batches, nextEntry);
-        startAnew();
-        refuse(gathered);
-    }
-
-    private void refuse(Proposal proposal) {
-        BraidException notLeader = leading.notLeader(replica.shard());
-        for (int i = 0; i < proposal.batches.size(); i++) {
-            leading.answer(proposal.senders.get(i), Ack.refusing(proposal.batches.get(i), notLeader));
-        }
-        proposal.applied.completeExceptionally(notLeader);
-    }
-
-    private void startAnew() {
-        senders = new ArrayList<>();
-        batches = new ArrayList<>();
+        List<Write> writes = List.copyOf(gathered);
+        CompletableFuture<Long> wanted = nextEntry;
+        gathered.clear();
+        gatheredBytes = 0;
         nextEntry = new CompletableFuture<>();
-        bytes = 0;
         entryWanted = false;
+        refuse(writes);
+        wanted.completeExceptionally(leading.notLeader(replica.shard()));
+    }
+
+    private void refuse(List<Write> writes) {
+        BraidException notLeader = leading.notLeader(replica.shard());
+        writes.forEach(write -> leading.answer(write.sender, Ack.refusing(write.batch, notLeader)));
+    }
+
+    private static int weightOf(Batch batch) {
+        return batch.changes().length() + BATCH_OVERHEAD_BYTES;
     }
 
     private long nextStamp() {

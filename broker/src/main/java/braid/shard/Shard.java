@@ -10,13 +10,13 @@ import braid.model.ErrorCode;
 import braid.model.Stamps;
 import braid.partition.PartitionLogs;
 import braid.peer.NodeContext;
-import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;
 import braid.raft.Checkpoint;
 import braid.raft.Entry;
 import braid.replication.Replica;
 import braid.replication.StateMachine;
 import braid.shard.Command.Append;
+import braid.shard.Command.Block;
 import braid.shard.Command.MoveStart;
 import braid.shard.Command.Seal;
 import braid.shard.Command.Trim;
@@ -28,7 +28,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** This node's replica of one shard: the state that its log builds, and the way to add to that log. */
@@ -71,7 +70,7 @@ public final class Shard implements StateMachine {
         this.context = shards.context;
         this.replica = replica;
         this.logs = shards.storage.open(replica.shard(), checkpoint == null ? null : load(checkpoint));
-        this.proposer = new Proposer(replica, shards.leading);
+        this.proposer = new Proposer(this, shards.leading);
         this.watches = new MergerSubscriptions(this, context);
     }
 
@@ -162,13 +161,17 @@ public final class Shard implements StateMachine {
             throw new BraidException(
                     ErrorCode.OVERLOADED, "Node " + context.self() + " is behind with writing history.");
         }
-        if (replica.unappliedBytes() > BACKLOG_BYTES) {
+        if (replica.unappliedBytes() + proposer.gatheredBytes() > BACKLOG_BYTES) {
             throw new BraidException(ErrorCode.OVERLOADED, "Shard " + id() + " is behind with its writes.");
         }
     }
 
     void write(Link proxy, Batch batch) {
         proposer.add(proxy, batch);
+    }
+
+    ProducerStates sessions() {
+        return sessions;
     }
 
     MergerSubscriptions watches() {
@@ -185,10 +188,12 @@ public final class Shard implements StateMachine {
         closedStamp = entry.stamp();
         windowBytes += entry.payload().length() + ENTRY_OVERHEAD_BYTES;
         Command command = entry.payload().length() == 0 ? null : Records.decode(Command.class, entry.payload());
-        IntFunction<Ack> acks = null;
+
         BraidException refusal = null;
-        if (command instanceof Append append) {
-            acks = shards.sequencer.apply(entry.stamp(), append.batches(), sessions, logs);
+        if (command instanceof Block block) {
+            shards.sequencer.apply(entry.stamp(), block, sessions, logs);
+        } else if (command instanceof Append append) {
+            shards.sequencer.apply(entry.stamp(), append.batches(), sessions, logs);
         } else if (command instanceof Update update) {
             refusal = applyUpdate(update);
         } else if (command instanceof Trim trim) {
@@ -204,7 +209,7 @@ public final class Shard implements StateMachine {
         if (sealAsked || windowBytes >= context.config().tuning().windowBytes()) {
             seal(entry, command instanceof Seal seal && seal.endFile(), sealAsked);
         }
-        proposer.onApplied(entry, acks, refusal);
+        proposer.onApplied(entry, shards.sequencer, refusal);
     }
 
     @Override

@@ -1,8 +1,8 @@
 package braid.shard;
 
 import braid.model.PartitionSet;
+import braid.model.Piece;
 import braid.model.Position;
-import braid.model.Run;
 import braid.model.Stamps;
 import braid.peer.ToShard;
 import braid.protocol.WriteProtocol.SessionOpened;
@@ -47,15 +47,15 @@ public final class ShardProtocol implements Vocabulary.Protocol {
      * @param epochs the leader epochs from the watch's last position to there; empty while the replica has not reached it
      */
     @Tag(61)
-    public record News(int id, long through, List<Run> runs, List<Timeline.Step> epochs) implements Message {
-        public static int weightOf(Run run) {
-            return run.changes().length() + 64;
+    public record News(int id, long through, List<Piece> pieces, List<Timeline.Step> epochs) implements Message {
+        public static int weightOf(Piece piece) {
+            return piece.storedBytes() + 160;
         }
 
         public int weight() {
             int weight = 0;
-            for (Run run : runs) {
-                weight += weightOf(run);
+            for (Piece piece : pieces) {
+                weight += weightOf(piece);
             }
             return weight;
         }

@@ -2,6 +2,7 @@ package braid.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.model.Piece;
 import braid.model.Run;
 import braid.testing.World;
 import braid.wire.Bytes;
@@ -11,7 +12,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class HistoryPaceTest {
-    private static final List<Run> A_SECONDS_WORTH = List.of(new Run(1, 1, 1, 1, Bytes.of(new byte[100_000])));
+    private static final List<Piece> A_SECONDS_WORTH =
+            Piece.of(List.of(new Run(1, 1, 1, 1, Bytes.of(new byte[100_000]))));
 
     private final World world = new World(1);
     private final HistoryPace pace = new HistoryPace(world.host("node").loop(), 100_000);

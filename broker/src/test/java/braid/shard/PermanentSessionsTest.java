@@ -13,10 +13,10 @@ class PermanentSessionsTest {
     @Test
     void repeatOnAPermanentSessionIsKnownHoweverLongItIdledAmongOthers() {
         ProducerStates sessions = new ProducerStates(ProducerStates.Saved.NONE);
-        sessions.save(batch(Batch.permanentSession(3)), 10, CHECKSUM, 1);
-        sessions.save(batch(0), 11, CHECKSUM, 1);
+        save(sessions, batch(Batch.permanentSession(3)), 10, CHECKSUM, 1);
+        save(sessions, batch(0), 11, CHECKSUM, 1);
         for (int session = 1; session < 300; session++) {
-            sessions.save(batch(session), Stamps.ofMillis(7_200_000), CHECKSUM, 1);
+            save(sessions, batch(session), Stamps.ofMillis(7_200_000), CHECKSUM, 1);
         }
 
         assertThat(sessions.answerWithoutSaving(batch(0)))
@@ -29,5 +29,9 @@ class PermanentSessionsTest {
 
     private static Batch batch(long session) {
         return new Batch(0, session, Long.MAX_VALUE, 1, 0, Bytes.utf8("a"), true);
+    }
+
+    private static void save(ProducerStates sessions, Batch batch, long stamp, int checksum, int changes) {
+        sessions.save(batch.session(), batch.number(), batch.acknowledged(), stamp, checksum, changes);
     }
 }

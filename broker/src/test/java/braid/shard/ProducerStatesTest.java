@@ -106,6 +106,7 @@ class ProducerStatesTest {
     }
 
     private Ack offer(Batch batch, long stamp) {
+        sessions.touch(batch.session());
         Ack answer = sessions.answerWithoutSaving(batch);
         if (answer == null) {
             save(batch, stamp, new long[] {stamp});
@@ -114,7 +115,13 @@ class ProducerStatesTest {
     }
 
     private void save(Batch batch, long stamp, long[] sequences) {
-        sessions.save(batch, stamp, batch.changes().checksum(), sequences.length)
+        sessions.save(
+                        batch.session(),
+                        batch.number(),
+                        batch.acknowledged(),
+                        stamp,
+                        batch.changes().checksum(),
+                        sequences.length)
                 .fill(batch.number(), sequences, 0);
     }
 

@@ -3,16 +3,18 @@ package braid.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.model.ChangeFormat;
+import braid.model.PartitionIds;
+import braid.model.Piece;
 import braid.partition.PartitionLogs;
 import braid.partition.Storage;
 import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;
+import braid.shard.Command.Block;
 import braid.testing.World;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
 import braid.wire.Records;
 import java.util.List;
-import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 
 class SequencerTest {
@@ -22,26 +24,34 @@ class SequencerTest {
 
     @Test
     void changesAreNumberedInEachPartitionInTheOrderOfTheEntry() {
-        IntFunction<Ack> acks = apply(10, batch(1, 1, 7, 5, 7), batch(2, 1, 5, 7));
-        assertThat(acks.apply(0).sequences()).containsExactly(1, 1, 2);
-        assertThat(acks.apply(1).sequences()).containsExactly(2, 3);
+        Block block = BlockEncoder.encode(List.of(batch(1, 1, 7, 5, 7), batch(2, 1, 5, 7)), new long[0], 1);
+        sequencer.apply(
+                10, (Block) Records.decode(Command.class, Records.encode(Command.class, block)), sessions, logs);
+
+        assertThat(sequencer.sequencesOf(0)).containsExactly(1, 1, 2);
+        assertThat(sequencer.sequencesOf(1)).containsExactly(2, 3);
+        assertThat(sessions.answerWithoutSaving(batch(2, 1, 5, 7)).sequences()).containsExactly(2, 3);
     }
 
     @Test
-    void aRepeatGetsTheFirstAnswerInTheSameEntryAndInALaterOne() {
-        IntFunction<Ack> acks = apply(10, batch(2, 1, 7), batch(1, 1, 7, 5), batch(1, 2, 7), batch(1, 1, 7, 5));
-        assertThat(acks.apply(3).sequences()).containsExactly(2, 1);
+    void aBlockIsCutWhereATableOrAReadersShareEnds() {
+        long other = PartitionIds.of(1, 0);
+        Block block = BlockEncoder.encode(List.of(batch(1, 1, other, 9, 7, 5, 8)), new long[] {0, 8}, 1);
 
-        acks = apply(11, batch(1, 1, 7, 5), batch(1, 3, 7));
-        assertThat(acks.apply(0).sequences()).containsExactly(2, 1);
-        assertThat(acks.apply(0).stamp()).isEqualTo(10);
-        assertThat(acks.apply(1).sequences()).containsExactly(4);
+        assertThat(block.pieces()).extracting(Piece::partition).containsExactly(5L, 8L, other);
+        assertThat(block.pieces()).extracting(Piece::changes).containsExactly(2, 2, 1);
     }
 
-    private IntFunction<Ack> apply(long stamp, Batch... batches) {
-        Bytes entry = Records.encode(Command.class, new Command.Append(List.of(batches)));
-        return sequencer.apply(
-                stamp, ((Command.Append) Records.decode(Command.class, entry)).batches(), sessions, logs);
+    @Test
+    void anEntryOfWholeBatchesSavesARepeatOnceInTheSameEntryAndInALaterOne() {
+        sequencer.apply(
+                10, List.of(batch(2, 1, 7), batch(1, 1, 7, 5), batch(1, 2, 7), batch(1, 1, 7, 5)), sessions, logs);
+        sequencer.apply(11, List.of(batch(1, 1, 7, 5), batch(1, 3, 7)), sessions, logs);
+
+        Ack repeat = sessions.answerWithoutSaving(batch(1, 1, 7, 5));
+        assertThat(repeat.sequences()).containsExactly(2, 1);
+        assertThat(repeat.stamp()).isEqualTo(10);
+        assertThat(sessions.answerWithoutSaving(batch(1, 3, 7)).sequences()).containsExactly(4);
     }
 
     private static Batch batch(long session, long number, long... partitions) {

@@ -17,6 +17,7 @@ import braid.model.HandOff;
 import braid.model.Lineage;
 import braid.model.Page;
 import braid.model.PartitionIds;
+import braid.model.Piece;
 import braid.model.Position;
 import braid.model.Run;
 import braid.protocol.ReadProtocol.Await;
@@ -421,6 +422,7 @@ class ReaderTest {
             ChangeFormat.write(changes, Bytes.utf8(key), Bytes.EMPTY, List.of());
         }
         Run run = new Run(stamp, PartitionIds.of(ScriptedCluster.TABLE.id(), 3), 1, keys.length, changes.view());
-        return Page.of(from, Position.endOf(stamp), Lineage.NONE, keys.length == 0 ? List.of() : List.of(run));
+        return Page.of(
+                from, Position.endOf(stamp), Lineage.NONE, keys.length == 0 ? List.of() : Piece.of(List.of(run)));
     }
 }

@@ -8,6 +8,7 @@ import braid.config.NodeConfig.Policy;
 import braid.config.NodeConfig.Tuning;
 import braid.link.Futures;
 import braid.model.PartitionSet;
+import braid.model.Piece;
 import braid.model.Position;
 import braid.model.Run;
 import braid.node.Node;
@@ -124,7 +125,7 @@ final class ReplicaSet {
         List<Run> runs = new ArrayList<>();
         for (long at = world.await(logs.earliest(PartitionSet.ALL)); at < logs.lastStamp(); ) {
             Slice slice = world.await(logs.read(PartitionSet.ALL, Position.endOf(at), logs.lastStamp(), 1 << 16));
-            runs.addAll(slice.runs());
+            runs.addAll(Piece.runsOf(slice.pieces()));
             at = slice.through();
         }
         return runs;

@@ -1,9 +1,8 @@
 package braid.model;
 
-import braid.wire.ByteWriter;
-import braid.wire.Bytes;
-import braid.wire.Compression;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,59 +11,36 @@ import org.jspecify.annotations.Nullable;
  *
  * @param handOff set on a page that holds nothing else
  * @param lineage for the cursors of this page, which therefore ends where a leader epoch does
- * @param body compressed runs, each: stamp less the one before, partition, first sequence, count, changes
- * @param firstStamp of its oldest change, or 0; a relay measures the wait by it, without opening the body
+ * @param pieces in stream order
  */
-public record Page(
-        Position from,
-        Position to,
-        @Nullable HandOff handOff,
-        Lineage lineage,
-        int changes,
-        int rawBytes,
-        Bytes body,
-        long firstStamp) {
+public record Page(Position from, Position to, @Nullable HandOff handOff, Lineage lineage, List<Piece> pieces) {
+
     private static final int OVERHEAD_BYTES = 128;
 
     /** Makes a page that only confirms a position. */
     public static Page at(Position position, Lineage lineage) {
-        return of(position, position, lineage, List.of());
+        return new Page(position, position, null, lineage, List.of());
     }
 
-    /** Makes a page of runs that are in stream order. */
-    public static Page of(Position from, Position to, Lineage lineage, List<Run> runs) {
-        int size = 0;
-        for (Run run : runs) {
-            size += run.changes().length() + 32;
+    /** Makes a page of pieces in stream order. Those that are compressed stay as they are, and the others are packed. */
+    public static Page of(Position from, Position to, Lineage lineage, List<Piece> pieces) {
+        List<Piece> packed = new ArrayList<>();
+        int loose = 0;
+        for (int i = 0; i <= pieces.size(); i++) {
+            if (i == pieces.size() || pieces.get(i).isCompressed()) {
+                if (loose < i) {
+                    packed.add(Piece.pack(pieces.subList(loose, i)));
+                }
+                packed.addAll(pieces.subList(i, Math.min(i + 1, pieces.size())));
+                loose = i + 1;
+            }
         }
-        ByteWriter out = new ByteWriter(size);
-        long stamp = from.stamp();
-        int changes = 0;
-        for (Run run : runs) {
-            out.writeVarint(run.stamp() - stamp);
-            out.writeVarint(run.partition());
-            out.writeVarint(run.firstSequence());
-            out.writeVarint(run.count());
-            out.writeRaw(run.changes());
-            stamp = run.stamp();
-            changes += run.count();
-        }
-        Bytes body = runs.isEmpty() ? Bytes.EMPTY : Compression.compress(out.view());
-        return new Page(
-                from,
-                to,
-                null,
-                lineage,
-                changes,
-                out.size(),
-                body,
-                runs.isEmpty() ? Stamps.NONE : runs.get(0).stamp());
+        return new Page(from, to, null, lineage, packed);
     }
 
     public static Page of(HandOff handOff, Lineage lineage) {
         long stamp = handOff.stamp();
-        return new Page(
-                Position.endOf(stamp), Position.passed(stamp), handOff, lineage, 0, 0, Bytes.EMPTY, Stamps.NONE);
+        return new Page(Position.endOf(stamp), Position.passed(stamp), handOff, lineage, List.of());
     }
 
     /** Returns the lineage at the page's end for a reader. One that stays within its stamp keeps its own epoch. */
@@ -74,11 +50,33 @@ public record Page(
     }
 
     public Page with(Lineage other) {
-        return new Page(from, to, handOff, other, changes, rawBytes, body, firstStamp);
+        return new Page(from, to, handOff, other, pieces);
     }
 
     /** Returns what the page costs in credit and in buffers. */
     public int weight() {
-        return body.length() + OVERHEAD_BYTES;
+        return sum(Piece::storedBytes) + OVERHEAD_BYTES;
+    }
+
+    public int changes() {
+        return sum(Piece::changes);
+    }
+
+    /** Returns the size of the changes when expanded. */
+    public int rawBytes() {
+        return sum(Piece::rawBytes);
+    }
+
+    /** Returns the stamp of the oldest change, or {@link Stamps#NONE}. */
+    public long firstStamp() {
+        return pieces.isEmpty() ? Stamps.NONE : pieces.get(0).stamp();
+    }
+
+    private int sum(ToIntFunction<Piece> figure) {
+        int sum = 0;
+        for (int i = 0; i < pieces.size(); i++) {
+            sum += figure.applyAsInt(pieces.get(i));
+        }
+        return sum;
     }
 }

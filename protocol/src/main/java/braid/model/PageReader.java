@@ -4,44 +4,46 @@ import braid.wire.ByteReader;
 import braid.wire.Bytes;
 import braid.wire.Compression;
 import braid.wire.MalformedException;
+import java.util.Collections;
+import java.util.Iterator;
+import org.jspecify.annotations.Nullable;
 
 /** Steps through the changes of one page after another, with no allocation for each change. */
 public final class PageReader {
     private final ChangeFormat change = new ChangeFormat();
     private byte[] buffer = Bytes.EMPTY.array();
+    private int expanded;
+    private Iterator<Piece> pieces = Collections.emptyIterator();
+    private @Nullable RunIndex runs;
     private ByteReader in = Bytes.EMPTY.reader();
     private Position after = Position.START;
     private long stamp;
     private long partition;
     private long sequence;
-    private long leftInRun;
+    private int leftInRun;
 
     /** Starts on a page's changes after a position. The bytes of the page before are overwritten. */
     public void open(Page page, Position position) {
-        if (page.rawBytes() < 0 || page.rawBytes() > Limits.FRAME_BYTES) {
-            throw new MalformedException("A page claims " + page.rawBytes() + " bytes");
+        long rawBytes = 0;
+        for (Piece piece : page.pieces()) {
+            rawBytes += Integer.toUnsignedLong(piece.rawBytes());
         }
-        if (buffer.length < page.rawBytes()) {
-            buffer = new byte[page.rawBytes() + page.rawBytes() / 2];
+        if (rawBytes > Limits.FRAME_BYTES) {
+            throw new MalformedException("A page claims " + rawBytes + " bytes");
         }
-        if (page.rawBytes() > 0) {
-            Compression.expand(page.body(), buffer, page.rawBytes());
+        if (buffer.length < rawBytes) {
+            buffer = new byte[(int) (rawBytes + rawBytes / 2)];
         }
-        in = new ByteReader(buffer, 0, page.rawBytes());
+        expanded = 0;
+        pieces = page.pieces().iterator();
+        runs = null;
         after = position;
-        stamp = page.from().stamp();
         leftInRun = 0;
     }
 
     /** Moves to the next change, or returns false at the end of the page. */
     public boolean next() {
-        while (in.hasRemaining()) {
-            if (leftInRun == 0) {
-                stamp += in.readVarint();
-                partition = in.readVarint();
-                sequence = in.readVarint() - 1;
-                leftInRun = in.readVarint();
-            }
+        while (leftInRun > 0 || nextRun()) {
             leftInRun--;
             sequence++;
             change.read(in);
@@ -71,5 +73,32 @@ public final class PageReader {
 
     public Position position() {
         return new Position(stamp, partition, sequence);
+    }
+
+    private boolean nextRun() {
+        RunIndex run = runs;
+        while (run == null || !run.next()) {
+            if (!pieces.hasNext()) {
+                return false;
+            }
+            run = open(pieces.next());
+        }
+        stamp = run.stamp();
+        partition = run.partition();
+        sequence = run.firstSequence() - 1;
+        leftInRun = run.count();
+        return true;
+    }
+
+    private RunIndex open(Piece piece) {
+        in = piece.body().reader();
+        if (piece.isCompressed()) {
+            Compression.expand(piece.body(), buffer, expanded, piece.rawBytes());
+            in = new ByteReader(buffer, expanded, piece.rawBytes());
+            expanded += piece.rawBytes();
+        }
+        RunIndex index = piece.runIndex();
+        runs = index;
+        return index;
     }
 }

@@ -6,6 +6,7 @@ import braid.model.Feed;
 import braid.model.HandOff;
 import braid.model.Lineage;
 import braid.model.Page;
+import braid.model.Piece;
 import braid.model.Position;
 import braid.model.Stamps;
 import braid.model.View;
@@ -112,10 +113,7 @@ public final class ReadProtocol implements Vocabulary.Protocol {
                 out.writeSigned(page.lineage().leaderEpoch());
                 out.writeSigned(page.lineage().earliestAt());
 
-                out.writeSigned(page.changes());
-                out.writeSigned(page.rawBytes());
-                out.writeSized(page.body());
-                out.writeSigned(page.firstStamp());
+                Records.writeList(out, Piece.class, page.pieces());
             }
 
             @Override
@@ -128,10 +126,7 @@ public final class ReadProtocol implements Vocabulary.Protocol {
                                 Position.readFrom(in),
                                 Records.readNullable(in, HandOff.class),
                                 new Lineage((int) in.readSigned(), (int) in.readSigned(), in.readSigned()),
-                                (int) in.readSigned(),
-                                (int) in.readSigned(),
-                                in.readSized(),
-                                in.readSigned()));
+                                Records.readList(in, Piece.class)));
             }
         };
 

@@ -21,11 +21,11 @@ public final class Compression {
         return Bytes.of(Arrays.copyOf(into, length));
     }
 
-    /** Fills the first {@code rawLength} bytes of {@code into}. */
-    public static void expand(Bytes compressed, byte[] into, int rawLength) {
+    /** Fills {@code rawLength} bytes of {@code into}, from an offset on. */
+    public static void expand(Bytes compressed, byte[] into, int offset, int rawLength) {
         try {
             int length = LZ4.safeDecompressor()
-                    .decompress(compressed.array(), compressed.offset(), compressed.length(), into, 0, rawLength);
+                    .decompress(compressed.array(), compressed.offset(), compressed.length(), into, offset, rawLength);
             if (length != rawLength) {
                 throw new MalformedException("A block holds " + length + " bytes instead of " + rawLength);
             }

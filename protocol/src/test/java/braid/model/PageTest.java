@@ -13,7 +13,7 @@ class PageTest {
     @Test
     void aReaderGetsExactlyTheChangesAfterItsPosition() {
         List<Run> runs = List.of(run(5, 1, 1, "a", "b"), run(5, 2, 8, "c"), run(9, 1, 3, "d", "e"));
-        Page page = Page.of(Position.endOf(4), Position.endOf(9), Lineage.NONE, runs);
+        Page page = Page.of(Position.endOf(4), Position.endOf(9), Lineage.NONE, Piece.of(runs));
         List<String> rest = new ArrayList<>(List.of("a", "b", "c", "d", "e"));
         Position position = Position.START;
         PageReader reader = new PageReader();

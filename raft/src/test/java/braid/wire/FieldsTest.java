@@ -3,7 +3,7 @@ package braid.wire;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import braid.model.Run;
+import braid.model.Piece;
 import braid.protocol.ReadProtocol.Deliver;
 import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;
@@ -81,7 +81,7 @@ class FieldsTest {
         return List.of(
                 Batch.class,
                 Ack.class,
-                Run.class,
+                Piece.class,
                 PeerMessage.class,
                 RaftMessage.class,
                 RaftMessage.Append.class,

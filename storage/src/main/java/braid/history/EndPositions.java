@@ -2,7 +2,6 @@ package braid.history;
 
 import braid.model.PartitionSet;
 import braid.model.Position;
-import braid.model.Run;
 import braid.wire.ByteReader;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
@@ -34,15 +33,10 @@ public final class EndPositions {
     }
 
     /** Returns the end positions after a window. */
-    EndPositions with(List<Run> window) {
-        Long2LongHashMap lastSequences = new Long2LongHashMap(0);
-        window.forEach(run -> lastSequences.put(run.partition(), run.lastSequence()));
-        Writer layer = new Writer(12 * lastSequences.size());
-        for (Run run : window) {
-            if (lastSequences.get(run.partition()) == run.lastSequence()) {
-                layer.accept(run.stamp(), run.partition(), run.lastSequence());
-            }
-        }
+    EndPositions with(List<Position> moved) {
+        Writer layer = new Writer(12 * moved.size());
+        moved.forEach(
+                endPosition -> layer.accept(endPosition.stamp(), endPosition.partition(), endPosition.sequence()));
         return new EndPositions(new Layer(layer.out.view(), this));
     }
 

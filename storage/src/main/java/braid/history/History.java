@@ -3,8 +3,8 @@ package braid.history;
 import braid.link.Futures;
 import braid.model.ErrorCode;
 import braid.model.PartitionSet;
+import braid.model.Piece;
 import braid.model.Position;
-import braid.model.Run;
 import braid.readiness.RunCollector;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -64,18 +64,18 @@ public final class History {
         return durable;
     }
 
-    /** Adds a window, unless there are no runs, and perhaps ends the file. Completes in order, when durable. */
-    public CompletableFuture<Manifest> seal(List<Run> runs, boolean endFile) {
+    /** Adds a window, unless there are no pieces, with the new ends of its partitions' logs, and perhaps ends the file. Completes in order, when durable. */
+    public CompletableFuture<Manifest> seal(List<Piece> pieces, List<Position> endPositions, boolean endFile) {
         Manifest before = latest;
-        if (!runs.isEmpty()) {
+        if (!pieces.isEmpty()) {
             inventory.onWriting(latest.openStart());
-            latest = latest.withWindow(runs);
+            latest = latest.withWindow(pieces, endPositions);
         }
         if (endFile || latest.openWindows() >= archive.windowsPerFile()) {
             latest = latest.withFileEnded();
         }
         CompletableFuture<Manifest> done = new CompletableFuture<>();
-        sealer.add(new Seal(before, runs, latest, archive.loop().wallMicros() / 1000, done));
+        sealer.add(new Seal(before, pieces, latest, archive.loop().wallMicros() / 1000, done));
         return done;
     }
 

@@ -5,8 +5,9 @@ import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.PartitionIds;
 import braid.model.PartitionSet;
+import braid.model.Piece;
 import braid.model.Position;
-import braid.model.Run;
+import braid.model.RunIndex;
 import braid.model.Stamps;
 import braid.readiness.RunCollector;
 import braid.readiness.Tally;
@@ -91,8 +92,11 @@ final class HistoryReader {
                     tally.add(entry.partition(), partitions.contains(entry.partition()) ? entry.changes() : 0);
                 }
                 if (index == last) {
-                    List<Run> later = use(historyView, start, file -> window.read(file, partitions, at, visits));
-                    later.forEach(run -> tally.add(run.partition(), -run.count()));
+                    for (Piece later : use(historyView, start, file -> window.read(file, partitions, at, visits))) {
+                        for (RunIndex run = later.runIndex(); run.next(); ) {
+                            tally.add(run.partition(), -run.count());
+                        }
+                    }
                 }
             }
         }
@@ -114,9 +118,9 @@ final class HistoryReader {
         ReadAhead ahead = readAheads.get(key);
         if (ahead == null || !ahead.covers(at)) {
             Window window = window(historyView, summary, index);
-            List<Run> runs = use(historyView, summary.start(), file -> window.read(file, partitions, at, visits));
+            List<Piece> pieces = use(historyView, summary.start(), file -> window.read(file, partitions, at, visits));
             // With too many readers for the cache, each keeps less, instead of all evicting each other in turn.
-            ahead = ReadAhead.of(at, runs, end, Math.max(2L * maxBytes, readAheads.fairShareBytes()));
+            ahead = ReadAhead.of(at, pieces, end, Math.max(2L * maxBytes, readAheads.fairShareBytes()));
             readAheads.put(key, ahead, ahead.bytes());
         }
         if (ahead.offer(at, collector)) {
@@ -183,7 +187,7 @@ final class HistoryReader {
         if (window == null) {
             window = use(
                     historyView, summary.start(), file -> file.window(summary.offsets()[index], summary.after(index)));
-            windows.put(key, window, 200 + 56L * window.directory().entries().size());
+            windows.put(key, window, window.directory().bytes());
         }
         return window;
     }

@@ -3,8 +3,8 @@ package braid.history;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.PartitionSet;
+import braid.model.Piece;
 import braid.model.Position;
-import braid.model.Run;
 import braid.wire.Bytes;
 import braid.wire.Records;
 import java.util.List;
@@ -80,10 +80,11 @@ public record Manifest(
         return EndPositions.decode(endPositions.encode(), PartitionSet.ALL);
     }
 
-    Manifest withWindow(List<Run> runs) {
-        long last = runs.get(runs.size() - 1).stamp();
-        long first = openWindows == 0 ? runs.get(0).stamp() : openFirstStamp;
-        return new Manifest(version, last, openStart, openWindows + 1, first, trimmedThrough, endPositions.with(runs));
+    Manifest withWindow(List<Piece> pieces, List<Position> newEndPositions) {
+        long last = pieces.get(pieces.size() - 1).stamp();
+        long first = openWindows == 0 ? pieces.get(0).stamp() : openFirstStamp;
+        return new Manifest(
+                version, last, openStart, openWindows + 1, first, trimmedThrough, endPositions.with(newEndPositions));
     }
 
     Manifest withFileEnded() {

@@ -1,6 +1,6 @@
 package braid.history;
 
-import braid.model.Run;
+import braid.model.Piece;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -10,20 +10,20 @@ import java.util.concurrent.CompletableFuture;
  *
  * @param nowMillis this node's clock when the step was taken
  */
-record Seal(Manifest before, List<Run> runs, Manifest after, long nowMillis, CompletableFuture<Manifest> done) {
+record Seal(Manifest before, List<Piece> pieces, Manifest after, long nowMillis, CompletableFuture<Manifest> done) {
     boolean endsFile() {
         return after.openStart() != before.openStart();
     }
 
     boolean needsDisk() {
-        return !runs.isEmpty() || endsFile();
+        return !pieces.isEmpty() || endsFile();
     }
 
     /** Runs on the writer's worker. May be repeated after a failure. */
     StoredFile write(int shard, HistoryWriter writer) throws IOException {
         long start = before.openStart();
         int windows = before.openWindows();
-        if (!runs.isEmpty()) {
+        if (!pieces.isEmpty()) {
             if (windows == 0) {
                 writer.write(
                         start,
@@ -31,7 +31,7 @@ record Seal(Manifest before, List<Run> runs, Manifest after, long nowMillis, Com
                         HistoryFile.encodeHeader(new HistoryFile.Header(
                                 shard, start, before.endPositions().encode())));
             }
-            writer.write(start, ++windows, WindowEncoder.encode(shard, before.through(), runs));
+            writer.write(start, ++windows, WindowEncoder.encode(shard, before.through(), pieces));
             StoredFile file = writer.sync(start, windows == 1);
             if (!endsFile()) {
                 return file;

@@ -3,16 +3,22 @@ package braid.history;
 import braid.history.Directory.Block;
 import braid.history.Directory.Entry;
 import braid.model.PartitionIds;
+import braid.model.Piece;
 import braid.model.Run;
+import braid.model.RunIndex;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
 import braid.wire.Compression;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import org.agrona.collections.Long2ObjectHashMap;
 
-/** Turns a window's runs into its stored form: a {@link Directory}, then blocks of runs grouped by partition. */
+/**
+ * Turns a window's pieces into its stored form: a {@link Directory}, then blocks. Pieces that the leader has compressed
+ * are stored as they are. A window that is mostly small ones is grouped by partition and compressed here instead.
+ */
 final class WindowEncoder {
     /** The most that the reader of one partition expands for the sake of its neighbours. */
     private static final int BLOCK_BYTES = 16 << 10;
@@ -20,6 +26,7 @@ final class WindowEncoder {
     private final long after;
     private final List<Block> blocks = new ArrayList<>();
     private final List<Bytes> stored = new ArrayList<>();
+    private final List<Entry> all = new ArrayList<>();
     private final List<Entry> entries = new ArrayList<>();
     private final ByteWriter raw = new ByteWriter(2 * BLOCK_BYTES);
 
@@ -27,8 +34,39 @@ final class WindowEncoder {
         this.after = after;
     }
 
-    /** Encodes runs, given in stream order, that follow the stamp {@code after}. */
-    static Bytes encode(int shard, long after, List<Run> runs) {
+    /** Encodes pieces, given in stream order, that follow the stamp {@code after}. */
+    static Bytes encode(int shard, long after, List<Piece> pieces) {
+        long compressedLessOthers = 0;
+        for (Piece piece : pieces) {
+            compressedLessOthers += piece.isCompressed() ? piece.rawBytes() : -piece.rawBytes();
+        }
+        WindowEncoder encoder = new WindowEncoder(after);
+        if (compressedLessOthers > 0) {
+            encoder.addAsTheyAre(pieces);
+        } else {
+            encoder.addByPartition(Piece.runsOf(pieces));
+        }
+        return encoder.finish(shard, pieces.get(pieces.size() - 1).stamp());
+    }
+
+    private void addAsTheyAre(List<Piece> pieces) {
+        Long2ObjectHashMap<Entry> byPartition = new Long2ObjectHashMap<>();
+        for (Piece piece : pieces) {
+            for (RunIndex run = piece.runIndex(); run.next(); ) {
+                Entry before = byPartition.get(run.partition());
+                long changes = run.count() + (before == null ? 0 : before.changes());
+                byPartition.put(
+                        run.partition(), new Entry(run.partition(), run.stamp(), run.lastSequence(), changes, 0));
+            }
+            Bytes body = piece.compressed().body();
+            stored.add(body);
+            blocks.add(new Block(body.length(), body.checksum(), List.of(), piece.withBody(Bytes.EMPTY)));
+        }
+        all.addAll(byPartition.values());
+        all.sort(Comparator.comparingLong(Entry::partition));
+    }
+
+    private void addByPartition(List<Run> runs) {
         Long2ObjectHashMap<List<Run>> byPartition = new Long2ObjectHashMap<>();
         for (Run run : runs) {
             byPartition
@@ -37,11 +75,10 @@ final class WindowEncoder {
         }
         long[] partitions = byPartition.keySet().stream().mapToLong(id -> id).toArray();
         Arrays.sort(partitions);
-        WindowEncoder encoder = new WindowEncoder(after);
         for (long partition : partitions) {
-            encoder.add(partition, byPartition.get(partition));
+            add(partition, byPartition.get(partition));
         }
-        return encoder.finish(shard, runs.get(runs.size() - 1).stamp());
+        endBlock();
     }
 
     private void add(long partition, List<Run> log) {
@@ -72,14 +109,14 @@ final class WindowEncoder {
     private void endBlock() {
         Bytes block = Compression.compress(raw.view());
         stored.add(block);
-        blocks.add(new Block(block.length(), block.checksum(), List.copyOf(entries)));
+        blocks.add(new Block(block.length(), block.checksum(), List.copyOf(entries), null));
+        all.addAll(entries);
         entries.clear();
         raw.clear();
     }
 
     private Bytes finish(int shard, long through) {
-        endBlock();
-        Directory directory = new Directory(shard, after, through, blocks);
+        Directory directory = new Directory(shard, after, through, all, blocks);
         Bytes encoded = directory.encode();
         ByteWriter out = new ByteWriter(Frames.OVERHEAD + encoded.length() + directory.blockBytes());
         Frames.write(out, encoded);

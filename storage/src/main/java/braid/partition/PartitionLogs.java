@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import braid.history.History;
 import braid.history.Manifest;
 import braid.model.PartitionSet;
+import braid.model.Piece;
 import braid.model.Position;
 import braid.readiness.Activity;
 import braid.readiness.LiveLogs;
@@ -35,12 +36,17 @@ public final class PartitionLogs {
         this.sealedAt = live.lastStamp();
     }
 
-    /** Copies in the shard's next run in stream order, and returns its first sequence number. These start at 1. */
-    public long append(long stamp, long partition, int count, Bytes changes) {
+    /** Adds the shard's next piece in stream order, and returns it with its sequence numbers. These start at 1. */
+    public Piece append(long stamp, Piece unnumbered) {
         check(stamp > sealedAt, "a stamp must lie in one window");
-        long firstSequence = live.append(stamp, partition, count, changes);
-        watchers.wake(partition);
-        return firstSequence;
+        Piece piece = live.append(stamp, unnumbered);
+        watchers.wake(piece);
+        return piece;
+    }
+
+    /** Returns the rising partition ids at which some registered reader's share begins or ends. */
+    public long[] watchedBounds() {
+        return watchers.bounds();
     }
 
     /**
@@ -101,10 +107,11 @@ public final class PartitionLogs {
         check(stamp >= live.lastStamp(), "a seal is behind the log", stamp, live.lastStamp());
         sealedAt = stamp;
         long windowAfter = history.latest().through();
-        return history.seal(live.runsAfter(windowAfter), endFile).thenApply(manifest -> {
-            live.forgetThrough(Math.max(windowAfter, history.trimmedThrough()));
-            return manifest;
-        });
+        return history.seal(live.piecesAfter(windowAfter), live.endPositionsAfter(windowAfter), endFile)
+                .thenApply(manifest -> {
+                    live.forgetThrough(Math.max(windowAfter, history.trimmedThrough()));
+                    return manifest;
+                });
     }
 
     /** Drops the ended files that lie wholly at or below a stamp. Comes from a log entry, and a seal must follow. */
@@ -153,6 +160,6 @@ public final class PartitionLogs {
     }
 
     private static Slice slice(RunCollector collector) {
-        return new Slice(collector.runs(), collector.through());
+        return new Slice(collector.pieces(), collector.through());
     }
 }

@@ -4,12 +4,13 @@ import static braid.model.Invariants.check;
 
 import braid.model.PartitionIds;
 import braid.model.PartitionSet;
+import braid.model.Piece;
 import braid.model.Position;
-import braid.model.Run;
+import braid.model.RunIndex;
 import braid.model.Stamps;
-import braid.wire.Bytes;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -41,13 +42,19 @@ public final class LiveLogs {
         forgottenThrough = lastStamp;
     }
 
-    /** Adds the shard's next run in stream order, and returns its first sequence number. */
-    public long append(long stamp, long partition, int count, Bytes changes) {
-        PartitionLog log = logOf(partition);
-        long firstSequence = log.lastSequence + 1;
-        log.newestRun = runs.add(log, stamp, count, changes);
-        moveEndPosition(log, stamp, log.lastSequence + count);
-        return firstSequence;
+    /** Adds the shard's next piece in stream order, and returns it with a stamp and its sequence numbers. */
+    public Piece append(long stamp, Piece unnumbered) {
+        Piece.Builder index = new Piece.Builder(2 * unnumbered.index().length() + 10);
+        long first = runs.end();
+        for (RunIndex run = unnumbered.runIndex(); run.next(); ) {
+            PartitionLog log = logOf(run.partition());
+            index.add(stamp, log.partition, log.lastSequence + 1, run.count(), run.length());
+            log.newestRun = runs.add(log, stamp, run.count(), (int) (runs.end() - first));
+            moveEndPosition(log, stamp, log.lastSequence + run.count());
+        }
+        Piece piece = index.build(unnumbered.body());
+        runs.setPiece(first, piece);
+        return piece;
     }
 
     /** Returns whether memory has all of these partitions' changes after a position, as it does if there are none. */
@@ -58,7 +65,7 @@ public final class LiveLogs {
                         newestInTablesOf(partitions), after, partitions, log -> runs.lastDroppedStamp(log) > stamp);
     }
 
-    /** Offers the runs after a position that memory {@link #covers}, visiting only the partitions that have some. */
+    /** Offers what follows a position that memory {@link #covers}. The partitions that are ready pick the pieces. */
     public void read(PartitionSet partitions, Position after, RunCollector collector) {
         List<PartitionLog> ready = readiness.readyAfter(after, partitions);
         if (ready.isEmpty()) {
@@ -74,9 +81,18 @@ public final class LiveLogs {
             }
             visits.count(found);
         }
-        int next = news.nextSetBit(0);
-        while (next >= 0 && collector.add(runs.get(first + next))) {
-            next = news.nextSetBit(next + 1);
+        for (int next = news.nextSetBit(0); next >= 0; ) {
+            Piece piece = runs.pieceOf(first + next);
+            if (!collector.wants(piece.stamp())) {
+                return;
+            }
+            int end = (int) (runs.afterPieceOf(first + next) - first);
+            boolean allReady = runs.firstInPieceOf(first + next) == first + next && news.nextClearBit(next) >= end;
+            collector.add(
+                    allReady
+                            ? piece
+                            : piece.select(run -> run.endsAfter(after) && partitions.contains(run.partition())));
+            next = news.nextSetBit(end);
         }
     }
 
@@ -114,14 +130,24 @@ public final class LiveLogs {
         return new Activity(partitions, changes, countedAfter);
     }
 
-    /** Returns every partition's runs after a stamp, in stream order: the window to seal. */
-    public List<Run> runsAfter(long stamp) {
+    /** Returns every piece after a stamp, in stream order: the window to seal. */
+    public List<Piece> piecesAfter(long stamp) {
         check(stamp >= forgottenThrough, "runs were forgotten before they were sealed", stamp, forgottenThrough);
-        List<Run> window = new ArrayList<>();
-        for (long run = runs.firstAfter(Position.endOf(stamp)); run < runs.end(); run++) {
-            window.add(runs.get(run));
+        List<Piece> window = new ArrayList<>();
+        for (long run = runs.firstAfter(Position.endOf(stamp)); run < runs.end(); run = runs.afterPieceOf(run)) {
+            window.add(runs.pieceOf(run));
         }
         return window;
+    }
+
+    /** Returns where the logs end that have changed after a stamp, in stream order. */
+    public List<Position> endPositionsAfter(long stamp) {
+        List<Position> endPositions = new ArrayList<>();
+        readiness
+                .readyAfter(Position.endOf(stamp), PartitionSet.ALL)
+                .forEach(log -> endPositions.add(log.endPosition()));
+        Collections.reverse(endPositions);
+        return endPositions;
     }
 
     /** Returns the stamp of the last change. */

@@ -1,8 +1,7 @@
 package braid.readiness;
 
+import braid.model.Piece;
 import braid.model.Position;
-import braid.model.Run;
-import braid.wire.Bytes;
 import java.util.Arrays;
 
 /**
@@ -10,6 +9,7 @@ import java.util.Arrays;
  * Each run names the previous one of its partition, which threads all the partitions' logs through one buffer.
  *
  * <p>Runs are rows of numbers, not objects: they live for seconds, and the garbage collector would copy each one.
+ * Their changes stay in the pieces in which they came.
  */
 final class RunBuffer {
     /** Below every run's number. */
@@ -19,46 +19,55 @@ final class RunBuffer {
     private static final int PARTITION = 1;
     private static final int FIRST_SEQUENCE = 2;
     private static final int COUNT = 3;
-    private static final int OFFSET_AND_LENGTH = 4;
+    private static final int PLACE_IN_PIECE = 4;
     private static final int PREVIOUS = 5;
     private static final int PREVIOUS_STAMP = 6;
     private static final int ROW = 7;
 
-    private final Arena arena = new Arena();
     private long[] rows = new long[0];
-    private byte[][] arrays = new byte[0][];
+    private Piece[] pieces = new Piece[0];
     /** The number of the run in row 0, of the first that is kept, and of the next to come. */
     private long base;
 
     private long first;
     private long end;
 
-    /** Copies in the run that comes next in a partition's log, and returns its number. */
-    long add(PartitionLog log, long stamp, int count, Bytes changes) {
-        if (index(end) == arrays.length) {
+    /** Adds the run that comes next in a partition's log, and returns its number. Its piece must be set soon. */
+    long add(PartitionLog log, long stamp, int count, int placeInPiece) {
+        if (index(end) == pieces.length) {
             reallocate();
         }
-        Bytes copy = arena.copy(changes);
-        arrays[index(end)] = copy.array();
         int row = index(end) * ROW;
         rows[row + STAMP] = stamp;
         rows[row + PARTITION] = log.partition;
         rows[row + FIRST_SEQUENCE] = log.lastSequence + 1;
         rows[row + COUNT] = count;
-        rows[row + OFFSET_AND_LENGTH] = (long) copy.offset() << 32 | copy.length();
+        rows[row + PLACE_IN_PIECE] = placeInPiece;
         rows[row + PREVIOUS] = log.newestRun;
         rows[row + PREVIOUS_STAMP] = log.lastStamp;
         return end++;
     }
 
-    Run get(long run) {
-        long place = field(run, OFFSET_AND_LENGTH);
-        return new Run(
-                field(run, STAMP),
-                field(run, PARTITION),
-                field(run, FIRST_SEQUENCE),
-                (int) field(run, COUNT),
-                new Bytes(arrays[index(run)], (int) (place >> 32), (int) place));
+    /** Says which piece begins with a run. */
+    void setPiece(long firstRun, Piece piece) {
+        pieces[index(firstRun)] = piece;
+    }
+
+    Piece pieceOf(long run) {
+        return pieces[index(firstInPieceOf(run))];
+    }
+
+    long firstInPieceOf(long run) {
+        return run - field(run, PLACE_IN_PIECE);
+    }
+
+    /** Returns the number of the first run of the next piece, or {@link #end()}. */
+    long afterPieceOf(long run) {
+        long next = run + 1;
+        while (next < end && field(next, PLACE_IN_PIECE) > 0) {
+            next++;
+        }
+        return next;
     }
 
     /** Returns the number of the same partition's run before this one, which may have been dropped. */
@@ -106,19 +115,19 @@ final class RunBuffer {
     }
 
     void dropBefore(long run) {
-        Arrays.fill(arrays, index(first), index(run), null);
+        Arrays.fill(pieces, index(first), index(run), null);
         first = run;
         if (first - base >= end - first) {
             reallocate();
         }
     }
 
-    /** Moves the kept runs to the front of new arrays, with room for as many again. */
+    /** Moves the kept runs to the front of new pieces, with room for as many again. */
     private void reallocate() {
         int from = index(first);
         int to = from + 2 * (int) (end - first) + 8;
         rows = Arrays.copyOfRange(rows, from * ROW, to * ROW);
-        arrays = Arrays.copyOfRange(arrays, from, to);
+        pieces = Arrays.copyOfRange(pieces, from, to);
         base = first;
     }
 

@@ -1,12 +1,12 @@
 package braid.readiness;
 
-import braid.model.Run;
+import braid.model.Piece;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Collects the answer to one read: whole stamps, up to a stamp or until it has enough bytes. */
 public final class RunCollector {
-    private final List<Run> runs = new ArrayList<>();
+    private final List<Piece> pieces = new ArrayList<>();
     private final long maxBytes;
     private long through;
     private long bytes;
@@ -17,17 +17,22 @@ public final class RunCollector {
         this.maxBytes = maxBytes;
     }
 
-    /** Offers the next run in stream order. Returns false if neither it nor any later run is wanted. */
-    public boolean add(Run run) {
-        if (isFull() && run.stamp() > lastStamp) {
-            endAt(run.stamp() - 1);
+    /** Returns whether a piece with this stamp is wanted, given that they come in stream order. If not, no later one is. */
+    public boolean wants(long stamp) {
+        if (isFull() && stamp > lastStamp) {
+            endAt(stamp - 1);
         }
-        if (run.stamp() > through) {
+        return stamp <= through;
+    }
+
+    /** Takes the next piece if it {@link #wants} it. */
+    public boolean add(Piece piece) {
+        if (!wants(piece.stamp())) {
             return false;
         }
-        runs.add(run);
-        bytes += run.changes().length();
-        lastStamp = run.stamp();
+        pieces.add(piece);
+        bytes += piece.rawBytes();
+        lastStamp = piece.stamp();
         return true;
     }
 
@@ -37,11 +42,11 @@ public final class RunCollector {
     }
 
     public boolean isFull() {
-        return bytes >= maxBytes && !runs.isEmpty();
+        return bytes >= maxBytes && !pieces.isEmpty();
     }
 
-    public List<Run> runs() {
-        return runs;
+    public List<Piece> pieces() {
+        return pieces;
     }
 
     /** Returns the stamp up to which nothing is left out. */

@@ -8,6 +8,7 @@ import braid.host.Disk;
 import braid.model.BraidException;
 import braid.model.PartitionSet;
 import braid.model.Position;
+import braid.readiness.PlainLogs;
 import braid.testing.SimDisk;
 import braid.testing.World;
 import braid.wire.Bytes;
@@ -109,7 +110,7 @@ class DamageTest {
         start(1, 2);
         PartitionLogs other = victim.storage.open(TestingShard.ID + 1, null);
         for (long stamp : new long[] {1, 3}) {
-            other.append(stamp, 9, 1, Bytes.utf8("foreign"));
+            other.append(stamp, PlainLogs.unnumbered(9, 1, Bytes.utf8("foreign")));
             victim.world.await(other.seal(stamp, false));
         }
         victim.disk().rename(victim.files().get(1), victim.files().get(0));
@@ -143,7 +144,10 @@ class DamageTest {
         assertThat(woken[0]).isTrue();
         assertThat(victim.read(PartitionSet.ALL, Position.START))
                 .isEqualTo(sound.read(PartitionSet.ALL, Position.START));
-        assertThat(victim.logs.append(sound.stamp + 1, 9, 1, Bytes.utf8("next")))
+        assertThat(victim.logs
+                        .append(sound.stamp + 1, PlainLogs.unnumbered(9, 1, Bytes.utf8("next")))
+                        .end()
+                        .sequence())
                 .isEqualTo(5);
     }
 

@@ -9,6 +9,7 @@ import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.PartitionIds;
 import braid.model.PartitionSet;
+import braid.model.Piece;
 import braid.model.Position;
 import braid.model.Run;
 import braid.wire.Bytes;
@@ -31,7 +32,8 @@ class HistoryTest {
             Position after = Position.endOf(shard.stamp);
             shard.writeWindows(1, BUSY);
             assertThat(shard.logs.read(PartitionSet.ALL, after, shard.stamp, 1 << 20))
-                    .isCompletedWithValueMatching(slice -> slice.runs().size() == BUSY.length);
+                    .isCompletedWithValueMatching(
+                            slice -> Piece.runsOf(slice.pieces()).size() == BUSY.length);
         }
         assertThat(shard.storage.bytesRead()).isZero();
     }
@@ -43,7 +45,8 @@ class HistoryTest {
         shard.write(QUIET);
 
         assertThat(shard.logs.read(PartitionSet.of(QUIET), after, shard.stamp, 1000))
-                .isCompletedWithValueMatching(slice -> slice.runs().size() == 1);
+                .isCompletedWithValueMatching(
+                        slice -> Piece.runsOf(slice.pieces()).size() == 1);
     }
 
     @Test

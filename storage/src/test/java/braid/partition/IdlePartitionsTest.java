@@ -3,6 +3,7 @@ package braid.partition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.history.Archive;
+import braid.readiness.PlainLogs;
 import braid.testing.World;
 import braid.wire.Bytes;
 import com.sun.management.ThreadMXBean;
@@ -24,7 +25,7 @@ class IdlePartitionsTest {
         World world = new World(1);
         PartitionLogs logs = new Storage(world.host("node"), Archive.MAX_WINDOWS_PER_FILE).open(0, null);
         for (int partition = 0; partition < idlePartitions; partition++) {
-            logs.append(1, partition, 1, CHANGE);
+            logs.append(1, PlainLogs.unnumbered(partition, 1, CHANGE));
         }
         world.await(logs.seal(1, true));
         sealWindows(world, logs, 2);
@@ -38,7 +39,7 @@ class IdlePartitionsTest {
     private static void sealWindows(World world, PartitionLogs logs, int count) {
         for (int window = 0; window < count; window++) {
             long stamp = logs.lastStamp() + 1;
-            logs.append(stamp, 7, 1, CHANGE);
+            logs.append(stamp, PlainLogs.unnumbered(7, 1, CHANGE));
             world.await(logs.seal(stamp, false));
         }
     }

@@ -8,6 +8,7 @@ import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.PartitionIds;
 import braid.model.PartitionSet;
+import braid.model.Piece;
 import braid.model.Position;
 import braid.model.Run;
 import java.util.ArrayList;
@@ -98,11 +99,16 @@ class PlainTwinTest {
 
     private void write() {
         shard.stamp += random.nextInt(1, 4);
+        List<Run> runs = new ArrayList<>();
         for (int i = 0; i < partitions.length; i++) {
             while (random.nextInt(2 + i * i % 23) == 0) { // Some are busy, some rare; one may come twice.
-                shard.append(
-                        partitions[i], random.nextInt(1, 4), random.nextInt(random.nextInt(50) == 0 ? 20_000 : 60));
+                int bytes = random.nextInt(random.nextInt(50) == 0 ? 20_000 : 60);
+                runs.add(shard.run(partitions[i], random.nextInt(1, 4), bytes, bytes / 4));
                 lastChange = shard.stamp;
+            }
+            if (random.nextInt(4) == 0 || i == partitions.length - 1) {
+                shard.append(runs, random.nextBoolean());
+                runs.clear();
             }
         }
     }
@@ -176,8 +182,8 @@ class PlainTwinTest {
                 return;
             }
             assertThat(slice.through()).isBetween(at.completeStamp() + 1, through);
-            assertThat(slice.runs()).isEqualTo(shard.twin.read(wanted, at, slice.through()));
-            assertThat(bytesBeforeLastStamp(slice.runs())).isLessThanOrEqualTo(maxBytes);
+            assertThat(Piece.runsOf(slice.pieces())).isEqualTo(shard.twin.read(wanted, at, slice.through()));
+            assertThat(bytesBeforeLastStamp(Piece.runsOf(slice.pieces()))).isLessThanOrEqualTo(maxBytes);
             after = Position.endOf(slice.through());
         }
     }

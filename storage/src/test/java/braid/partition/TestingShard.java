@@ -7,6 +7,7 @@ import braid.history.Manifest;
 import braid.history.Outline;
 import braid.link.Futures;
 import braid.model.PartitionSet;
+import braid.model.Piece;
 import braid.model.Position;
 import braid.model.Run;
 import braid.readiness.PlainLogs;
@@ -16,6 +17,7 @@ import braid.testing.World;
 import braid.wire.Bytes;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -66,12 +68,24 @@ final class TestingShard {
 
     /** Appends a run at the present stamp. Its bytes do not compress. */
     void append(long partition, int count, int bytes) {
-        byte[] changes = new byte[bytes];
+        append(List.of(run(partition, count, bytes, bytes)), false);
+    }
+
+    /** Makes a run at the present stamp, of which only so many bytes are random. */
+    Run run(long partition, int count, int bytes, int randomBytes) {
+        byte[] changes = new byte[randomBytes];
         new SplittableRandom(stamp * 31 + partition).nextBytes(changes);
+        Bytes all = Bytes.of(Arrays.copyOf(changes, bytes));
+        return new Run(stamp, partition, twin.append(stamp, partition, count, all), count, all);
+    }
+
+    /** Appends runs of the present stamp, in a piece for each table. */
+    void append(List<Run> runs, boolean compress) {
         long at = stamp;
-        long sequence = twin.append(at, partition, count, Bytes.of(changes));
-        apply(logs ->
-                assertThat(logs.append(at, partition, count, Bytes.of(changes))).isEqualTo(sequence));
+        for (Piece piece : Piece.of(runs)) {
+            Piece logged = compress ? piece.compressed() : piece;
+            apply(logs -> assertThat(logs.append(at, logged)).isEqualTo(logged));
+        }
     }
 
     void seal(boolean endFile) {
@@ -124,7 +138,7 @@ final class TestingShard {
         for (Position at = after; at.completeStamp() < stamp; ) {
             Slice slice = world.await(logs.read(partitions, at, stamp, maxBytes));
             assertThat(slice.through()).isGreaterThan(at.completeStamp());
-            runs.addAll(slice.runs());
+            runs.addAll(Piece.runsOf(slice.pieces()));
             at = Position.endOf(slice.through());
         }
         return runs;

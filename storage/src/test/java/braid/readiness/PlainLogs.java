@@ -1,6 +1,7 @@
 package braid.readiness;
 
 import braid.model.PartitionSet;
+import braid.model.Piece;
 import braid.model.Position;
 import braid.model.Run;
 import braid.wire.Bytes;
@@ -12,6 +13,11 @@ import java.util.TreeMap;
 /** The plain twin of the partition logs: it keeps everything, and visits every partition on every read. */
 public final class PlainLogs {
     private final Map<Long, List<Run>> logs = new TreeMap<>();
+
+    /** Returns the piece of one run, as a leader would make it. */
+    public static Piece unnumbered(long partition, int count, Bytes changes) {
+        return Piece.of(List.of(new Run(0, partition, 0, count, changes))).get(0);
+    }
 
     public long append(long stamp, long partition, int count, Bytes changes) {
         List<Run> log = logs.computeIfAbsent(partition, id -> new ArrayList<>());

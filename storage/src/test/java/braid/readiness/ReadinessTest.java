@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import braid.model.PartitionSet;
+import braid.model.Piece;
 import braid.model.Position;
 import braid.model.Run;
 import braid.wire.Bytes;
@@ -122,12 +123,15 @@ class ReadinessTest {
 
     private void append(long stamp, long partition) {
         Bytes changes = Bytes.utf8(stamp + "/" + partition);
-        assertThat(logs.append(stamp, partition, 2, changes)).isEqualTo(twin.append(stamp, partition, 2, changes));
+        assertThat(logs.append(stamp, PlainLogs.unnumbered(partition, 2, changes))
+                        .end()
+                        .sequence())
+                .isEqualTo(twin.append(stamp, partition, 2, changes) + 1);
     }
 
     private List<Run> read(Position after) {
         RunCollector collector = new RunCollector(Long.MAX_VALUE, Long.MAX_VALUE);
         logs.read(PartitionSet.ALL, after, collector);
-        return collector.runs();
+        return Piece.runsOf(collector.pieces());
     }
 }

@@ -15,6 +15,8 @@ import java.util.function.Consumer;
 
 /** A node's surroundings on a real machine. */
 public final class RealHost implements Host, AutoCloseable {
+    private static final int MOST_CALCULATORS = 8;
+
     private final String name;
     private final FileDisk disk;
     private final NettyLoop loop;
@@ -63,12 +65,14 @@ public final class RealHost implements Host, AutoCloseable {
 
     @Override
     public Worker worker(String workerName) {
-        return workers.computeIfAbsent(workerName, key -> new ThreadWorker(loop, name + "-" + key));
+        return workers.computeIfAbsent(workerName, key -> new ThreadWorker(loop, name + "-" + key, 1));
     }
 
     @Override
     public Worker calculator() {
-        return worker("calculator");
+        int threads =
+                Math.max(2, Math.min(MOST_CALCULATORS, Runtime.getRuntime().availableProcessors() / 2));
+        return workers.computeIfAbsent("calculator", key -> new ThreadWorker(loop, name + "-" + key, threads));
     }
 
     /** Stops as abruptly as a killed process does: nothing is synced. Call it from outside the loop. */

@@ -9,15 +9,15 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 
-/** A worker on a daemon thread of its own. */
+/** A worker on daemon threads of its own. With more than one, its jobs finish in any order. */
 final class ThreadWorker implements Worker {
     private final Loop loop;
     private final ExecutorService thread;
     private volatile boolean closed;
 
-    ThreadWorker(Loop loop, String name) {
+    ThreadWorker(Loop loop, String name, int threads) {
         this.loop = loop;
-        this.thread = Executors.newSingleThreadExecutor(new DefaultThreadFactory(name, true));
+        this.thread = Executors.newFixedThreadPool(threads, new DefaultThreadFactory(name, true));
     }
 
     @Override

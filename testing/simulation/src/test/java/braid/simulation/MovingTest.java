@@ -83,7 +83,7 @@ class MovingTest extends Story {
         assertThat(slow.hasProcessed(afterMove)).isFalse();
         giver.setStalled(false);
         stopLoad();
-        assertThat(await(slow::isCaughtUp)).isLessThan(Duration.ofSeconds(1));
+        assertThat(await(() -> slow.isCaughtUp() && quick.isCaughtUp())).isLessThan(Duration.ofSeconds(1));
     }
 
     /** The rule that opening a stream before a hand-off voids what the group had reported from there on. */

@@ -11,6 +11,7 @@ import braid.model.Header;
 import braid.model.Lineage;
 import braid.model.Page;
 import braid.model.PageReader;
+import braid.model.Piece;
 import braid.model.Position;
 import braid.model.Run;
 import braid.wire.ByteWriter;
@@ -66,16 +67,23 @@ class ParserFuzzTest {
         ChangeFormat.write(
                 changes, Bytes.utf8("key"), Bytes.utf8("value ".repeat(9)), List.of(new Header("a", Bytes.utf8("b"))));
         ChangeFormat.write(changes, Bytes.utf8("key"), null, List.of());
-        Page page =
-                Page.of(Position.START, Position.passed(9), Lineage.NONE, List.of(new Run(5, 1, 1, 2, changes.view())));
+        Page page = Page.of(
+                Position.START,
+                Position.passed(9),
+                Lineage.NONE,
+                Piece.of(List.of(new Run(5, 1, 1, 2, changes.view()))));
+        Piece piece = page.pieces().get(0);
         byte[] raw = new byte[page.rawBytes()];
-        Compression.expand(page.body(), raw, raw.length);
+        Compression.expand(piece.body(), raw, 0, raw.length);
         int refused = 0;
         for (int round = 0; round < ROUNDS; round++) {
             Bytes body = round % 2 == 0
-                    ? nonsense.damage(page.body())
+                    ? nonsense.damage(piece.body())
                     : Compression.compress(nonsense.damage(Bytes.of(raw)));
-            Page damaged = new Page(page.from(), page.to(), null, Lineage.NONE, 2, raw.length, body, 0);
+            Piece bad = round % 3 == 0
+                    ? new Piece(5, 1, 2, raw.length, nonsense.damage(piece.index()), piece.body())
+                    : piece.withBody(body);
+            Page damaged = new Page(page.from(), page.to(), null, Lineage.NONE, List.of(bad));
             refused += isRefused(() -> readAll(damaged)) ? 1 : 0;
         }
         assertThat(refused).isBetween(ROUNDS / 10, ROUNDS - 1);

@@ -1,0 +1,151 @@
+package braid.shard;
+
+import braid.model.ChangeFormat;
+import braid.model.PartitionIds;
+import braid.model.Piece;
+import braid.protocol.WriteProtocol.Batch;
+import braid.shard.Command.Block;
+import braid.wire.ByteReader;
+import braid.wire.ByteWriter;
+import braid.wire.Bytes;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** Sorts batches' changes by partition, and cuts them into pieces. It shares nothing, so any thread can do the work. */
+final class BlockEncoder {
+    /** About the most that the reader of one partition expands for the sake of its neighbours. */
+    private static final int PIECE_BYTES = 16 << 10;
+
+    private static final int INDEX_BITS = 22;
+
+    private final List<Batch> batches;
+    private final ByteWriter receipts;
+    private final int bytes;
+
+    /** For each change, its partition and then its index, so that sorting keeps the order within a partition. */
+    private long[] order;
+
+    /** For each change by its index: its batch, its offset in that batch's array, and its length. */
+    private int[] places;
+
+    private int count;
+
+    private BlockEncoder(List<Batch> batches) {
+        this.batches = batches;
+        int total = 0;
+        for (Batch batch : batches) {
+            total += batch.changes().length();
+        }
+        bytes = total;
+        order = new long[batches.size() + bytes / 128];
+        places = new int[3 * order.length];
+        receipts = new ByteWriter(24 * batches.size() + 2 * order.length);
+    }
+
+    /**
+     * Makes the block of some admitted batches.
+     *
+     * @param cuts rising partition ids that no piece should span, because readers' shares begin or end there
+     * @param compressFrom the size from which a piece is compressed
+     */
+    static Block encode(List<Batch> batches, long[] cuts, int compressFrom) {
+        BlockEncoder encoder = new BlockEncoder(batches);
+        for (int i = 0; i < batches.size(); i++) {
+            encoder.collect(i);
+        }
+        encoder.sort();
+        return new Block(batches.size(), encoder.receipts.view(), encoder.cut(cuts, compressFrom));
+    }
+
+    private void collect(int batchIndex) {
+        Batch batch = batches.get(batchIndex);
+        // First, since one straight pass brings the bytes into the cache far sooner than hops between changes.
+        int checksum = batch.changes().checksum();
+        ChangeFormat change = new ChangeFormat();
+        int before = count;
+        for (ByteReader in = batch.changes().reader(); in.hasRemaining(); count++) {
+            if (count == order.length) {
+                order = Arrays.copyOf(order, 2 * count);
+                places = Arrays.copyOf(places, 6 * count);
+            }
+            order[count] = in.readVarint() << INDEX_BITS | count;
+            int offset = in.position();
+            change.read(in);
+            places[3 * count] = batchIndex;
+            places[3 * count + 1] = offset;
+            places[3 * count + 2] = in.position() - offset;
+        }
+        receipts.writeFixed(batch.session(), Long.BYTES);
+        receipts.writeVarint(batch.number());
+        receipts.writeSigned(batch.number() - batch.acknowledged());
+        receipts.writeFixed(checksum, Integer.BYTES);
+        receipts.writeVarint(count - before);
+    }
+
+    private void sort() {
+        Arrays.sort(order, 0, count);
+        int[] ranks = new int[count];
+        for (int rank = 0; rank < count; rank++) {
+            ranks[indexAt(rank)] = rank;
+        }
+        for (int rank : ranks) {
+            receipts.writeVarint(rank);
+        }
+    }
+
+    private List<Piece> cut(long[] cuts, int compressFrom) {
+        List<Piece> pieces = new ArrayList<>();
+        ByteWriter body = new ByteWriter(Math.min(bytes, 2 * PIECE_BYTES));
+        for (int rank = 0; rank < count; ) {
+            long end = endOfShare(partitionAt(rank), cuts);
+            int last = rank;
+            int shareBytes = 0;
+            for (; last < count && partitionAt(last) < end; last++) {
+                shareBytes += places[3 * indexAt(last) + 2];
+            }
+            int evenBytes = shareBytes / (shareBytes / PIECE_BYTES + 1);
+            while (rank < last) {
+                Piece.Builder index = new Piece.Builder(Math.min(6 * (last - rank), 256) + 10);
+                body.clear();
+                do {
+                    rank = addRun(rank, index, body);
+                } while (rank < last && (body.size() < evenBytes || shareBytes - body.size() < compressFrom));
+                shareBytes -= body.size();
+                Piece piece = index.build(body.view());
+                piece = body.size() < compressFrom ? piece : piece.compressed();
+                pieces.add(piece.isCompressed() ? piece : piece.withBody(Bytes.of(body.toArray())));
+            }
+        }
+        return pieces;
+    }
+
+    /** Adds the run that begins at a rank, and returns the rank after it. */
+    private int addRun(int first, Piece.Builder index, ByteWriter body) {
+        long partition = partitionAt(first);
+        int start = body.size();
+        int rank = first;
+        for (; rank < count && partitionAt(rank) == partition; rank++) {
+            int at = 3 * indexAt(rank);
+            body.writeRaw(batches.get(places[at]).changes().array(), places[at + 1], places[at + 2]);
+        }
+        index.add(0, partition, 0, rank - first, body.size() - start);
+        return rank;
+    }
+
+    /** Returns the first id after a partition that has another table or other readers. */
+    private static long endOfShare(long partition, long[] cuts) {
+        long nextTable = PartitionIds.of(PartitionIds.table(partition) + 1, 0);
+        int found = Arrays.binarySearch(cuts, partition);
+        int next = found >= 0 ? found + 1 : -found - 1;
+        return next < cuts.length ? Math.min(cuts[next], nextTable) : nextTable;
+    }
+
+    private long partitionAt(int rank) {
+        return order[rank] >>> INDEX_BITS;
+    }
+
+    private int indexAt(int rank) {
+        return (int) (order[rank] & ((1 << INDEX_BITS) - 1));
+    }
+}

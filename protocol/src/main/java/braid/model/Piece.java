@@ -1,0 +1,198 @@
+package braid.model;
+
+import braid.wire.ByteReader;
+import braid.wire.ByteWriter;
+import braid.wire.Bytes;
+import braid.wire.Compression;
+import braid.wire.Fields;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * Some {@link Run}s in stream order, as the bytes that are replicated, stored and sent. The index is apart from the
+ * body, so that nodes number, choose and merge pieces without expanding them.
+ *
+ * <p>Until it is packed for a page, a piece has one stamp and neighbouring partitions of one table. No other piece's
+ * change then sorts between two of its own, and sorting pieces merges streams.
+ *
+ * @param stamp of the first run
+ * @param partition of the first run
+ * @param index for each run: its stamp and partition less the last one's, its first sequence, its count and its length
+ * @param body the runs' changes, compressed if that is shorter than {@code rawBytes}
+ */
+public record Piece(long stamp, long partition, int changes, int rawBytes, Bytes index, Bytes body) {
+    public static final Comparator<Piece> STREAM_ORDER =
+            (a, b) -> a.stamp != b.stamp ? Long.compare(a.stamp, b.stamp) : Long.compare(a.partition, b.partition);
+
+    static final Fields<Piece> FIELDS = new Fields<>() {
+        @Override
+        public void write(ByteWriter out, Piece piece) {
+            out.writeSigned(piece.stamp);
+            out.writeSigned(piece.partition);
+            out.writeSigned(piece.changes);
+            out.writeSigned(piece.rawBytes);
+            out.writeSized(piece.index);
+            out.writeSized(piece.body);
+        }
+
+        @Override
+        public Piece read(ByteReader in) {
+            return new Piece(
+                    in.readSigned(),
+                    in.readSigned(),
+                    (int) in.readSigned(),
+                    (int) in.readSigned(),
+                    in.readSized(),
+                    in.readSized());
+        }
+    };
+
+    /** Collects an index, for a body that the caller supplies. */
+    public static final class Builder {
+        private final ByteWriter index;
+        private long firstStamp;
+        private long firstPartition;
+        private long stamp;
+        private long partition;
+        private int changes;
+        private int rawBytes;
+
+        public Builder(int indexBytes) {
+            index = new ByteWriter(indexBytes);
+        }
+
+        public void add(long runStamp, long runPartition, long firstSequence, int count, int length) {
+            if (index.size() == 0) {
+                firstStamp = runStamp;
+                firstPartition = runPartition;
+                stamp = runStamp;
+                partition = runPartition;
+            }
+            index.writeVarint(runStamp - stamp);
+            index.writeSigned(runPartition - partition);
+            index.writeVarint(firstSequence);
+            index.writeVarint(count);
+            index.writeVarint(length);
+            stamp = runStamp;
+            partition = runPartition;
+            changes += count;
+            rawBytes += length;
+        }
+
+        public Piece build(Bytes body) {
+            return new Piece(firstStamp, firstPartition, changes, rawBytes, index.view(), body);
+        }
+    }
+
+    /** Copies runs that are in stream order into one piece for each stamp and table. */
+    public static List<Piece> of(List<Run> runs) {
+        List<Piece> pieces = new ArrayList<>();
+        for (int from = 0, to = 0; from < runs.size(); from = to) {
+            Run first = runs.get(from);
+            int bytes = 0;
+            for (; to < runs.size() && first.sharesPieceWith(runs.get(to)); to++) {
+                bytes += runs.get(to).changes().length();
+            }
+            Builder piece = new Builder(10 * (to - from) + 10);
+            ByteWriter body = new ByteWriter(bytes);
+            for (Run run : runs.subList(from, to)) {
+                piece.add(
+                        run.stamp(),
+                        run.partition(),
+                        run.firstSequence(),
+                        run.count(),
+                        run.changes().length());
+                body.writeRaw(run.changes());
+            }
+            pieces.add(piece.build(body.view()));
+        }
+        return pieces;
+    }
+
+    /** Makes one compressed piece of some that are not compressed and follow each other. */
+    public static Piece pack(List<Piece> pieces) {
+        int indexBytes = 0;
+        int rawBytes = 0;
+        for (Piece piece : pieces) {
+            indexBytes += piece.index.length() + 16;
+            rawBytes += piece.rawBytes;
+        }
+        Builder packed = new Builder(indexBytes);
+        ByteWriter body = new ByteWriter(rawBytes);
+        for (Piece piece : pieces) {
+            for (RunIndex run = piece.runIndex(); run.next(); ) {
+                packed.add(run.stamp(), run.partition(), run.firstSequence(), run.count(), run.length());
+            }
+            body.writeRaw(piece.body);
+        }
+        return packed.build(body.view()).compressed();
+    }
+
+    /** Expands pieces into their runs. */
+    public static List<Run> runsOf(List<Piece> pieces) {
+        List<Run> runs = new ArrayList<>();
+        pieces.forEach(piece -> piece.collect(run -> true, runs));
+        return runs;
+    }
+
+    public RunIndex runIndex() {
+        return new RunIndex(this);
+    }
+
+    public boolean isCompressed() {
+        return body.length() < rawBytes;
+    }
+
+    /** Returns the piece compressed, unless that gains nothing. */
+    public Piece compressed() {
+        Bytes small = isCompressed() ? body : Compression.compress(body);
+        return small.length() < rawBytes ? withBody(small) : this;
+    }
+
+    public Piece withBody(Bytes other) {
+        return new Piece(stamp, partition, changes, rawBytes, index, other);
+    }
+
+    /** Returns a piece of the runs that pass a test, which must be at least one. It is this one if all do. */
+    public Piece select(Predicate<RunIndex> wanted) {
+        for (RunIndex run = runIndex(); run.next(); ) {
+            if (!wanted.test(run)) {
+                List<Run> runs = new ArrayList<>();
+                collect(wanted, runs);
+                return of(runs).get(0);
+            }
+        }
+        return this;
+    }
+
+    /** Returns the position of the last change. */
+    public Position end() {
+        RunIndex run = runIndex();
+        while (run.next()) {
+            // It stays on the last run.
+        }
+        return new Position(run.stamp(), run.partition(), run.lastSequence());
+    }
+
+    /** Returns the bytes that it takes in a message or a file. */
+    public int storedBytes() {
+        return index.length() + body.length();
+    }
+
+    private void collect(Predicate<RunIndex> wanted, List<Run> into) {
+        Bytes raw = body;
+        if (isCompressed()) {
+            raw = Bytes.of(new byte[rawBytes]);
+            Compression.expand(body, raw.array(), 0, rawBytes);
+        }
+        ByteReader in = raw.reader();
+        for (RunIndex run = runIndex(); run.next(); ) {
+            Bytes bytes = in.readRaw(run.length());
+            if (wanted.test(run)) {
+                into.add(new Run(run.stamp(), run.partition(), run.firstSequence(), run.count(), bytes));
+            }
+        }
+    }
+}
