@@ -27,13 +27,16 @@ import org.jspecify.annotations.Nullable;
  * be seen by every reader that passes its position, or by none.
  */
 public final class History {
+    /** A cursor does not say whether its reader follows moves. */
+    private record Resumption(Cursor cursor, View view) {}
+
     private record Pruning(int feed, long through, int trimmableWrites) {}
 
     private final List<Pruning> prunings = new ArrayList<>();
     private final List<Write> writes = new ArrayList<>();
     private final List<Reading> readings = new ArrayList<>();
     private final List<TeamLog> teams = new ArrayList<>();
-    private final Map<Cursor, Reading.Origin> origins = new HashMap<>();
+    private final Map<Resumption, Reading.Origin> origins = new HashMap<>();
     private @Nullable Loss loss;
     private boolean settled;
     private long moment;
@@ -100,11 +103,11 @@ public final class History {
 
     /** Notes that a reader was given a cursor, so that whoever resumes from it inherits its past. */
     public void gave(Cursor cursor, Reading reading) {
-        origins.putIfAbsent(cursor, reading.originAt(cursor));
+        origins.putIfAbsent(new Resumption(cursor, reading.view), reading.originAt(cursor));
     }
 
-    public Reading.@Nullable Origin originOf(Cursor cursor) {
-        return origins.get(cursor);
+    Reading.@Nullable Origin originOf(Cursor cursor, View view) {
+        return origins.get(new Resumption(cursor, view));
     }
 
     /** Begins the record of one reader of one view. */

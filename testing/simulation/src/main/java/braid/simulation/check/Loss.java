@@ -62,6 +62,15 @@ public final class Loss {
                 : write.position == null || write.position.stamp() > keptByShard.getOrDefault(write.shard(), 0L);
     }
 
+    /**
+     * Returns whether a reader that opened at a moment need not find an acknowledged write in place: it opened in the history
+     * that was given up, or a restore took the write back to before its acknowledgement.
+     */
+    boolean voidsAcknowledgement(Write write, long openedAt) {
+        return concerns(write)
+                && (openedAt < endedAt || (isRestore() && mayTake(write) && write.acknowledgedAt < endedAt));
+    }
+
     /** Returns whether a cursor, first given at a moment, is sure to lie in the history that is kept. */
     boolean spares(long stamp, long givenAt) {
         return isRestore()

@@ -60,7 +60,7 @@ public final class Reading {
     /** The reader goes on from another's cursor, and so may miss what that one might. */
     public void resumes(Cursor cursor) {
         startsAfter(cursor.position());
-        origin = history.originOf(cursor);
+        origin = history.originOf(cursor, view);
         if (origin != null) {
             trimmableAtStart = origin.reading.trimmableAtStart;
             cursors.add(origin);
@@ -150,8 +150,9 @@ public final class Reading {
                 !toldUnsafe || (loss != null && cursors.stream().anyMatch(cursor -> !isSpared(cursor, loss))),
                 "A cursor was called unsafe though nothing before it can have been lost",
                 this);
-        if (loss != null && !followsKeptHistory(feed, expected, reached)) {
-            verifyStoppedByLoss(feed, expected, loss);
+        AssertionError difference = loss == null ? null : differenceFromKept(feed, expected, reached);
+        if (loss != null && difference != null) {
+            verifyStoppedByLoss(feed, expected, loss, difference);
             return;
         }
         verifyThrough(feed, expected, reached);
@@ -161,7 +162,7 @@ public final class Reading {
                             || (reached != null && !reached.isBefore(write.position()))
                             || write.acknowledgedAt > openedAt
                             || isExcused(write)
-                            || (loss != null && loss.concerns(write) && !loss.hasEndedBefore(openedAt)),
+                            || (loss != null && loss.voidsAcknowledgement(write, openedAt)),
                     "Reading until now missed a write",
                     this,
                     write);
@@ -172,21 +173,22 @@ public final class Reading {
                 this);
     }
 
-    private boolean followsKeptHistory(Feed feed, List<Write> expected, @Nullable Position through) {
+    private @Nullable AssertionError differenceFromKept(Feed feed, List<Write> expected, @Nullable Position through) {
         try {
             verifyThrough(feed, expected, through);
-            return origin == null || origin.reading.followsKeptHistory(feed, expected, origin.position);
+            return origin == null ? null : origin.reading.differenceFromKept(feed, expected, origin.position);
         } catch (AssertionError differs) {
-            return false;
+            return differs;
         }
     }
 
     /** A reader of the history that was given up is right as far as that was kept, and gets nothing of the new one. */
-    private void verifyStoppedByLoss(Feed feed, List<Write> expected, Loss loss) {
+    private void verifyStoppedByLoss(Feed feed, List<Write> expected, Loss loss, AssertionError difference) {
         require(
                 cursors.stream().anyMatch(cursor -> !isSpared(cursor, loss)),
                 "A reader went wrong before anything was lost",
-                this);
+                this,
+                difference);
         cursors.stream()
                 .takeWhile(cursor -> isSpared(cursor, loss))
                 .reduce((earlier, later) -> later)
@@ -196,12 +198,14 @@ public final class Reading {
                     !loss.concerns(each.write) || !loss.hasEndedBefore(each.write.sentAt),
                     "A reader went on from lost changes to new ones",
                     this,
-                    each.write);
+                    each.write,
+                    difference);
         }
         require(
                 toldUnsafe || (endedAtNow ? !loss.hasEndedBefore(openedAt) : abandoned),
                 "A reader of lost changes was not told",
-                this);
+                this,
+                difference);
     }
 
     private static boolean isSpared(Origin cursor, Loss loss) {
@@ -222,7 +226,12 @@ public final class Reading {
                 next++;
                 shardsBegun.set(write.shard());
             } else {
-                require(isExcused(write) && !shardsBegun.get(write.shard()), "A change was skipped", this, write);
+                require(
+                        isExcused(write) && !shardsBegun.get(write.shard()),
+                        "A change was skipped",
+                        this,
+                        write,
+                        next < delivered.size() ? "for " + delivered.get(next) : "");
             }
         }
         require(

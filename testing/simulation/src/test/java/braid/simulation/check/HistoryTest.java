@@ -3,8 +3,10 @@ package braid.simulation.check;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import braid.model.Cursor;
 import braid.model.Feed;
 import braid.model.HandOff;
+import braid.model.Lineage;
 import braid.model.Position;
 import braid.model.Table;
 import braid.model.View;
@@ -17,6 +19,7 @@ class HistoryTest {
     private final Table table = new Table(1, "orders", 1, "", 1);
     private final Feed feed = Feed.create(1, 77, "orders", List.of(table), List.of(), 1);
     private final History history = new History();
+    private int stampsLater;
     private final Write first = saved(1);
     private final Write second = saved(2);
     private final Reading reading = history.read("reader", View.of(feed, 0));
@@ -149,6 +152,71 @@ class HistoryTest {
         assertBroken(this::verify, "never got");
     }
 
+    @Test
+    void aReaderThatGoesOnFromALostChangeIsCaught() {
+        readLostChange();
+        deliver(saved(3));
+        settleOn(first, second, history.writes().get(3));
+        assertBroken(this::verify, "went on from lost changes");
+    }
+
+    @Test
+    void aReaderOfALostChangeMustBeTold() {
+        readLostChange();
+        settleOn(first, second);
+        assertBroken(this::verify, "was not told");
+        reading.onUnsafe();
+        verify();
+    }
+
+    @Test
+    void aCursorFromBeforeTheBackupMayNotBeCalledUnsafe() {
+        reading.startsAfter(Position.START);
+        deliver(first, second);
+        history.gave(cursorAt(second), reading);
+        history.expectRestore().onHistoryEnded();
+        reading.onUnsafe();
+        assertBroken(this::verify, "called unsafe");
+    }
+
+    @Test
+    void aWriterWhoseWriteWasLostMustBeTold() {
+        Loss loss = history.expectRestore();
+        saved(3);
+        loss.onHistoryEnded();
+        settleOn(first, second, saved(3));
+        assertBroken(this::verify, "writer was not told");
+    }
+
+    @Test
+    void anAcknowledgementWithoutAPositionStillNeedsItsChange() {
+        history.acknowledged(history.send("producer", table, "key", "x"));
+        assertBroken(() -> settleOn(first, second), "never delivered");
+    }
+
+    /** The reader gets a third change, which a restore then takes. Its writer is told. */
+    private void readLostChange() {
+        Loss loss = history.expectRestore();
+        Write lost = saved(3);
+        reading.startsAfter(Position.START);
+        deliver(first, second, lost);
+        history.gave(cursorAt(lost), reading);
+        loss.onHistoryEnded();
+        loss.onWriterTold(lost);
+        stampsLater = 5;
+    }
+
+    private Cursor cursorAt(Write write) {
+        return new Cursor(feed.identity(), 0, write.position(), new Lineage(0, 1, 0));
+    }
+
+    private void settleOn(Write... kept) {
+        Reading all = history.read("last", View.of(feed, 0));
+        all.startsAfter(Position.START);
+        List.of(kept).forEach(all::onChange);
+        history.settle(all, 0);
+    }
+
     private Write saved(long sequence) {
         Write write = history.send("writer", table, "key", "x");
         history.acknowledged(write, 0, sequence, at(sequence).stamp());
@@ -156,7 +224,7 @@ class HistoryTest {
     }
 
     private Position at(long sequence) {
-        return new Position(10 * sequence, 1L << 24, sequence);
+        return new Position(10 * sequence + stampsLater, 1L << 24, sequence);
     }
 
     private void deliver(Write... writes) {
