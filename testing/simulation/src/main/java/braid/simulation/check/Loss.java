@@ -3,6 +3,7 @@ package braid.simulation.check;
 import static braid.simulation.check.Promises.require;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -19,6 +20,7 @@ public final class Loss {
     private final Map<Integer, Long> keptByShard = new TreeMap<>();
     private final List<Notice> notices = new ArrayList<>();
     private long endedAt = Write.NEVER;
+    private long lastShardAt;
 
     Loss(History history, long backedUpAt) {
         this.history = history;
@@ -28,6 +30,7 @@ public final class Loss {
     /** A shard is to be recovered by force, and is said to keep all up to a stamp. */
     public void ofShard(int shard, long kept) {
         keptByShard.merge(shard, kept, Math::min);
+        lastShardAt = history.now();
     }
 
     /** The history that is given up has ended, so every write from now on belongs to the new one. */
@@ -46,6 +49,15 @@ public final class Loss {
 
     boolean hasEndedBefore(long moment) {
         return endedAt < moment;
+    }
+
+    /**
+     * Returns whether a write is of the new history for a reader that differs from it in some shards. Shards are recovered
+     * one by one, and nothing of a shard is lost before its turn.
+     */
+    boolean isNewTo(Write write, BitSet differing) {
+        boolean anyShardCounts = keptByShard.size() <= 1 || lastShardAt < write.sentAt;
+        return concerns(write) && endedAt < write.sentAt && (anyShardCounts || differing.get(write.shard()));
     }
 
     boolean concerns(Write write) {

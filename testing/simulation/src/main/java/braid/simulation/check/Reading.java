@@ -10,7 +10,9 @@ import braid.model.Position;
 import braid.model.View;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -193,9 +195,18 @@ public final class Reading {
                 .takeWhile(cursor -> isSpared(cursor, loss))
                 .reduce((earlier, later) -> later)
                 .ifPresent(last -> verifyThrough(feed, expected, last.position));
+        Set<Delivery> strays = new HashSet<>(delivered);
+        BitSet differing = new BitSet();
+        for (Write write : expected) {
+            boolean passed = reached != null && !reached.isBefore(write.position());
+            if (!strays.remove(new Delivery(write, write.position())) && passed && !isExcused(write)) {
+                differing.set(write.shard());
+            }
+        }
+        strays.forEach(stray -> differing.set(stray.write.shard()));
         for (Delivery each : delivered) {
             require(
-                    !loss.concerns(each.write) || !loss.hasEndedBefore(each.write.sentAt),
+                    !loss.isNewTo(each.write, differing),
                     "A reader went on from lost changes to new ones",
                     this,
                     each.write,
