@@ -16,7 +16,7 @@ public final class Fingerprints {
         return finish(write.key().length, write.body().length, write.isDelete());
     }
 
-    long content(Delivery change) {
+    public long content(Delivery change) {
         crc.reset();
         crc.update(change.keyArray, change.keyOffset, change.keyLength);
         crc.update(change.bodyArray, change.bodyOffset, change.bodyLength);

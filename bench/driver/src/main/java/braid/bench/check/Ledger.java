@@ -11,7 +11,7 @@ public final class Ledger {
     private static final int HIGHEST = 0;
     private static final int COUNT = 1;
     private static final int SUM = 2;
-    private static final int STRIDE = 3;
+    private static final int STRIDE = 4;
 
     private final Logs logs;
     private final Violations violations;

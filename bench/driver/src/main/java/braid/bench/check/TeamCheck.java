@@ -1,14 +1,13 @@
 package braid.bench.check;
 
-import braid.bench.system.Delivery;
 import braid.bench.system.Logs;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
- * Follows one team through every log, in the order in which its workers process changes. A delivery costs one checksum
- * and one cache line. Not thread-safe: the team's lock is what puts its workers' deliveries in one order.
+ * Follows one team through every log, in the order in which its workers process changes. A delivery costs
+ * one cache line. Not thread-safe: the team's lock is what puts its workers' deliveries in one order.
  */
 public final class TeamCheck {
     /** The sequence number of the last change that the team's cursors cover. */
@@ -36,7 +35,6 @@ public final class TeamCheck {
     private final String team;
     private final Logs logs;
     private final Violations violations;
-    private final Fingerprints fingerprints = new Fingerprints();
     private final long[] state;
     /** By log and position: the sum that the team had when it was rewound from there. */
     private final Map<Integer, TreeMap<Long, Long>> marks = new TreeMap<>();
@@ -49,11 +47,6 @@ public final class TeamCheck {
         this.logs = logs;
         this.violations = violations;
         this.state = new long[logs.count() * STRIDE];
-    }
-
-    /** Boils a delivery down to what {@link #accept} needs of its bytes. */
-    public long contentOf(Delivery change) {
-        return fingerprints.content(change);
     }
 
     /** Checks a delivery, and returns whether the team holds this change for the first time. */

@@ -8,6 +8,8 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
 
 /**
@@ -23,16 +25,46 @@ public final class Values {
     static final int SERIALS = 1_000_000;
     private static final long FIRST_TIME = 1_000_000_000;
     private static final int MAX_FIELDS_BYTES = 128;
+    private static final int REF_DIGITS = 24;
+    private static final int EIGHT_DIGITS = 100_000_000;
+    private static final long ZEROS = 0x3030303030303030L;
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-    private static final byte[] HEX = ascii("0123456789abcdef");
     private static final byte[] ID = ascii("{\"id\":");
-    private static final byte[] SKU = ascii(",\"sku\":\"SKU-");
-    private static final byte[] QTY = ascii("\",\"qty\":");
-    private static final byte[] CENTS = ascii(",\"cents\":");
-    private static final byte[][] STATES = {state("placed"), state("picked"), state("packed"), state("shipped")};
+    private static final Phrases SKU_START = new Phrases(10, 100, number -> ",\"sku\":\"SKU-" + number);
+    private static final Phrases SKU_END = new Phrases(0, 1000, number -> padded(number, 1000) + "\",\"qty\":");
+    private static final Phrases QUANTITY = new Phrases(1, 21, number -> number + ",\"cents\":");
+    private static final Phrases CENTS_START = new Phrases(1, 100, Integer::toString);
+    private static final Phrases CENTS_END = new Phrases(0, 100, number -> padded(number, 100) + ",\"state\":\"");
+    private static final List<String> STATES = List.of("placed", "picked", "packed", "shipped");
+    private static final Phrases STATE = new Phrases(0, STATES.size(), state -> STATES.get(state) + "\",\"ref\":\"");
 
     private byte[] text = new byte[1024];
-    private int size;
+
+    /** Texts of up to 16 bytes, of which one is picked and copied with two stores. */
+    private static final class Phrases {
+        private static final int BYTES = 2 * Long.BYTES;
+
+        private final byte[] texts;
+        private final byte[] lengths;
+
+        Phrases(int from, int to, IntFunction<String> phrase) {
+            texts = new byte[(to - from) * BYTES];
+            lengths = new byte[to - from];
+            for (int i = 0; i < lengths.length; i++) {
+                byte[] one = ascii(phrase.apply(from + i));
+                System.arraycopy(one, 0, texts, i * BYTES, one.length);
+                lengths[i] = (byte) one.length;
+            }
+        }
+
+        /** Writes the text that 32 random bits pick, and returns where it ends. */
+        int write(byte[] into, int at, long bits) {
+            int pick = (int) (((bits & 0xFFFFFFFFL) * lengths.length) >>> Integer.SIZE);
+            LONGS.set(into, at, (long) LONGS.get(texts, pick * BYTES));
+            LONGS.set(into, at + Long.BYTES, (long) LONGS.get(texts, pick * BYTES + Long.BYTES));
+            return at + lengths[pick];
+        }
+    }
 
     /** Returns the microseconds from the start of the warm-up until a body was due; any number if it is damaged. */
     public static long dueOf(byte[] array, int offset, int length) {
@@ -61,54 +93,60 @@ public final class Values {
         if (text.length < length + MAX_FIELDS_BYTES) {
             text = new byte[length + MAX_FIELDS_BYTES];
         }
-        size = 0;
-        append(ID);
-        append(id, 16);
-        while (size < length - 1) {
-            appendFields(random);
+        System.arraycopy(ID, 0, text, 0, ID.length);
+        LONGS.set(text, ID.length, decimal((int) (id / EIGHT_DIGITS)));
+        LONGS.set(text, ID.length + Long.BYTES, decimal((int) (id % EIGHT_DIGITS)));
+        for (int at = ID_BODY_BYTES - 1; at < length - 1; ) {
+            at = writeFields(text, at, random);
         }
         text[length - 1] = '}';
         return Arrays.copyOf(text, length);
     }
 
-    static void writeHex(byte[] into, int offset, long bits, int digits) {
+    /** Writes the last few of eight hex digits. */
+    static void writeHex(byte[] into, int offset, int bits, int digits) {
+        long eight = hex(bits);
         for (int i = 0; i < digits; i++) {
-            into[offset + i] = HEX[(int) (bits >>> (4 * (digits - 1 - i))) & 15];
+            into[offset + i] = (byte) (eight >>> (Byte.SIZE * (Long.BYTES - digits + i)));
         }
     }
 
-    private void appendFields(RandomGenerator random) {
-        int quantity = random.nextInt(1, 21);
-        int cents = random.nextInt(100, 10_000);
-        append(SKU);
-        append(random.nextInt(10_000, 100_000), 5);
-        append(QTY);
-        append(quantity, quantity < 10 ? 1 : 2);
-        append(CENTS);
-        append(cents, cents < 1000 ? 3 : 4);
-        append(STATES[random.nextInt(STATES.length)]);
-        writeHex(text, size, random.nextLong(), 12);
-        writeHex(text, size + 12, random.nextLong(), 12);
-        size += 24;
-        text[size++] = '"';
-    }
-
-    private void append(byte[] part) {
-        System.arraycopy(part, 0, text, size, part.length);
-        size += part.length;
-    }
-
-    private void append(long number, int digits) {
-        long rest = number;
-        for (int i = digits - 1; i >= 0; i--) {
-            text[size + i] = (byte) ('0' + rest % 10);
-            rest /= 10;
+    private static int writeFields(byte[] into, int start, RandomGenerator random) {
+        int at = writeTwo(into, start, SKU_START, SKU_END, random.nextLong());
+        at = writeTwo(into, at, QUANTITY, CENTS_START, random.nextLong());
+        at = writeTwo(into, at, CENTS_END, STATE, random.nextLong());
+        for (int end = at + REF_DIGITS; at < end; at += Long.BYTES) {
+            LONGS.set(into, at, hex(random.nextInt()));
         }
-        size += digits;
+        into[at] = '"';
+        return at + 1;
     }
 
-    private static byte[] state(String name) {
-        return ascii(",\"state\":\"" + name + "\",\"ref\":\"");
+    private static int writeTwo(byte[] into, int at, Phrases first, Phrases second, long bits) {
+        return second.write(into, first.write(into, at, bits), bits >>> Integer.SIZE);
+    }
+
+    /** Returns eight hex digits, the first in the lowest byte. */
+    private static long hex(int bits) {
+        long spread = Integer.toUnsignedLong(bits);
+        spread = (spread | spread << 16) & 0x0000FFFF0000FFFFL;
+        spread = (spread | spread << 8) & 0x00FF00FF00FF00FFL;
+        spread = (spread | spread << 4) & 0x0F0F0F0F0F0F0F0FL;
+        long letters = ((spread + 0x0606060606060606L) >>> 4) & 0x0101010101010101L;
+        return Long.reverseBytes(spread + ZEROS + letters * ('a' - '0' - 10));
+    }
+
+    /** Returns eight decimal digits, the first in the lowest byte. */
+    private static long decimal(int number) {
+        long digits = 0;
+        for (int i = 0, rest = number; i < Long.BYTES; i++, rest /= 10) {
+            digits = digits << Byte.SIZE | rest % 10;
+        }
+        return digits + ZEROS;
+    }
+
+    private static String padded(int number, int limit) {
+        return Integer.toString(limit + number).substring(1);
     }
 
     private static byte[] ascii(String text) {

@@ -30,6 +30,7 @@ final class FindingsBuilder {
 
     /** Returns the findings, given the waits of each set of teams. */
     Findings findings(List<Timeline> waitsBySet, Usage usage) {
+        writers.flush();
         List<Findings.OfSet> sets = new ArrayList<>();
         for (TeamSet set : workload.teams()) {
             BitSet feed = logsOf(set);
@@ -41,7 +42,6 @@ final class FindingsBuilder {
                             .toList(),
                     waitsBySet.get(sets.size()).pack()));
         }
-        writers.flush();
         return new Findings(
                 stage.violations().list(),
                 sets,

@@ -2,12 +2,10 @@ package braid.bench.run;
 
 import braid.bench.check.TeamCheck;
 import braid.bench.load.Schedule;
-import braid.bench.load.Values;
 import braid.bench.measure.CatchUps;
 import braid.bench.measure.Timeline;
 import braid.bench.system.Assignment;
 import braid.bench.system.Batch;
-import braid.bench.system.Delivery;
 import braid.bench.system.Receiver;
 import braid.bench.system.Target;
 import braid.bench.workload.Workload.TeamSet;
@@ -16,17 +14,18 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The workers that one team has in this generator. They take turns at the team's lock, a batch at a time, which fixes
- * the order in which the team processes changes and makes its cursors and its check one consistent state.
+ * The workers that one team has in this generator. Each decodes a batch on its own thread. They then take turns at the
+ * team's lock, which fixes the order in which the team processes changes and makes its cursors and its check one
+ * consistent state.
  */
 final class Team {
-    /** A batch is read, timed and checked so many changes at a time. */
-    private static final int STRETCH = 256;
-
     /** What the team held at one moment. */
     record Memory(Map<Integer, byte[]> cursors, TeamCheck.Snapshot check) {}
 
@@ -44,16 +43,13 @@ final class Team {
     private final long firstDue;
     private final long endDue;
     private final Timeline.Recorder waits;
-    private final Delivery window = new Delivery();
-    private final int[] logs = new int[STRETCH];
-    private final long[] sequences = new long[STRETCH];
-    private final long[] contents = new long[STRETCH];
-    private final long[] dues = new long[STRETCH];
-    private final boolean[] isTimed = new boolean[STRETCH];
+    private final boolean[] isNew = new boolean[Deliveries.STRETCH];
     private final Map<Integer, byte[]> cursors = new HashMap<>();
     private final List<Target.Reading> readings = new ArrayList<>();
+    /** Shared while a batch is taken. A drop waits for that, since a client goes on to report what it has handed over. */
+    private final ReadWriteLock taking = new ReentrantReadWriteLock();
     /** Rises at each drop, so that a client which is still closing is no longer heard. */
-    private int generation;
+    private final AtomicInteger generation = new AtomicInteger();
 
     private int cursorBytesMax;
     private @Nullable Expiry expiry;
@@ -93,8 +89,13 @@ final class Team {
 
     void drop() {
         List<Target.Reading> dropped;
+        taking.writeLock().lock();
+        try {
+            generation.incrementAndGet();
+        } finally {
+            taking.writeLock().unlock();
+        }
         synchronized (this) {
-            generation++;
             dropped = List.copyOf(readings);
             readings.clear();
         }
@@ -131,9 +132,33 @@ final class Team {
         return expiry;
     }
 
+    private synchronized void accept(int stream, Deliveries taken, byte[] cursor) {
+        for (int from = 0; from < taken.count; from += Deliveries.STRETCH) {
+            int count = Math.min(Deliveries.STRETCH, taken.count - from);
+            long now = taken.times[from / Deliveries.STRETCH];
+            check(taken, from, count, now);
+            catchUps.onBatch(stream, count, firstDue + taken.dues[from], firstDue + taken.dues[from + count - 1], now);
+        }
+        cursors.put(stream, cursor);
+        cursorBytesMax = Math.max(cursorBytesMax, cursor.length);
+    }
+
+    /** Nearly every log's state is a cache miss. In a loop this short, the processor waits for many at once. */
+    private void check(Deliveries taken, int from, int count, long now) {
+        for (int i = 0; i < count; i++) {
+            isNew[i] = check.accept(taken.logs[from + i], taken.sequences[from + i], taken.contents[from + i]);
+        }
+        for (int i = 0; i < count; i++) {
+            long due = firstDue + taken.dues[from + i];
+            if (isNew[i] && due >= firstDue && due < endDue) {
+                waits.record(due, now);
+            }
+        }
+    }
+
     private final class Worker implements Receiver {
         private final Assignment assignment;
-        private final int born = generation;
+        private final int born = generation.get();
         private final Allowance allowance =
                 new Allowance(set.maxRate() / set.workers(), stage.clock().now());
 
@@ -143,70 +168,37 @@ final class Team {
 
         @Override
         public boolean take(Batch batch) {
-            synchronized (Team.this) {
-                if (born != generation) {
-                    return true;
-                }
-                if (!assignment.includes(batch.stream())) {
-                    stage.violations()
-                            .add("A worker of team " + name + " got another's stream, " + batch.stream() + ".");
-                }
-                long now = stage.clock().now();
-                int allowed = set.maxRate() > 0 && now < endDue ? allowance.available(now) : Integer.MAX_VALUE;
-                if (allowed == 0) {
-                    return false;
-                }
-                int taken = process(batch, allowed, now);
-                allowance.spend(taken);
-                byte[] cursor = batch.cursor();
-                cursors.put(batch.stream(), cursor);
-                cursorBytesMax = Math.max(cursorBytesMax, cursor.length);
-                return taken < allowed;
+            taking.readLock().lock();
+            try {
+                return born != generation.get() || process(batch);
+            } finally {
+                taking.readLock().unlock();
             }
         }
 
-        private int process(Batch batch, int allowed, long start) {
-            int taken = 0;
-            for (int count = STRETCH; count == STRETCH; taken += count) {
-                long now = taken == 0 ? start : stage.clock().now();
-                count = read(batch, Math.min(STRETCH, allowed - taken));
-                if (count > 0) {
-                    check(count, now);
-                    catchUps.onBatch(batch.stream(), count, dues[0], dues[count - 1], now);
-                }
+        private boolean process(Batch batch) {
+            if (!assignment.includes(batch.stream())) {
+                stage.violations().add("A worker of team " + name + " got another's stream, " + batch.stream() + ".");
             }
-            return taken;
+            int allowed = allowed();
+            if (allowed == 0) {
+                return false;
+            }
+            Deliveries taken = Deliveries.read(batch, allowed, stage.clock());
+            allowance.spend(taken.count);
+            accept(batch.stream(), taken, batch.cursor());
+            return taken.count < allowed;
         }
 
-        private int read(Batch batch, int most) {
-            int count = 0;
-            for (; count < most && batch.next(window); count++) {
-                logs[count] = window.log;
-                sequences[count] = window.sequence;
-                contents[count] = check.contentOf(window);
-                dues[count] = firstDue + Values.dueOf(window.bodyArray, window.bodyOffset, window.bodyLength);
-            }
-            return count;
-        }
-
-        /** Nearly every log's state is a cache miss. In a loop this short, the processor waits for many at once. */
-        private void check(int count, long now) {
-            for (int i = 0; i < count; i++) {
-                boolean isNew = check.accept(logs[i], sequences[i], contents[i]);
-                isTimed[i] = isNew && dues[i] >= firstDue && dues[i] < endDue;
-            }
-            for (int i = 0; i < count; i++) {
-                if (isTimed[i]) {
-                    waits.record(dues[i], now);
-                }
-            }
+        private int allowed() {
+            long now = set.maxRate() > 0 ? stage.clock().now() : endDue;
+            return now < endDue ? allowance.available(now) : Integer.MAX_VALUE;
         }
 
         @Override
         public void onExpired(IntPredicate logs) {
             synchronized (Team.this) {
-                if (born == generation) {
-                    generation++;
+                if (generation.compareAndSet(born, born + 1)) {
                     expiry = new Expiry(stage.clock().now(), logs);
                     var unused = stage.spawn("Team " + name, Team.this::drop);
                 }
@@ -216,7 +208,7 @@ final class Team {
         @Override
         public void onFailed(Throwable cause) {
             synchronized (Team.this) {
-                if (born == generation) {
+                if (born == generation.get()) {
                     stage.fail("Worker " + assignment.worker() + " of team " + name, cause);
                 }
             }

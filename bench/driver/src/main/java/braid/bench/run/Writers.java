@@ -12,7 +12,9 @@ import braid.bench.system.Write;
 import braid.bench.workload.Workload;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.LongAdder;
@@ -37,6 +39,8 @@ final class Writers {
     private final boolean samplesOrder;
     private final List<Shift> shifts = new ArrayList<>();
     private final List<CompletableFuture<Void>> running = new ArrayList<>();
+    private final Queue<Book> books = new ConcurrentLinkedQueue<>();
+    private final ThreadLocal<Book> bookOfThread = ThreadLocal.withInitial(this::openBook);
     private final LongAdder unacknowledged = new LongAdder();
     private final AtomicIntegerArray touchedInRound;
     private final AtomicInteger touched = new AtomicInteger();
@@ -93,6 +97,13 @@ final class Writers {
 
     void flush() {
         shifts.forEach(Shift::flush);
+        books.forEach(Book::flush);
+    }
+
+    private Book openBook() {
+        Book book = new Book();
+        books.add(book);
+        return book;
     }
 
     /** The writers of one thread. */
@@ -100,7 +111,7 @@ final class Writers {
         private final List<Writer> writers;
         private final Fingerprints fingerprints = new Fingerprints();
         private final Timeline.Recorder late = lateness.recorder();
-        private final Timeline.Recorder saved = acknowledgements.recorder();
+        private final long[] dues = new long[BURST];
 
         Shift(List<Writer> writers) {
             this.writers = writers;
@@ -112,95 +123,98 @@ final class Writers {
                 long now = stage.clock().now();
                 wake = Schedule.NEVER;
                 for (Writer writer : writers) {
-                    wake = Math.min(wake, serve(writer, now));
+                    boolean isBehind = writer.due() <= now && sendBurst(writer, now) == BURST;
+                    wake = Math.min(wake, isBehind ? now : Math.max(writer.due(), now + TICK_MICROS));
                 }
                 stage.clock().sleepUntil(wake == Schedule.NEVER ? now : wake);
             }
         }
 
-        /** Sends what is due, and returns when to come back. */
-        private long serve(Writer writer, long now) {
-            for (int sent = 0; writer.due() <= now; sent++) {
-                if (sent == BURST) {
-                    return now;
-                }
+        /** Sends what is due by a time, and returns how many. All count as sent at the start, and as late as the last. */
+        private int sendBurst(Writer writer, long dueBy) {
+            long start = stage.clock().now();
+            int sent = 0;
+            while (sent < BURST && writer.due() <= dueBy) {
                 Write write = writer.refused != null ? writer.refused : writer.writes.next();
-                writer.refused = send(writer.sender, write) ? null : write;
-                if (writer.refused != null) {
+                if (!writer.sender.send(write, new Sent(write, fingerprints.content(write), start))) {
+                    writer.refused = write;
                     break;
                 }
+                writer.refused = null;
+                dues[sent++] = write.due();
             }
-            return Math.max(writer.due(), now + TICK_MICROS);
+            unacknowledged.add(sent);
+            recordLateness(sent, stage.clock().now());
+            return sent;
         }
 
-        private boolean send(Sender sender, Write write) {
-            int log = logs.of(write.table(), write.partition());
+        private synchronized void recordLateness(int sent, long now) {
+            for (int i = 0; i < sent; i++) {
+                late.record(dues[i], now);
+            }
+        }
+
+        synchronized void flush() {
+            late.flush();
+        }
+    }
+
+    /** What one of the clients' threads has heard, so that those threads never wait for each other. */
+    private final class Book {
+        private final Timeline.Recorder delays = acknowledgements.recorder();
+        private final SentWrites.@Nullable Recorder writes = sentWrites == null ? null : sentWrites.recorder();
+
+        synchronized void record(Sent write, long sequence, long now) {
+            delays.record(write.due, now);
+            if (writes != null) {
+                writes.onSaved(write.log, sequence, write.sentAt, write.content);
+            }
+        }
+
+        synchronized void flush() {
+            delays.flush();
+        }
+    }
+
+    /** All that is kept of a write while it is on its way. */
+    private final class Sent implements Sender.Receipt {
+        private final int table;
+        private final int log;
+        private final long due;
+        private final long content;
+        private final long floor;
+        private final long sentAt;
+
+        Sent(Write write, long content, long sentAt) {
+            this.table = write.table();
+            this.log = logs.of(write.table(), write.partition());
+            this.due = write.due();
+            this.content = content;
+            this.floor = ledger.floor(log);
+            this.sentAt = sentAt;
+        }
+
+        @Override
+        public void onSaved(int savedLog, long sequence) {
+            if (savedLog != log) {
+                stage.violations().add("A key of " + logs.name(log) + " was saved in " + logs.name(savedLog) + ".");
+            }
             long now = stage.clock().now();
-            unacknowledged.increment();
-            if (!sender.send(write, new Sent(write, log, fingerprints.content(write), now))) {
-                unacknowledged.decrement();
-                return false;
+            ledger.onSaved(table, log, sequence, floor, content);
+            if (samplesOrder) {
+                sample.onSaved(log, sequence, sentAt, now);
             }
-            synchronized (late) {
-                late.record(write.due(), now);
+            int current = round.get();
+            if (touchedInRound.get(log) != current && touchedInRound.getAndSet(log, current) != current) {
+                touched.incrementAndGet();
             }
-            return true;
+            bookOfThread.get().record(this, sequence, now);
+            unacknowledged.decrement();
         }
 
-        void flush() {
-            synchronized (late) {
-                late.flush();
-            }
-            synchronized (saved) {
-                saved.flush();
-            }
-        }
-
-        /** All that is kept of a write while it is on its way. */
-        private final class Sent implements Sender.Receipt {
-            private final int table;
-            private final int log;
-            private final long due;
-            private final long content;
-            private final long floor;
-            private final long sentAt;
-
-            Sent(Write write, int log, long content, long sentAt) {
-                this.table = write.table();
-                this.log = log;
-                this.due = write.due();
-                this.content = content;
-                this.floor = ledger.floor(log);
-                this.sentAt = sentAt;
-            }
-
-            @Override
-            public void onSaved(int savedLog, long sequence) {
-                if (savedLog != log) {
-                    stage.violations().add("A key of " + logs.name(log) + " was saved in " + logs.name(savedLog) + ".");
-                }
-                long now = stage.clock().now();
-                ledger.onSaved(table, log, sequence, floor, content);
-                if (sentWrites != null) {
-                    sentWrites.onSaved(log, sequence, sentAt, content);
-                }
-                if (samplesOrder) {
-                    sample.onSaved(log, sequence, sentAt, now);
-                }
-                int current = round.get();
-                if (touchedInRound.get(log) != current && touchedInRound.getAndSet(log, current) != current) {
-                    touched.incrementAndGet();
-                }
-                synchronized (saved) {
-                    saved.record(due, now);
-                }
-                unacknowledged.decrement();
-            }
-
-            @Override
-            public void onFailed(Throwable cause) {
-                stage.fail("A write to " + logs.name(log), cause);
-            }
+        @Override
+        public void onFailed(Throwable cause) {
+            stage.fail("A write to " + logs.name(log), cause);
         }
     }
 }

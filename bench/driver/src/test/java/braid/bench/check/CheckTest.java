@@ -29,6 +29,7 @@ class CheckTest {
     };
 
     private final Violations violations = new Violations();
+    private final Fingerprints fingerprints = new Fingerprints();
     private final TeamCheck team = new TeamCheck("a", LOGS, violations);
 
     @Test
@@ -113,7 +114,7 @@ class CheckTest {
     }
 
     private boolean accept(Delivery change) {
-        return team.accept(change.log, change.sequence, team.contentOf(change));
+        return team.accept(change.log, change.sequence, fingerprints.content(change));
     }
 
     private static Delivery delivery(long sequence, String value) {
