@@ -13,6 +13,11 @@ final class Slots {
     private final Load load;
     /** For each slot, its tenants in order: the number of the churn that brought one, then its partition. */
     private final long[][] tenants;
+    /** For each slot, the tenancy that some thread last asked about. Any is right for its time, so races do no harm. */
+    private final Tenancy[] recent;
+
+    /** A partition holds a slot from one churn until before another. */
+    private record Tenancy(long from, long until, int partition) {}
 
     Slots(Load load, int partitions, RandomGenerator random) {
         this.load = load;
@@ -33,11 +38,24 @@ final class Slots {
             tenants[slot][counts[slot]++] = churn << 32 | order[slot];
         }
         Arrays.setAll(tenants, slot -> Arrays.copyOf(tenants[slot], counts[slot]));
+        recent = new Tenancy[load.busy()];
+        Arrays.fill(recent, new Tenancy(0, 0, 0));
     }
 
     int partition(int slot, double time) {
-        int after = -Arrays.binarySearch(tenants[slot], churnsBy(time) << 32 | Integer.MAX_VALUE) - 1;
-        return (int) tenants[slot][after - 1];
+        long churns = churnsBy(time);
+        Tenancy tenancy = recent[slot];
+        if (churns < tenancy.from || churns >= tenancy.until) {
+            tenancy = find(tenants[slot], churns);
+            recent[slot] = tenancy;
+        }
+        return tenancy.partition;
+    }
+
+    private static Tenancy find(long[] tenants, long churns) {
+        int after = -Arrays.binarySearch(tenants, churns << 32 | Integer.MAX_VALUE) - 1;
+        long until = after < tenants.length ? tenants[after] >>> 32 : Long.MAX_VALUE;
+        return new Tenancy(tenants[after - 1] >>> 32, until, (int) tenants[after - 1]);
     }
 
     private long churnsBy(double time) {

@@ -103,12 +103,9 @@ public final class Values {
         return Arrays.copyOf(text, length);
     }
 
-    /** Writes the last few of eight hex digits. */
-    static void writeHex(byte[] into, int offset, int bits, int digits) {
-        long eight = hex(bits);
-        for (int i = 0; i < digits; i++) {
-            into[offset + i] = (byte) (eight >>> (Byte.SIZE * (Long.BYTES - digits + i)));
-        }
+    /** Writes eight hex digits. */
+    static void writeHex(byte[] into, int offset, int bits) {
+        LONGS.set(into, offset, hex(bits));
     }
 
     private static int writeFields(byte[] into, int start, RandomGenerator random) {
@@ -116,7 +113,7 @@ public final class Values {
         at = writeTwo(into, at, QUANTITY, CENTS_START, random.nextLong());
         at = writeTwo(into, at, CENTS_END, STATE, random.nextLong());
         for (int end = at + REF_DIGITS; at < end; at += Long.BYTES) {
-            LONGS.set(into, at, hex(random.nextInt()));
+            writeHex(into, at, random.nextInt());
         }
         into[at] = '"';
         return at + 1;
