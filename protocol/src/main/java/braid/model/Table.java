@@ -51,7 +51,7 @@ public record Table(int id, String name, int partitions, String delimiter, int s
     }
 
     public int partitionOf(Bytes key) {
-        long hash = hashOf(key.slice(0, hashedLength(key)));
+        long hash = hashOf(key, hashedLength(key));
         if (ranges == 0) {
             return (int) ((hash * partitions) >>> Integer.SIZE);
         }
@@ -70,6 +70,9 @@ public record Table(int id, String name, int partitions, String delimiter, int s
     }
 
     public int shardOf(int partition) {
+        if (ranges >= shards) { // Then each range lies within a shard, which spares most of the divisions.
+            return (int) Layout.shareOf(Layout.shareOf(partition, ranges, partitions), shards, ranges);
+        }
         return (int) (slotOf(partition) / SLOTS_PER_SHARD);
     }
 
@@ -89,7 +92,8 @@ public record Table(int id, String name, int partitions, String delimiter, int s
         long from = distanceTo(first.starts()[stream]);
         int lowest = partitionsBefore(from);
         int count = partitionsBefore(from + first.endOf(stream, shards) - first.starts()[stream]) - lowest;
-        return (int) ((lowest + ((hashOf(Bytes.utf8(name)) * count) >>> Integer.SIZE)) % partitions);
+        Bytes text = Bytes.utf8(name);
+        return (int) ((lowest + ((hashOf(text, text.length()) * count) >>> Integer.SIZE)) % partitions);
     }
 
     /** Returns whether a first layout of so many streams gives each key the stream that its hash points at. */
@@ -134,8 +138,8 @@ public record Table(int id, String name, int partitions, String delimiter, int s
         return ranges == 0 ? Math.floorMod(slot - turn(), slots()) : slot;
     }
 
-    private static long hashOf(Bytes bytes) {
-        return Integer.toUnsignedLong(HASH.hash(bytes.array(), bytes.offset(), bytes.length(), 0));
+    private static long hashOf(Bytes bytes, int length) {
+        return Integer.toUnsignedLong(HASH.hash(bytes.array(), bytes.offset(), length, 0));
     }
 
     private long slots() {
@@ -147,13 +151,15 @@ public record Table(int id, String name, int partitions, String delimiter, int s
     }
 
     private int hashedLength(Bytes key) {
-        if (!delimiter.isEmpty()) {
-            byte[] mark = delimiter.getBytes(UTF_8);
-            for (int end = mark.length; end <= key.length(); end++) {
-                int at = key.offset() + end - mark.length;
-                if (key.array()[at] == mark[0]
-                        && Arrays.equals(key.array(), at, at + mark.length, mark, 0, mark.length)) {
-                    return end;
+        if (delimiter.isEmpty()) {
+            return key.length();
+        }
+        byte[] mark = delimiter.getBytes(UTF_8);
+        for (int at = 0; at + mark.length <= key.length(); at++) {
+            int same = 0;
+            while (key.array()[key.offset() + at + same] == mark[same]) {
+                if (++same == mark.length) {
+                    return at + same;
                 }
             }
         }
