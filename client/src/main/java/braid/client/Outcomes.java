@@ -2,7 +2,6 @@ package braid.client;
 
 import braid.model.BraidException;
 import braid.model.ErrorCode;
-import braid.model.PartitionIds;
 import braid.protocol.WriteProtocol.Ack;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,7 +34,7 @@ final class Outcomes {
         return refusal.isRetryable() && (waitsForDiskSpace || refusal.code() != ErrorCode.DISK_FULL);
     }
 
-    void expect(PendingWrite write) {
+    void expect(PendingWrites write) {
         write.generation = oldest + generations.size() - 1;
         generationOf(write).unsettled++;
     }
@@ -47,31 +46,32 @@ final class Outcomes {
         return flushed;
     }
 
-    void save(List<PendingWrite> writes, Ack ack) {
+    void save(List<PendingWrites> writes, Ack ack) {
         buffer.release(writes);
-        for (int i = 0; i < writes.size(); i++) {
-            PendingWrite write = writes.get(i);
-            generationOf(write).unsettled--;
-            write.result.complete(
-                    new Saved(PartitionIds.partition(write.partitionId), ack.sequences()[i], ack.stamp()));
+        int next = 0;
+        for (PendingWrites some : writes) {
+            generationOf(some).unsettled--;
+            for (PendingWrites.Result result : some.results) {
+                result.complete(new Saved(result.partition, ack.sequences()[next++], ack.stamp()));
+            }
         }
         completeFlushes();
     }
 
-    void fail(List<PendingWrite> writes, BraidException why) {
+    void fail(List<PendingWrites> writes, BraidException why) {
         buffer.release(writes);
-        for (PendingWrite write : writes) {
+        for (PendingWrites write : writes) {
             Generation generation = generationOf(write);
             generation.unsettled--;
             if (generation.firstFailure == null) {
                 generation.firstFailure = why;
             }
-            write.result.completeExceptionally(why);
+            write.results.forEach(result -> result.completeExceptionally(why));
         }
         completeFlushes();
     }
 
-    private Generation generationOf(PendingWrite write) {
+    private Generation generationOf(PendingWrites write) {
         return generations.get((int) (write.generation - oldest));
     }
 

@@ -4,70 +4,124 @@ import braid.model.ChangeFormat;
 import braid.model.Header;
 import braid.model.PartitionIds;
 import braid.model.Table;
+import braid.wire.ByteReader;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** One write, from the call until its outcome. It is made on the caller's thread, and then belongs to the loop. */
-final class PendingWrite {
-    /** Stands for the shard while the table has not been looked up. */
+/**
+ * Some writes to one shard, from the calls until their outcomes, with their bytes as a batch has them.
+ *
+ * <p>Each call makes one of these, which the {@link WriteBuffer} joins to the shard's last while its bytes are still in
+ * the caller's cache. So the loop, to which they then belong, does nothing for each write but report its outcome.
+ */
+final class PendingWrites {
+    /** Stands for the shard of a single write whose table has not been looked up. */
     static final int UNPLACED = -1;
 
-    private static final int FRAMING_BYTES = 16;
+    private static final int FRAMING_BYTES = 24;
     private static final int OBJECT_BYTES = 160;
 
-    final CompletableFuture<Saved> result = new CompletableFuture<>();
+    /** What a caller waits for. */
+    static final class Result extends CompletableFuture<Saved> {
+        int partition;
+    }
+
     final String table;
-    private final int weight;
-    private Bytes change;
-    long partitionId;
+    final List<Result> results = new ArrayList<>(1);
     int shard = UNPLACED;
-    /** The shard whose share of the buffer this write was counted against. */
+    /** The shard whose share of the buffer these writes were counted against. */
     int account;
-    /** How many flushes were asked for before this write. */
+    /** How many flushes were asked for before these writes. */
     long generation;
 
-    /** Copies the change, or throws if it breaks a limit. */
-    PendingWrite(String table, Bytes key, @Nullable Bytes value, List<Header> headers) {
-        this(table, encode(key, value, headers));
-    }
+    /** For each write: its partition's id, then the change. */
+    private ByteWriter bytes;
 
-    /** Keeps a change that is in {@link ChangeFormat}. */
-    PendingWrite(String table, Bytes change) {
+    private int weight;
+
+    private PendingWrites(String table, int changeBytes) {
         this.table = table;
-        this.change = change;
-        this.weight = change.array().length + OBJECT_BYTES;
+        bytes = new ByteWriter(changeBytes + FRAMING_BYTES);
+        results.add(new Result());
     }
 
-    private static Bytes encode(Bytes key, @Nullable Bytes value, List<Header> headers) {
-        ByteWriter out = new ByteWriter(key.length() + (value == null ? 0 : value.length()) + FRAMING_BYTES);
-        ChangeFormat.write(out, key, value, headers);
-        return out.view();
+    /** Copies a change, or throws if it breaks a limit. {@code found} is the table, if it has been looked up. */
+    static PendingWrites of(
+            String table, @Nullable Table found, Bytes key, @Nullable Bytes value, List<Header> headers) {
+        PendingWrites write = new PendingWrites(table, key.length() + (value == null ? 0 : value.length()));
+        write.begin(found, found == null ? 0 : found.partitionOf(key));
+        ChangeFormat.write(write.bytes, key, value, headers);
+        return write.weighed();
     }
 
+    static PendingWrites of(String table, @Nullable Table found, ChangeFormat change) {
+        PendingWrites write = new PendingWrites(table, change.encoded().length());
+        write.copy(found, change);
+        return write.weighed();
+    }
+
+    /** Places a write that was made before its table had been looked up. */
     void placeIn(Table found) {
-        ChangeFormat format = new ChangeFormat();
-        format.read(change.reader());
-        int partition = found.partitionOf(format);
-        partitionId = PartitionIds.of(found.id(), partition);
-        shard = found.shardOf(partition);
+        ByteReader in = bytes.view().reader();
+        long unused = in.readVarint();
+        ChangeFormat change = new ChangeFormat();
+        change.read(in);
+        bytes = new ByteWriter(bytes.size() + FRAMING_BYTES);
+        copy(found, change);
     }
 
-    /** Returns at least what the write takes in a batch. */
+    /** Takes over a later call's write to the same shard, unless all together would not fit the smallest batch. */
+    boolean tryJoin(PendingWrites later) {
+        if (batchBytes() + later.batchBytes() > SendWindow.MIN_BATCH_BYTES) {
+            return false;
+        }
+        bytes.writeRaw(later.bytes.view());
+        results.add(later.results.get(0));
+        weight += later.weight;
+        return true;
+    }
+
     int batchBytes() {
-        return change.length() + FRAMING_BYTES;
+        return bytes.size();
     }
 
-    /** Adds the write to a batch, which from then on has the only copy. */
-    void moveInto(ByteWriter batch) {
-        batch.writeVarint(partitionId);
-        batch.writeRaw(change);
-        change = Bytes.EMPTY;
+    /** Returns the bytes of a batch of writes, which from then on has the only copy. */
+    static Bytes takeBytes(List<PendingWrites> batch, int size) {
+        if (batch.size() == 1) {
+            return batch.get(0).takeBytes();
+        }
+        ByteWriter all = new ByteWriter(size);
+        batch.forEach(writes -> all.writeRaw(writes.takeBytes()));
+        return all.view();
     }
 
     int weight() {
         return weight;
+    }
+
+    private Bytes takeBytes() {
+        Bytes taken = bytes.view();
+        bytes = new ByteWriter(0);
+        return taken;
+    }
+
+    private void copy(@Nullable Table found, ChangeFormat change) {
+        begin(found, found == null ? 0 : found.partitionOf(change));
+        bytes.writeRaw(change.encoded());
+    }
+
+    private void begin(@Nullable Table found, int partition) {
+        results.get(0).partition = partition;
+        shard = found == null ? UNPLACED : found.shardOf(partition);
+        bytes.writeVarint(found == null ? 0 : PartitionIds.of(found.id(), partition));
+    }
+
+    private PendingWrites weighed() {
+        weight = bytes.size() + OBJECT_BYTES;
+        return this;
     }
 }

@@ -9,7 +9,6 @@ import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;
 import braid.protocol.WriteProtocol.OpenSession;
 import braid.protocol.WriteProtocol.SessionOpened;
-import braid.wire.ByteWriter;
 import braid.wire.Bytes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -39,14 +38,14 @@ final class ProducerSession {
     private static final class InFlight {
         final long number;
         final Bytes changes;
-        final List<PendingWrite> writes;
+        final List<PendingWrites> writes;
         boolean sent;
         long sentAt;
 
         @Nullable
         Ack answer;
 
-        InFlight(long number, Bytes changes, List<PendingWrite> writes) {
+        InFlight(long number, Bytes changes, List<PendingWrites> writes) {
             this.number = number;
             this.changes = changes;
             this.writes = writes;
@@ -67,7 +66,7 @@ final class ProducerSession {
     private final Outcomes outcomes;
     private final Progress progress;
     private final Runnable wantsToSend;
-    private final ArrayDeque<PendingWrite> waiting = new ArrayDeque<>();
+    private final ArrayDeque<PendingWrites> waiting = new ArrayDeque<>();
     private final ArrayDeque<InFlight> inFlight = new ArrayDeque<>();
     private final SendWindow window = new SendWindow();
     private long bytesWaiting;
@@ -100,7 +99,7 @@ final class ProducerSession {
         this.wantsToSend = wantsToSend;
     }
 
-    void add(PendingWrite write) {
+    void add(PendingWrites write) {
         if (isIdle()) {
             route.tryReturn();
             route.avoidLostNode();
@@ -237,7 +236,7 @@ final class ProducerSession {
 
     /** Fails every write, sent or not. */
     void fail(BraidException why) {
-        List<PendingWrite> unsent = List.copyOf(waiting);
+        List<PendingWrites> unsent = List.copyOf(waiting);
         waiting.clear();
         bytesWaiting = 0;
         abandon(why);
@@ -301,18 +300,14 @@ final class ProducerSession {
     }
 
     private InFlight nextBatch() {
-        List<PendingWrite> writes = new ArrayList<>();
+        List<PendingWrites> writes = new ArrayList<>();
         int size = 0;
         while (!waiting.isEmpty() && (size == 0 || size + waiting.peek().batchBytes() <= window.batchBytes())) {
             size += waiting.peek().batchBytes();
             writes.add(waiting.remove());
         }
-        ByteWriter changes = new ByteWriter(size);
-        for (PendingWrite write : writes) {
-            write.moveInto(changes);
-        }
         bytesWaiting -= size;
-        return new InFlight(++lastNumber, changes.view(), writes);
+        return new InFlight(++lastNumber, PendingWrites.takeBytes(writes, size), writes);
     }
 
     private void onProgress() {

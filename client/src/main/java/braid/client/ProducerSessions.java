@@ -74,7 +74,7 @@ final class ProducerSessions {
         }
     }
 
-    void add(PendingWrite write) {
+    void add(PendingWrites write) {
         ProducerSession session = sessionTo(write.shard);
         if (!session.listed) {
             session.listed = true;

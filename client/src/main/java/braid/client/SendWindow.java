@@ -7,7 +7,9 @@ import braid.model.Limits;
  * so a backlog waits in its writer, where it costs nothing, and is not refused by a shard and sent again.
  */
 final class SendWindow {
-    private static final int MIN_BYTES = 16 << 10;
+    static final int MIN_BATCH_BYTES = 8 << 10;
+
+    private static final int MIN_BYTES = 2 * MIN_BATCH_BYTES;
     private static final int MAX_BYTES = 4 << 20;
 
     /** An answer is slow if it takes this much longer than twice the quickest. */

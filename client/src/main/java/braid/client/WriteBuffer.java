@@ -15,8 +15,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class WriteBuffer {
     private final long capacity;
-    private List<PendingWrite> queue = new ArrayList<>();
+    private List<PendingWrites> queue = new ArrayList<>();
     private long[] heldByAccount = new long[0];
+    /** By account: the last entry of the queue, if later writes may join it. */
+    private @Nullable PendingWrites[] open = new PendingWrites[0];
+
     private long held;
     private boolean drainIsDue;
     private @Nullable BraidException closed;
@@ -26,10 +29,11 @@ final class WriteBuffer {
     }
 
     /** Takes a write, and returns whether the caller must wake the loop. */
-    synchronized boolean add(PendingWrite write, boolean mayBlock) {
-        int account = write.shard - PendingWrite.UNPLACED;
+    synchronized boolean add(PendingWrites write, boolean mayBlock) {
+        int account = write.shard - PendingWrites.UNPLACED;
         if (account >= heldByAccount.length) {
             heldByAccount = Arrays.copyOf(heldByAccount, 2 * account + 1);
+            open = Arrays.copyOf(open, heldByAccount.length);
         }
         while (closed == null && heldByAccount[account] >= capacity - held) {
             awaitRoom(mayBlock);
@@ -40,26 +44,28 @@ final class WriteBuffer {
         write.account = account;
         heldByAccount[account] += write.weight();
         held += write.weight();
-        queue.add(write);
+        enqueue(write);
         boolean wake = !drainIsDue;
         drainIsDue = true;
         return wake;
     }
 
     /** Returns the new writes. If they were {@link #isBusy many}, the loop must drain again without being woken. */
-    synchronized List<PendingWrite> drain() {
-        List<PendingWrite> writes = queue;
+    synchronized List<PendingWrites> drain() {
+        List<PendingWrites> writes = queue;
         queue = new ArrayList<>(writes.size());
+        writes.forEach(drained -> open[drained.account] = null);
         drainIsDue = isBusy(writes);
         return writes;
     }
 
-    static boolean isBusy(List<PendingWrite> drained) {
-        return drained.size() > 1;
+    static boolean isBusy(List<PendingWrites> drained) {
+        return drained.size() > 1
+                || (drained.size() == 1 && drained.get(0).results.size() > 1);
     }
 
-    synchronized void release(List<PendingWrite> writes) {
-        for (PendingWrite write : writes) {
+    synchronized void release(List<PendingWrites> writes) {
+        for (PendingWrites write : writes) {
             heldByAccount[write.account] -= write.weight();
             held -= write.weight();
         }
@@ -69,6 +75,17 @@ final class WriteBuffer {
     synchronized void close(BraidException reason) {
         closed = reason;
         notifyAll();
+    }
+
+    private void enqueue(PendingWrites write) {
+        PendingWrites last = open[write.account];
+        if (write.shard == PendingWrites.UNPLACED) {
+            Arrays.fill(open, null); // It may turn out to be any shard's, and no later write may pass it.
+            queue.add(write);
+        } else if (last == null || !last.tryJoin(write)) {
+            open[write.account] = write;
+            queue.add(write);
+        }
     }
 
     @SuppressWarnings("WaitNotInLoop") // The caller loops.

@@ -43,7 +43,7 @@ public final class Writer {
     private final Beat beat;
     private final Pacer pacer;
     private final ProducerSessions sessions;
-    private final Map<String, List<PendingWrite>> awaitingTable = new LinkedHashMap<>();
+    private final Map<String, List<PendingWrites>> awaitingTable = new LinkedHashMap<>();
     private int shards;
     private long routesTickMicros;
     private long routesDue = Long.MAX_VALUE;
@@ -81,24 +81,21 @@ public final class Writer {
 
     /** Saves a put, or with a null value a delete. */
     public CompletableFuture<Saved> write(String table, Bytes key, @Nullable Bytes value, List<Header> headers) {
-        return add(new PendingWrite(table, key, value, headers));
+        return add(PendingWrites.of(table, tables.get(table), key, value, headers));
     }
 
     /** Saves a change exactly as it was read, with all that a Kafka producer gave it. See {@link Scan#bytes()}. */
     public CompletableFuture<Saved> write(String table, ChangeFormat change) {
         change.validate();
-        return add(new PendingWrite(table, Bytes.of(change.encoded().copy())));
+        return add(PendingWrites.of(table, tables.get(table), change));
     }
 
-    private CompletableFuture<Saved> add(PendingWrite write) {
-        Table known = tables.get(write.table);
-        if (known != null) {
-            write.placeIn(known);
-        }
+    private CompletableFuture<Saved> add(PendingWrites write) {
+        CompletableFuture<Saved> result = write.results.get(0); // Once in the buffer, others may join the list.
         if (buffer.add(write, waitsWhenFull && gate.mayBlock())) {
             gate.execute(pacer::request);
         }
-        return write.result;
+        return result;
     }
 
     /** Completes when every earlier write has an outcome, and fails if one since the last flush has failed. */
@@ -112,7 +109,7 @@ public final class Writer {
 
     void close(BraidException reason) {
         buffer.close(reason);
-        List<PendingWrite> unsent = buffer.drain();
+        List<PendingWrites> unsent = buffer.drain();
         unsent.forEach(outcomes::expect);
         awaitingTable.values().forEach(unsent::addAll);
         awaitingTable.clear();
@@ -142,17 +139,17 @@ public final class Writer {
                 refusal -> routesDue = nodes.loop.nowMicros() + ROUTES_MICROS);
     }
 
-    private List<PendingWrite> takeNewWrites() {
-        List<PendingWrite> writes = buffer.drain();
-        for (PendingWrite write : writes) {
+    private List<PendingWrites> takeNewWrites() {
+        List<PendingWrites> writes = buffer.drain();
+        for (PendingWrites write : writes) {
             outcomes.expect(write);
             route(write);
         }
         return writes;
     }
 
-    private void route(PendingWrite write) {
-        if (write.shard == PendingWrite.UNPLACED) {
+    private void route(PendingWrites write) {
+        if (write.shard == PendingWrites.UNPLACED) {
             Table table = tables.get(write.table);
             if (table == null) {
                 awaitTable(write);
@@ -163,9 +160,9 @@ public final class Writer {
         sessions.add(write);
     }
 
-    private void awaitTable(PendingWrite write) {
+    private void awaitTable(PendingWrites write) {
         String name = write.table;
-        List<PendingWrite> backlog = awaitingTable.computeIfAbsent(name, unused -> new ArrayList<>());
+        List<PendingWrites> backlog = awaitingTable.computeIfAbsent(name, unused -> new ArrayList<>());
         backlog.add(write);
         if (backlog.size() > 1) {
             return;
@@ -184,7 +181,7 @@ public final class Writer {
                 refusal -> outcomes.fail(takeBacklog(name), refusal));
     }
 
-    private List<PendingWrite> takeBacklog(String table) {
+    private List<PendingWrites> takeBacklog(String table) {
         return Objects.requireNonNullElse(awaitingTable.remove(table), List.of());
     }
 

@@ -1,0 +1,52 @@
+package braid.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.model.Table;
+import braid.wire.Bytes;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+class WriteBufferTest {
+    private static final Table TABLE = Table.create(1, "t", 1, "", 1, 1);
+
+    private final WriteBuffer buffer = new WriteBuffer(1 << 20);
+
+    @Test
+    void writesToOneShardAreJoinedWhileTheyFitTheSmallestBatch() {
+        for (int i = 0; i < 20; i++) {
+            add(TABLE, 1000);
+        }
+        assertThat(drainCounts()).containsExactly(8, 8, 4);
+    }
+
+    @Test
+    void noWriteJoinsThoseThatTheLoopHasTaken() {
+        add(TABLE, 10);
+        List<PendingWrites> taken = buffer.drain();
+        add(TABLE, 10);
+
+        assertThat(taken.get(0).results).hasSize(1);
+        assertThat(drainCounts()).containsExactly(1);
+    }
+
+    @Test
+    void noWritePassesOneWhoseTableWasNotYetKnown() {
+        add(TABLE, 10);
+        add(null, 10);
+        add(TABLE, 10);
+        add(TABLE, 10);
+
+        assertThat(drainCounts()).containsExactly(1, 1, 2);
+    }
+
+    private void add(@Nullable Table found, int valueBytes) {
+        Bytes value = Bytes.of(new byte[valueBytes]);
+        buffer.add(PendingWrites.of("t", found, Bytes.utf8("key"), value, List.of()), false);
+    }
+
+    private List<Integer> drainCounts() {
+        return buffer.drain().stream().map(writes -> writes.results.size()).toList();
+    }
+}
