@@ -278,14 +278,14 @@ final class ProducerSession {
     }
 
     /**
-     * A batch costs the shard more than the few changes in it, so only about three that are not full go in a round trip:
-     * a shard that is behind gets less work for the same writes.
+     * A batch costs the shard more than the few changes in it. So once many are unanswered, only about three that are not
+     * full go in a round trip: a shard that is behind gets less work for the same writes.
      */
     private boolean isBatchDue(long now) {
         if (waiting.isEmpty() || inFlight.size() >= MAX_BATCHES) {
             return false;
         }
-        return inFlight.size() < 2
+        return inFlight.size() < MAX_BATCHES / 2
                 || bytesWaiting >= window.batchBytes()
                 || 3 * (now - inFlight.getLast().sentAt) >= now - inFlight.getFirst().sentAt;
     }
