@@ -68,11 +68,10 @@ public final class Groups {
     }
 
     private <Q extends Request<GroupStatus> & ToGroup> void passAndMeasure(Class<Q> type) {
-        context.dispatcher()
-                .serve(
-                        type,
-                        (link, request) -> this.<GroupStatus, Q>forward(link, request)
-                                .thenCompose(new LagMeter(context)::measure));
+        context.dispatcher().serve(type, (link, request) -> {
+            context.leaders().requireRoom();
+            return this.<GroupStatus, Q>forward(link, request).thenCompose(new LagMeter(context)::measure);
+        });
     }
 
     @SuppressWarnings("unchecked") // A request's type says what answers it.
@@ -83,6 +82,7 @@ public final class Groups {
     }
 
     private CompletableFuture<GroupList> list() {
+        context.leaders().requireRoom();
         return Futures.all(IntStream.range(0, shards())
                         .mapToObj(shard -> context.leaders().call(new ListInShard(shard)))
                         .toList())

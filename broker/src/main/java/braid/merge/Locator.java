@@ -35,7 +35,10 @@ public final class Locator {
 
     public Locator(NodeContext context) {
         this.context = context;
-        context.dispatcher().serve(Locate.class, (link, request) -> locate(request));
+        context.dispatcher().serve(Locate.class, (link, request) -> {
+            context.leaders().requireRoom();
+            return locate(request);
+        });
     }
 
     public CompletableFuture<Located> locate(Locate request) {

@@ -20,11 +20,14 @@ public final class Leaders {
     public static final int UNKNOWN = -1;
 
     private static final long CALL_MICROS = 3_000_000;
+    /** Each takes about 1 KiB. Every worker of a group keeps one open. */
+    private static final int MAX_OPEN_CALLS = 32_768;
 
     private final Loop loop;
     private final Catalog catalog;
     private final Peers peers;
     private final Map<Integer, Integer> guesses = new HashMap<>();
+    private int openCalls;
 
     public Leaders(Loop loop, Catalog catalog, Peers peers) {
         this.loop = loop;
@@ -58,9 +61,20 @@ public final class Leaders {
         }
     }
 
+    /** Throws while too many calls are open. A client's request that asks every shard checks this before it starts. */
+    public void requireRoom() {
+        if (openCalls >= MAX_OPEN_CALLS) {
+            throw new BraidException(
+                    ErrorCode.OVERLOADED, "This node is waiting for " + openCalls + " answers from shards.", 500);
+        }
+    }
+
     /** Sends a request to a shard's leader, trying for a few seconds. The request must be safe to repeat. */
     public <R extends Message> CompletableFuture<R> call(ToShard<R> request) {
-        return Futures.retrying(loop, CALL_MICROS, () -> !peers.isCutOff(), () -> callOnce(request))
+        CompletableFuture<R> answer =
+                Futures.retrying(loop, CALL_MICROS, () -> !peers.isCutOff(), () -> callOnce(request));
+        openCalls++;
+        return answer.whenComplete((reply, error) -> openCalls--)
                 .exceptionallyCompose(error -> CompletableFuture.failedFuture(
                         Futures.isRefusal(error, ErrorCode.NOT_LEADER) ? leaderless(request.shard()) : error));
     }

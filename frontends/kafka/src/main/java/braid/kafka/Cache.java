@@ -29,8 +29,8 @@ import java.util.concurrent.CompletableFuture;
  * consumers that are behind travel together: see {@link Partition} and {@link Flow}.
  */
 final class Cache {
-    /** Outside the heap. It is taken only as far as consumers lag. */
-    private static final long BYTES = 192 << 20;
+    /** Outside the heap, where the JVM allows as much as in it. It is taken only as far as consumers lag. */
+    private static final long BYTES = Math.min(192 << 20, Runtime.getRuntime().maxMemory() / 2);
 
     private static final long TRAILING_BYTES = 2 << 20;
     private static final int MAX_TRAILING = 48;

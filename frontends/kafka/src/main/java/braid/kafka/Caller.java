@@ -2,6 +2,7 @@ package braid.kafka;
 
 import braid.client.BraidClient;
 import braid.host.Loop;
+import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
@@ -21,6 +22,9 @@ import java.util.concurrent.CompletableFuture;
 final class Caller implements Callers.Caller {
     /** A feed may be dropped, and another made with its name. A table is for good. */
     private static final long FEED_MICROS = 1_000_000;
+
+    /** Kafka's limit. A longer name is not passed on, since a request can have thousands. */
+    private static final int MAX_NAME_CHARS = 249;
 
     private record Known(Feed feed, long at) {}
 
@@ -100,6 +104,9 @@ final class Caller implements Callers.Caller {
 
     /** All the partitions of a request share one call. */
     private CompletableFuture<Feed> describe(Describe request) {
+        if (request.name().length() > MAX_NAME_CHARS) {
+            return Futures.refused(ErrorCode.NOT_FOUND, "No topic has so long a name.");
+        }
         CompletableFuture<Feed> answer = describing.get(request);
         if (answer == null) {
             answer = client.call(request)

@@ -37,6 +37,8 @@ final class Claims {
         }
     }
 
+    private static final int CLAIM_BYTES = 400;
+
     final CommitCheck commits = new CommitCheck();
 
     private final Map<TopicPartition, CompletableFuture<Claim>> byPartition = new HashMap<>();
@@ -54,6 +56,7 @@ final class Claims {
         }
         overshot.remove(name);
         CompletableFuture<Claim> claim = byPartition.get(name);
+        boolean asksAnew = claim == null || claim.isDone();
         if (claim == null) {
             claim = call.caller()
                     .topic(name.topic(), name.partition())
@@ -64,7 +67,11 @@ final class Claims {
                             ? CompletableFuture.completedFuture(known)
                             : confirm(call, known.feed, name, offset));
         }
+        if (asksAnew) {
+            call.broker().lookups.countUntil(claim, Lookups.CALL_BYTES);
+        }
         byPartition.put(name, claim);
+        call.connection().onClaims((long) byPartition.size() * CLAIM_BYTES);
         return claim;
     }
 
