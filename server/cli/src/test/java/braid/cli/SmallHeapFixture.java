@@ -1,0 +1,145 @@
+package braid.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.client.BraidClient;
+import braid.client.ReadOptions;
+import braid.client.Reader;
+import braid.client.Start;
+import braid.local.ClusterPlan;
+import braid.local.LocalCluster;
+import braid.model.Feed;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Nodes with the least heap for a class of tests. After each test they must all be up, and serve every protocol. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+abstract class SmallHeapFixture {
+    static final String TABLE = "orders";
+
+    private static final String HEALTHY = "healthy";
+
+    private final List<RawSocket> sockets = new ArrayList<>();
+    private final HttpClient http = HttpClient.newHttpClient();
+    LocalCluster cluster;
+    BraidClient client;
+    Feed table;
+
+    @BeforeAll
+    void start(@TempDir Path folder) {
+        // The nodes get socket threads, as on a large machine, whatever this one has.
+        List<String> options = List.of("-Xms224m", "-Xmx256m", "-XX:ActiveProcessorCount=6");
+        cluster = LocalCluster.up(folder, ClusterPlan.of(3).withJavaOptions(options));
+        client = BraidClient.builder().servers(cluster.address(0)).build();
+        table = client.await(client.admin().createTable(TABLE, 100, "/", 4));
+        client.await(client.admin().createTable(HEALTHY, 100, "", 1));
+    }
+
+    /** So that one failure does not hide the others. */
+    @BeforeEach
+    void restartDeadNodes() {
+        IntStream.range(0, cluster.size())
+                .filter(node -> !cluster.running().contains(node))
+                .forEach(cluster::start);
+        cluster.awaitReady();
+    }
+
+    @AfterEach
+    void stillServes() throws Exception {
+        try {
+            for (int node = 0; node < cluster.size(); node++) {
+                assertThat(cluster.running())
+                        .as(Files.readString(cluster.log(node)))
+                        .contains(node);
+            }
+            assertServesEveryProtocol();
+        } finally {
+            closeKept();
+        }
+    }
+
+    @AfterAll
+    void stop() {
+        client.abort();
+        cluster.close();
+    }
+
+    /** Keeps a connection open until the test has ended, and the node has served others beside it. */
+    RawSocket keep(RawSocket socket) {
+        sockets.add(socket);
+        return socket;
+    }
+
+    void closeKept() throws IOException {
+        for (RawSocket socket : sockets) {
+            socket.close();
+        }
+        sockets.clear();
+    }
+
+    static ProduceRequestData produceOf(String topic, Compression codec, byte[] value) {
+        var records = MemoryRecords.withRecords(codec, new SimpleRecord("k".getBytes(UTF_8), value));
+        ProduceRequestData request =
+                new ProduceRequestData().setAcks((short) -1).setTimeoutMs(30_000);
+        request.topicData()
+                .add(new ProduceRequestData.TopicProduceData()
+                        .setName(topic)
+                        .setPartitionData(List.of(new ProduceRequestData.PartitionProduceData().setRecords(records))));
+        return request;
+    }
+
+    static short errorOf(Object produced) {
+        return ((ProduceResponseData) produced)
+                .responses()
+                .iterator()
+                .next()
+                .partitionResponses()
+                .get(0)
+                .errorCode();
+    }
+
+    /** Writes a large value through each port of node 0, and reads all three back. */
+    private void assertServesEveryProtocol() throws IOException, InterruptedException {
+        String value = "v".repeat(500_000);
+        try (Reader reader = client.reader(
+                        ReadOptions.feed(HEALTHY).from(Start.latest()).via(cluster.address(0)));
+                RawSocket kafka = new RawSocket(cluster.kafkaAddress(0))) {
+            client.await(client.writer().put(HEALTHY, "k", value));
+            assertThat(errorOf(kafka.callKafka(produceOf(HEALTHY, Compression.NONE, value.getBytes(UTF_8)), 9)))
+                    .isZero();
+            HttpRequest post = HttpRequest.newBuilder(
+                            URI.create("http://" + cluster.httpAddress(0) + "/v1/tables/" + HEALTHY + "/changes"))
+                    .version(HttpClient.Version.HTTP_1_1)
+                    .POST(HttpRequest.BodyPublishers.ofString("{\"key\": \"k\", \"value\": \"" + value + "\"}"))
+                    .build();
+            HttpResponse<String> answer = http.send(post, HttpResponse.BodyHandlers.ofString());
+            assertThat(answer.statusCode()).as(answer.body()).isEqualTo(200);
+            for (int changes = 0; changes < 3; ) {
+                var batch = reader.poll(Duration.ofSeconds(60));
+                assertThat(batch).isNotNull();
+                changes += batch.page().changes();
+            }
+        }
+    }
+}
