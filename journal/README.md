@@ -12,29 +12,45 @@ the current ones are in [docs/](../README.md#documentation). Options that were b
 | [spare-follower](spare-follower.md) | Feeding the third copy in bulk |
 | [busy-writers](busy-writers.md) | The highest rate, writers that are behind, and writers that are rare |
 | [readiness](readiness.md) | Finding the partitions with news, against polling and scanning |
+| [idle-costs](idle-costs.md) | Amortised checkpoints, and counting what readiness examines |
+| [key-placement](key-placement.md) | Why a key's hash picks a range before a partition |
 | [cursors](cursors.md) | Fitting a cursor into 36 bytes, and what "expired" means |
+| [lineage](lineage.md) | Which history a cursor belongs to, after a restore, a forced recovery or uneven trims |
 | [lanes](lanes.md) | Saving a retried write once, though a shard forgets writers |
 | [replication-layer](replication-layer.md) | A Raft core of our own, against the libraries |
 | [journal](journal.md) | One journal for each node, in reused files |
 | [history-files](history-files.md) | What a checkpoint holds, and how history is copied and aged |
+| [retention](retention.md) | Whose retention it is, and how an older cluster adopts one |
+| [erasure](erasure.md) | How expired values leave the journal, and how old a copied file is |
+| [full-disks](full-disks.md) | Noticing a full disk, trimming when the journal is stuck, and failed syncs |
 | [catalog](catalog.md) | Spreading the catalog, and the acts that an old copy must not decide |
 | [old-layouts](old-layouts.md) | Dropping old layouts without reading a cursor under the wrong one |
+| [leftovers](leftovers.md) | Shedding what dropped feeds, nodes and tokens leave |
+| [caveats](caveats.md) | Typed values, and a verdict on each caveat of the docs |
 | [client](client.md) | How the client rides through faults |
 | [groups](groups.md) | One register for a group, and which reports release a hand-off |
 | [overload](overload.md) | Coming back after many readers fall behind together |
 | [idle](idle.md) | What an idle cluster costs, and how soon a lone change arrives |
 | [http](http.md) | An HTTP door with no state, its safe retries, and pages that keep up |
+| [http-proxies](http-proxies.md) | How a cut answer shows as cut behind nginx, and what an EventSource needs |
+| [http-input](http-input.md) | Where a small request became much memory, and the fuzzing |
 | [kafka-brokers](kafka-brokers.md) | Which nodes Kafka clients are sent to |
 | [kafka-reads](kafka-reads.md) | Serving 240 Kafka consumers, also when they are behind |
 | [kafka-offsets](kafka-offsets.md) | Offsets that stay safe through a forced recovery and a trim |
+| [kafka-resuming](kafka-resuming.md) | How a stock consumer could still skip, and where a group with no commit starts |
 | [cold-doors](cold-doors.md) | The first request through a door of a node that has just started |
 | [kafka-writes](kafka-writes.md) | Saving a Kafka producer's batches once |
+| [kafka-producer-state](kafka-producer-state.md) | How idempotent producers are told of a loss, and how they are forgotten |
+| [kafka-key-order](kafka-key-order.md) | Back-pressure, partitioners that spread a key, and the offset in an acknowledgement |
+| [kafka-records](kafka-records.md) | Decoding in one fixed buffer, timestamps, and which topic settings are accepted |
+| [debezium](debezium.md) | Why the first recipe lost rows, and what makes a copy equal |
 | [security](security.md) | Where rights are enforced, and what TLS runs on |
 | [watching](watching.md) | What the live page and the metrics cost |
 | [processes](processes.md) | Timers, socket writes, and how nodes and commands start |
 | [jvm](jvm.md) | The nodes' compiler, collector, heap and threads |
 | [simulation](simulation.md) | The seeded simulation, and the bugs that it found |
 | [audit](audit.md) | The independent check of the promises, on real processes |
+| [auditing-losses](auditing-losses.md) | How the audit judges recoveries, restores and one-way cuts under load |
 | [checker](checker.md) | Checking every delivery of a benchmark without remembering the writes |
 | [baseline](baseline.md) | The baseline that speed is compared against |
 | [kafka-tuning](kafka-tuning.md) | The settings tried for Kafka's side of the comparison |

@@ -87,6 +87,48 @@ of node 40, a leader, were destroyed with it.
 
 The causes of these were not established. Seed 301's longest wait also came before any fault, in second 11, and to the same reader.
 
+## The runs of 0.3.0
+
+Each run below was made once, at commit `eb0b32b`. All six kept every promise that they test. A wait runs from a write's
+acknowledgement until the slowest follower, on any frontend, has the change.
+
+The first four had 16 cores of a 32-core virtual machine, and all the [faults](../docs/promises.md#faults). The other two ran [on separate machines](#on-separate-machines):
+48 virtual servers of one core in three zones, and the audit on one of eight cores, all AMD EPYC.
+
+| `audit/run` | Writes | More in floods | Longest wait when healthy | Through faults | Verdict |
+| --- | --- | --- | --- | --- | --- |
+| `--seed 501` | 128,012 | 2.5 million | 92 ms | 9.0 s | Passed |
+| `--seed 502 --nodes 12 --shards 200 --secure` | 125,636 | 2.6 million | 95 ms | 10.5 s | Passed |
+| `--seed 503 --upgrade-from` the jar of 0.2.0 | 135,526 | 2.6 million | 181 ms | 7.0 s | Passed |
+| `--seed 505 --nodes 12` | 127,616 | 2.5 million | 76 ms | 8.1 s | Passed |
+| `--seed 301 --server ... --seconds 200`, 96 shards | 155,951 | 2.3 million | 617 ms | 12.1 s | Passed |
+| `--seed 303 --server ... --seconds 340`, 576 shards | 252,704 | 3.7 million | 931 ms | 16.7 s | Passed |
+
+**With 576 shards on one-core machines, the 1-second promise held in one run, with little to spare.** The wait of 931 ms came 7 s into
+the run, around a resize, and a later one reached 801 ms. The same run **failed** at the earlier commit `1cc6396`, with 1,241 ms, while
+one node had no CPU to spare. Commit `eb0b32b` lightens that node's work: in the same half minute it was 43% busy, and the busiest server 61%.
+Each run was on other machines, which differ in speed by a factor of two or more, so one pass does not show that the promise always holds
+at this size. [The last section](#on-separate-machines) has the evidence, and the other runs that failed on earlier code, one of them unexplained.
+
+The table below has the faults of the last two runs, whose single victims were picked to be leaders of their replica sets. Each time is the
+longest until the next fault, from *sending* a write until a follower has it, so it includes the writer's wait. The times come from
+the record, and no check limits them.
+
+| Fault | Library alone, 96 shards | 576 shards | Any frontend, 96 shards | 576 shards |
+| --- | --- | --- | --- | --- |
+| Power cut to one node for 5 s, and later to a founder | 1.1 s | 1.1 s | 2.0 s | 1.3 s |
+| A node paused for 8 s | 1.0 s | 1.1 s | 4.5 s | 4.2 s |
+| A zone cut off for 12 s | 1.1 s | 1.7 s | 13.3 s | 7.6 s |
+| Power cut to all 48 for 5 s | 12.3 s | 14.5 s | 13.7 s | 16.9 s |
+| Power cut, and a restart on an empty disk | not run | 1.0 s | not run | 1.9 s |
+| Power cut, and a restart on a disk four minutes old | not run | 1.0 s | not run | 1.1 s |
+| A machine destroyed, and its node removed | not run | 1.1 s | not run | 3.5 s |
+
+The audit's HTTP clients pick any node, also a silent one, and give it 3 s before they try another.
+
+The library of 0.2.0 was tried once against six nodes of an earlier commit of 0.3.0, by 0.2.0's audit with `--server`, seed 504 and no
+faults. It passed, with 53,609 writes. No test repeats this.
+
 ## What it cannot find
 
 The audit passed on code in which the simulation then found two faults, each once in 20,000 runs. Both need a power cut at
