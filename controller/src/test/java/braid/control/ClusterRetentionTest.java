@@ -96,7 +96,7 @@ class ClusterRetentionTest {
         cluster.awaitReady();
         cluster.await(cluster.admin.createTable("orders", 48));
         return IntStream.range(0, 4)
-                .mapToObj(round -> cluster.write("orders", round + "-" + "k".repeat(200), 300))
+                .mapToObj(round -> cluster.writeNoise("orders", 300))
                 .flatMap(List::stream)
                 .toList();
     }

@@ -117,7 +117,7 @@ class SettingsTest {
         cluster.kill(3);
         cluster.await(admin.changeSettings(cluster.await(admin.previewSettings(null, 0L, null))));
         List<String> keys = IntStream.range(0, 30)
-                .mapToObj(round -> cluster.write("later", round + "-" + "k".repeat(200), 1_000))
+                .mapToObj(round -> cluster.writeNoise("later", 1_000))
                 .flatMap(List::stream)
                 .toList();
 

@@ -223,7 +223,16 @@ final class TestCluster {
 
     /** Saves the keys {@code prefix + 0} and so on. */
     List<String> write(String table, String prefix, int count) {
-        List<String> keys = IntStream.range(0, count).mapToObj(i -> prefix + i).toList();
+        return write(table, IntStream.range(0, count).mapToObj(i -> prefix + i).toList());
+    }
+
+    /** Writes keys of 200 bytes that do not compress, and returns them. */
+    List<String> writeNoise(String table, int count) {
+        return write(
+                table, IntStream.range(0, count).mapToObj(i -> world.noise(200)).toList());
+    }
+
+    private List<String> write(String table, List<String> keys) {
         await(Futures.all(
                 keys.stream().map(key -> client.writer().put(table, key, "v")).toList()));
         return keys;

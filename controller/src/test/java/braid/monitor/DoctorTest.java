@@ -91,7 +91,7 @@ final class DoctorTest {
 
         ward.host(1).disk().fill(0);
         for (int i = 0; i < 200 && ward.findings().get(0).ailment() == Ailment.DISK_LOW; i++) {
-            ward.world.await(ward.client.writer().put("orders", "key" + i, "x".repeat(500_000)));
+            ward.world.await(ward.client.writer().put("orders", "key" + i, ward.world.noise(500_000)));
         }
         ward.runFor(5);
         Finding finding = ward.only(Ailment.DISK_FULL);
@@ -185,7 +185,7 @@ final class DoctorTest {
     @Test
     void damageThatNoReplicaCanRepairIsNamed() throws IOException {
         Ward ward = new Ward(3);
-        ward.world.await(ward.client.writer().put("orders", "key", "x".repeat(Limits.VALUE_BYTES)));
+        ward.world.await(ward.client.writer().put("orders", "key", ward.world.noise(Limits.VALUE_BYTES)));
         ward.runFor(5);
         for (int node = 0; node < 3; node++) {
             SimDisk disk = ward.host(node).disk();

@@ -52,6 +52,13 @@ public final class World {
         return random;
     }
 
+    /** Returns random text. Leaders compress, so only such values fill a log. */
+    public String noise(int length) {
+        return random.ints(length, '!', '~')
+                .collect(StringBuilder::new, StringBuilder::appendCodePoint, StringBuilder::append)
+                .toString();
+    }
+
     /** Returns the microseconds since {@link #START}. */
     public long nowMicros() {
         return now;

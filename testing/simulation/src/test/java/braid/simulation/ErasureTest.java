@@ -41,7 +41,7 @@ class ErasureTest extends Story {
     @Test
     void spareJournalFilesLoseTheValuesOfABurst() {
         for (int i = 0; i < 300; i++) {
-            writer.write(orders, "key" + i, SECRET + "x".repeat(i * 10));
+            writer.write(orders, "key" + i, SECRET + world.noise(i * 10));
             world.runUntil(writer::isDone);
         }
 

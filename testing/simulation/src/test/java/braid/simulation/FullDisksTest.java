@@ -46,7 +46,7 @@ class FullDisksTest extends Story {
         assertThat(IntStream.range(-1, 3).mapToObj(this::leaderOf)).doesNotContain(full);
         for (int i = 0; i < 300; i++) {
             long sentAt = world.nowMicros();
-            writer.write(orders, keyIn(0), "x".repeat(1_000));
+            writer.write(orders, keyIn(0), world.noise(1_000));
             world.runUntil(writer::isDone);
             assertThat(world.nowMicros() - sentAt).isLessThan(100_000);
             world.runFor(Duration.ofMillis(20));

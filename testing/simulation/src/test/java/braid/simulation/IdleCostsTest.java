@@ -55,17 +55,9 @@ class IdleCostsTest extends Story {
         return sum(node -> node.host.disk().bytesWritten()) - before;
     }
 
-    /** Leaders compress, so only values like this fill the log. */
-    private String noise(int length) {
-        return world.random()
-                .ints(length, '!', '~')
-                .collect(StringBuilder::new, StringBuilder::appendCodePoint, StringBuilder::append)
-                .toString();
-    }
-
     private void load(int rounds) {
         for (int round = 0; round < rounds; round++) {
-            IntStream.range(0, 4).forEach(key -> writer.write(orders, "busy" + key, noise(500)));
+            IntStream.range(0, 4).forEach(key -> writer.write(orders, "busy" + key, world.noise(500)));
             world.runUntil(writer::isDone);
         }
         pass(1);

@@ -176,7 +176,7 @@ class LostHistoryTest extends Story {
     @Test
     void theOnlyVoterOfARecoveredShardDoesNotTrimByItsOwnClock() {
         for (int i = 0; i < 200; i++) {
-            put(client, "v".repeat(200));
+            put(client, world.noise(200));
         }
         pass(1);
         SimNode survivor = followerOf(1);
