@@ -19,6 +19,11 @@ public interface Disk {
 
         void write(long position, Bytes bytes) throws IOException;
 
+        /** Writes parts one after the other. */
+        default void write(long position, List<Bytes> parts) throws IOException {
+            write(position, Bytes.join(parts));
+        }
+
         void truncate(long size) throws IOException;
 
         /** Makes the content and size durable: {@code fdatasync}. */

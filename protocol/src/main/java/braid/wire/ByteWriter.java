@@ -1,11 +1,21 @@
 package braid.wire;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A growing array. Fixed-width numbers are big-endian; varints hold seven bits a byte, lowest first. */
 public final class ByteWriter {
     private static final int KEPT_BYTES = 4 << 20;
 
+    /** Below this, to copy bytes costs less than to list them. */
+    private static final int SHARED_FROM_BYTES = 1 << 10;
+
+    /** Bytes that belong before an index of the array. */
+    private record Shared(int at, Bytes bytes) {}
+
+    private final @Nullable List<Shared> shared;
     private byte[] array;
     private int size;
 
@@ -14,11 +24,21 @@ public final class ByteWriter {
     }
 
     public ByteWriter(int capacity) {
-        array = new byte[capacity];
+        this(capacity, null);
+    }
+
+    private ByteWriter(int capacity, @Nullable List<Shared> shared) {
+        this.array = new byte[capacity];
+        this.shared = shared;
+    }
+
+    /** Returns a writer that keeps large {@link #writeSized} bytes where they are. Its content is had from {@link #parts()}. */
+    public static ByteWriter gathering() {
+        return new ByteWriter(128, new ArrayList<>());
     }
 
     public int size() {
-        return size;
+        return size + sharedAfter(-1);
     }
 
     /** Forgets the content, which spoils every earlier {@link #view()}. A very large array is let go. */
@@ -27,15 +47,37 @@ public final class ByteWriter {
             array = new byte[KEPT_BYTES / 4];
         }
         size = 0;
+        if (shared != null) {
+            shared.clear();
+        }
     }
 
     /** Returns what has been written, without copying it. */
     public Bytes view() {
+        if (shared != null) {
+            throw new IllegalStateException("A gathering writer's content is in parts");
+        }
         return new Bytes(array, 0, size);
     }
 
+    /** Returns what has been written, in order, without copying it. */
+    public List<Bytes> parts() {
+        if (shared == null || shared.isEmpty()) {
+            return List.of(new Bytes(array, 0, size));
+        }
+        List<Bytes> parts = new ArrayList<>(2 * shared.size() + 1);
+        int from = 0;
+        for (Shared next : shared) {
+            parts.add(new Bytes(array, from, next.at - from));
+            parts.add(next.bytes);
+            from = next.at;
+        }
+        parts.add(new Bytes(array, from, size - from));
+        return parts;
+    }
+
     public byte[] toArray() {
-        return Arrays.copyOf(array, size);
+        return view().copy();
     }
 
     public void writeByte(int value) {
@@ -91,7 +133,11 @@ public final class ByteWriter {
     /** Writes bytes after their length. */
     public void writeSized(Bytes bytes) {
         writeVarint(bytes.length());
-        writeRaw(bytes);
+        if (shared != null && bytes.length() >= SHARED_FROM_BYTES) {
+            shared.add(new Shared(size, bytes));
+        } else {
+            writeRaw(bytes);
+        }
     }
 
     /** Leaves {@code width} bytes for the length of what follows, and returns their place for {@link #endSized}. */
@@ -103,16 +149,36 @@ public final class ByteWriter {
 
     /** Fills in a length as a varint, padded to its room. The content moves only if the room was too small. */
     void endSized(int at, int width) {
-        int length = size - at - width;
+        int length = size - at - width + sharedAfter(at);
         int needed = Math.max(width, (38 - Integer.numberOfLeadingZeros(length)) / 7);
         if (needed > width) {
-            reserve(needed - width);
-            System.arraycopy(array, at + width, array, at + needed, length);
-            size += needed - width;
+            widen(at + width, needed - width);
         }
         for (int i = 0; i < needed; i++) {
             array[at + i] = (byte) (((length >>> (7 * i)) & 0x7F) | (i < needed - 1 ? 0x80 : 0));
         }
+    }
+
+    /** Makes a gap at an index. */
+    private void widen(int at, int gap) {
+        reserve(gap);
+        System.arraycopy(array, at, array, at + gap, size - at);
+        size += gap;
+        if (shared != null) {
+            for (int i = shared.size() - 1; i >= 0 && shared.get(i).at >= at; i--) {
+                shared.set(i, new Shared(shared.get(i).at + gap, shared.get(i).bytes));
+            }
+        }
+    }
+
+    private int sharedAfter(int at) {
+        int bytes = 0;
+        if (shared != null) {
+            for (int i = shared.size() - 1; i >= 0 && shared.get(i).at > at; i--) {
+                bytes = Math.addExact(bytes, shared.get(i).bytes.length());
+            }
+        }
+        return bytes;
     }
 
     private void reserve(int more) {

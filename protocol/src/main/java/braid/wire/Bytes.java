@@ -3,6 +3,7 @@ package braid.wire;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,20 @@ public record Bytes(byte[] array, int offset, int length) {
 
     public static Bytes utf8(String text) {
         return of(text.getBytes(UTF_8));
+    }
+
+    public static int lengthOf(List<Bytes> parts) {
+        int length = 0;
+        for (int i = 0; i < parts.size(); i++) {
+            length = Math.addExact(length, parts.get(i).length);
+        }
+        return length;
+    }
+
+    public static Bytes join(List<Bytes> parts) {
+        ByteWriter out = new ByteWriter(lengthOf(parts));
+        parts.forEach(out::writeRaw);
+        return out.view();
     }
 
     public Bytes slice(int from, int size) {

@@ -3,6 +3,8 @@ package braid.journal;
 import braid.wire.ByteReader;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
+import java.util.List;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,13 +21,17 @@ record Frame(int kind, Bytes payload) {
     /** The segment is whole, and the journal goes on in the next. */
     static final int END = 3;
 
-    void write(ByteWriter out, int salt) {
-        int start = out.size();
+    /** Returns what goes before a payload that is given in parts. */
+    static Bytes head(int kind, List<Bytes> payload, int salt) {
+        ByteWriter out = new ByteWriter(OVERHEAD);
         out.writeFixed(0, 4);
-        out.writeFixed(payload.length(), 4);
+        out.writeFixed(Bytes.lengthOf(payload), 4);
         out.writeByte(kind);
-        out.writeRaw(payload);
-        out.setFixed(start, out.view().slice(start + 4, size() - 4).checksum() ^ salt, 4);
+        CRC32C crc = new CRC32C();
+        crc.update(out.view().array(), 4, OVERHEAD - 4);
+        payload.forEach(part -> crc.update(part.array(), part.offset(), part.length()));
+        out.setFixed(0, crc.getValue() ^ salt, 4);
+        return out.view();
     }
 
     int size() {

@@ -30,10 +30,8 @@ public final class Journal {
     private static final int SEGMENTS_BETWEEN_RELEASES = 3;
     private static final long RETRY_MICROS = 100_000;
 
-    private record Write(Disk.File file, long position, ByteWriter bytes) {}
-
     /** What one trip to the worker saves: one write, or more if it spans segments. */
-    private record Commit(List<Write> writes, List<CompletableFuture<Void>> waiters) {
+    private record Commit(List<SegmentWrite> writes, List<CompletableFuture<Void>> waiters) {
         Commit() {
             this(new ArrayList<>(), new ArrayList<>());
         }
@@ -55,9 +53,6 @@ public final class Journal {
     private @Nullable Commit saving;
     private boolean startScheduled;
     private boolean writeRefused;
-
-    /** The buffer of the last commit, for the one after next. */
-    private @Nullable ByteWriter spareBuffer;
 
     private Journal(Host host, int segmentBytes, SegmentHeader header, long length, long floor) {
         this.loop = host.loop();
@@ -100,10 +95,11 @@ public final class Journal {
         return journal;
     }
 
-    /** Adds a record, which the next {@link #sync()} writes, and returns the number of its segment. */
-    public long append(Bytes record) {
-        check(record.length() <= Limits.FRAME_BYTES, "A record is too large for the journal", record.length());
-        place(new Frame(Frame.DATA, record));
+    /** Adds a record, whose parts the next {@link #sync()} joins and writes, and returns the number of its segment. */
+    public long append(List<Bytes> record) {
+        int bytes = Bytes.lengthOf(record);
+        check(bytes <= Limits.FRAME_BYTES, "A record is too large for the journal", bytes);
+        place(Frame.DATA, record);
         return header.number();
     }
 
@@ -150,7 +146,7 @@ public final class Journal {
         segmentWhenAsked = 0;
         ByteWriter number = new ByteWriter(8);
         number.writeFixed(segment, 8);
-        place(new Frame(Frame.RELEASE, number.view()));
+        place(Frame.RELEASE, List.of(number.view()));
         Futures.whenDone(loop, sync(), durable -> recycleBefore(segment), loop::fail);
     }
 
@@ -184,18 +180,19 @@ public final class Journal {
         }
     }
 
-    private void place(Frame frame) {
-        if (length > SegmentHeader.BYTES && length + frame.size() + Frame.OVERHEAD > segmentBytes) {
+    private void place(int kind, List<Bytes> payload) {
+        // Room stays for the end mark.
+        if (length > SegmentHeader.BYTES && length + Bytes.lengthOf(payload) + 2 * Frame.OVERHEAD > segmentBytes) {
             turnOver();
         }
-        add(frame);
+        add(kind, payload);
     }
 
     /** Begins the next segment. With no file ready the open one just grows, which is slower but never stalls. */
     private void turnOver() {
         SegmentFile file = spares.take();
         if (file != null) {
-            add(new Frame(Frame.END, Bytes.EMPTY));
+            add(Frame.END, List.of());
             header = new SegmentHeader(header.number() + 1, floor, loop.random().nextInt());
             live.put(header.number(), file);
             length = 0;
@@ -207,18 +204,11 @@ public final class Journal {
         }
     }
 
-    private void add(Frame frame) {
+    private void add(int kind, List<Bytes> payload) {
         if (next.writes.isEmpty() || length == 0) {
-            ByteWriter bytes = spareBuffer != null ? spareBuffer : new ByteWriter();
-            spareBuffer = null;
-            next.writes.add(new Write(live.lastEntry().getValue().file(), length, bytes));
+            next.writes.add(new SegmentWrite(live.lastEntry().getValue().file(), header, length));
         }
-        Write write = next.writes.get(next.writes.size() - 1);
-        if (length == 0) {
-            header.write(write.bytes);
-        }
-        frame.write(write.bytes, header.salt());
-        length = write.position + write.bytes.size();
+        length = next.writes.get(next.writes.size() - 1).add(kind, payload);
     }
 
     private void recycleBefore(long segment) {
@@ -243,15 +233,14 @@ public final class Journal {
     }
 
     private void save(Commit commit) {
-        List<Write> writes = commit.writes;
+        List<SegmentWrite> writes = commit.writes;
         Futures.whenDone(loop, worker.submit(() -> write(writes)), saved -> onWritten(commit, saved), loop::fail);
     }
 
     private void onWritten(Commit commit, boolean saved) {
         writeRefused = !saved;
         if (saved) {
-            spareBuffer = commit.writes.get(0).bytes;
-            spareBuffer.clear();
+
             finish(commit);
         } else {
             loop.schedule(RETRY_MICROS, () -> save(commit));
@@ -268,14 +257,11 @@ public final class Journal {
     }
 
     /** Runs on the worker, and returns false if there was no room. A segment is durable before the next is touched. */
-    private static boolean write(List<Write> writes) throws IOException {
-        for (Write write : writes) {
-            try {
-                write.file.write(write.position, write.bytes.view());
-            } catch (Disk.FullException noRoom) {
+    private static boolean write(List<SegmentWrite> writes) throws IOException {
+        for (SegmentWrite write : writes) {
+            if (!write.save()) {
                 return false;
             }
-            write.file.sync();
         }
         return true;
     }

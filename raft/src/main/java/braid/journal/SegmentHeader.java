@@ -19,14 +19,15 @@ record SegmentHeader(long number, long floor, int salt) {
     private static final int MAGIC = 0x42524A4C;
     private static final int VERSION = 1;
 
-    void write(ByteWriter out) {
-        int start = out.size();
+    Bytes encode() {
+        ByteWriter out = new ByteWriter(BYTES);
         out.writeFixed(MAGIC, 4);
         out.writeFixed(VERSION, 4);
         out.writeFixed(number, 8);
         out.writeFixed(floor, 8);
         out.writeFixed(salt, 4);
-        out.writeFixed(out.view().slice(start, BYTES - 4).checksum(), 4);
+        out.writeFixed(out.view().checksum(), 4);
+        return out.view();
     }
 
     /** Returns the header of a file, or null if it is unused or damaged. */

@@ -29,7 +29,7 @@ final class GroupCommit {
     private final Loop loop;
     private final Journal journal;
     private final Listener listener;
-    private final ByteWriter scratch = new ByteWriter();
+
     private final Linger linger = new Linger();
     private final int copyBytes;
     private final Queue<Runnable> copies = new ArrayDeque<>();
@@ -53,10 +53,10 @@ final class GroupCommit {
     }
 
     void write(Stored record, Footprint footprint) {
-        scratch.clear();
-        Records.write(scratch, Stored.class, record);
-        footprint.add(record, journal.append(scratch.view()));
-        bytesWritten += scratch.size();
+        ByteWriter out = ByteWriter.gathering();
+        Records.write(out, Stored.class, record);
+        footprint.add(record, journal.append(out.parts()));
+        bytesWritten += out.size();
         written = true;
         changedSincePurge |= !copying;
     }

@@ -23,10 +23,10 @@ class FailedSyncTest {
     void whatARestartFindsAfterAFailedSyncSurvivesAPowerCut(int segmentBytes) throws IOException {
         host.onFailure(cause -> {});
         Journal journal = start(segmentBytes);
-        journal.append(Bytes.utf8("synced"));
+        journal.append(List.of(Bytes.utf8("synced")));
         world.await(journal.sync());
-        journal.append(Bytes.utf8("a".repeat(20_000)));
-        journal.append(Bytes.utf8("b".repeat(20_000)));
+        journal.append(List.of(Bytes.utf8("a".repeat(20_000))));
+        journal.append(List.of(Bytes.utf8("b".repeat(20_000))));
         host.disk().failNextSync();
         var unused = journal.sync();
         world.runUntil(() -> !host.isUp());

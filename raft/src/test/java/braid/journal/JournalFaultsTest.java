@@ -108,7 +108,7 @@ class JournalFaultsTest {
         }
 
         private void put(String value) {
-            remember(value, journal.append(Bytes.utf8(value)));
+            remember(value, journal.append(List.of(Bytes.utf8(value))));
         }
 
         private void remember(String value, long segment) {

@@ -48,7 +48,7 @@ class JournalTest {
         long before = disk.syncs();
         var waiters = IntStream.range(0, 20)
                 .mapToObj(i -> {
-                    journal.append(Bytes.utf8("record"));
+                    journal.append(List.of(Bytes.utf8("record")));
                     return journal.sync();
                 })
                 .toList();
@@ -82,7 +82,7 @@ class JournalTest {
     void aFullDiskDelaysASyncUntilThereIsRoom() throws IOException {
         disk.fill(0);
         String large = "x".repeat(5 * SEGMENT);
-        journal.append(Bytes.utf8(large));
+        journal.append(List.of(Bytes.utf8(large)));
         var durable = journal.sync();
         world.runFor(Duration.ofSeconds(5));
         assertThat(durable).isNotDone();
@@ -116,7 +116,7 @@ class JournalTest {
     void aLaterFormatIsRefusedAndLeftAlone() throws IOException {
         save("record");
         ByteWriter header = new ByteWriter();
-        new SegmentHeader(1, 1, 0).write(header);
+        header.writeRaw(new SegmentHeader(1, 1, 0).encode());
         header.setFixed(4, 2, 4);
         header.setFixed(28, header.view().slice(0, 28).checksum(), 4);
         try (Disk.File file = disk.open("journal-0")) {
@@ -129,7 +129,7 @@ class JournalTest {
     }
 
     private void save(String record) {
-        journal.append(Bytes.utf8(record));
+        journal.append(List.of(Bytes.utf8(record)));
         world.await(journal.sync());
     }
 }

@@ -28,6 +28,10 @@ public final class FileDisk implements Disk, Closeable {
     /** The JDK copies each transfer through a direct buffer of its size, which the thread then keeps. */
     private static final int TRANSFER_BYTES = 1 << 20;
 
+    /** Where a thread joins the parts of a write, in place of that buffer. */
+    private static final ThreadLocal<ByteBuffer> JOINED =
+            ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(TRANSFER_BYTES));
+
     private final Path folder;
     private final FileStore store;
     private final FolderLock lock;
@@ -159,14 +163,27 @@ public final class FileDisk implements Disk, Closeable {
 
         @Override
         public void write(long position, Bytes bytes) throws IOException {
-            try {
-                for (int done = 0; done < bytes.length(); ) {
-                    ByteBuffer part = part(bytes.array(), bytes.offset() + done, bytes.length() - done);
-                    done += channel.write(part, position + done);
-                }
-            } catch (IOException e) {
-                throw explained(e);
+            for (int done = 0; done < bytes.length(); ) {
+                done += writeFully(position + done, part(bytes.array(), bytes.offset() + done, bytes.length() - done));
             }
+        }
+
+        @Override
+        public void write(long position, List<Bytes> parts) throws IOException {
+            ByteBuffer joined = JOINED.get().clear();
+            long at = position;
+            for (Bytes part : parts) {
+                for (int done = 0; done < part.length(); ) {
+                    if (!joined.hasRemaining()) {
+                        at += writeFully(at, joined.flip());
+                        joined.clear();
+                    }
+                    int count = Math.min(joined.remaining(), part.length() - done);
+                    joined.put(part.array(), part.offset() + done, count);
+                    done += count;
+                }
+            }
+            writeFully(at, joined.flip());
         }
 
         @Override
@@ -184,6 +201,18 @@ public final class FileDisk implements Disk, Closeable {
         public void close() throws IOException {
             open.remove(this);
             channel.close();
+        }
+
+        private int writeFully(long position, ByteBuffer bytes) throws IOException {
+            int done = 0;
+            try {
+                while (bytes.hasRemaining()) {
+                    done += channel.write(bytes, position + done);
+                }
+            } catch (IOException e) {
+                throw explained(e);
+            }
+            return done;
         }
 
         private static ByteBuffer part(byte[] array, int offset, int length) {
