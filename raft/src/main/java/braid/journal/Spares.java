@@ -14,8 +14,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps files ready for the next segments, on a worker of its own, so that a commit never waits for one. */
 final class Spares {
-    /** Files that come back beyond those that are wanted are kept up to this many, for the next segments. */
+    /** This many files beyond those that are wanted are kept for good, for the next segments. */
     private static final int MOST_EXTRA = 10;
+
+    /** More are kept until they have lain unused for this long. To replace one costs as much as to fill it. */
+    private static final long UNUSED_MICROS = 2_000_000;
 
     private static final long RETRY_MICROS = 250_000;
 
@@ -29,6 +32,10 @@ final class Spares {
     private final Set<SegmentFile> toErase = new HashSet<>();
 
     private @Nullable SegmentFile inHand;
+    /** The fewest that were ready since the last look for unused files. */
+    private int fewestReady;
+
+    private boolean trimScheduled;
     private int wanted;
     private boolean preparing;
     private boolean retryScheduled;
@@ -53,6 +60,7 @@ final class Spares {
     @Nullable
     SegmentFile take() {
         SegmentFile file = ready.poll();
+        fewestReady = Math.min(fewestReady, ready.size());
         replenish();
         return file;
     }
@@ -86,25 +94,22 @@ final class Spares {
         }
         preparing = true;
         SegmentFile used = returned.poll();
-        boolean surplus = used != null && ready.size() >= wanted + MOST_EXTRA;
+
         boolean erase = toErase.remove(used);
         inHand = used;
-        Futures.whenDone(
-                host.loop(),
-                worker.submit(() -> surplus ? discard(used) : prepare(used, erase)),
-                file -> onPrepared(file, surplus),
-                host.loop()::fail);
+        Futures.whenDone(host.loop(), worker.submit(() -> prepare(used, erase)), this::onPrepared, host.loop()::fail);
     }
 
-    private void onPrepared(@Nullable SegmentFile file, boolean surplus) {
+    private void onPrepared(@Nullable SegmentFile file) {
         if (file != null) {
             (toErase.contains(file) ? returned : ready).add(file);
         } else {
             toErase.remove(inHand);
         }
         inHand = null;
-        full = ready.size() < wanted && (full || (file == null && !surplus));
+        full = ready.size() < wanted && (full || file == null);
         preparing = false;
+        trimLater();
         if (file != null || !returned.isEmpty()) {
             replenish();
         } else if (!retryScheduled) {
@@ -114,6 +119,23 @@ final class Spares {
                 replenish();
             });
         }
+    }
+
+    private void trimLater() {
+        if (!trimScheduled && ready.size() > wanted + MOST_EXTRA) {
+            trimScheduled = true;
+            fewestReady = ready.size();
+            host.loop().schedule(UNUSED_MICROS, this::trim);
+        }
+    }
+
+    private void trim() {
+        for (int unused = Math.min(fewestReady, ready.size()); unused > wanted + MOST_EXTRA; unused--) {
+            SegmentFile file = ready.remove();
+            Futures.whenDone(host.loop(), worker.submit(() -> discard(file)), gone -> {}, host.loop()::fail);
+        }
+        trimScheduled = false;
+        trimLater();
     }
 
     /** Brings a used or new file to its size, or returns null if there is no room. */
