@@ -11,6 +11,7 @@ import braid.wire.Envelope;
 import braid.wire.MalformedException;
 import braid.wire.Vocabulary;
 import io.netty.buffer.ByteBuf;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,17 +29,17 @@ final class Frames {
 
     private Frames() {}
 
-    /** Encodes frames in one reused array. */
+    /** Encodes frames in one reused array, but for their large payloads, which stay where they are. */
     static final class Encoder {
-        private final ByteWriter out = new ByteWriter();
+        private final ByteWriter out = ByteWriter.gathering();
 
-        /** Returns a frame that is valid until the next call, or throws if it is too long. */
-        Bytes encode(Envelope envelope) {
+        /** Returns a frame's parts, which are valid until the next call, or throws if it is too long. */
+        List<Bytes> encode(Envelope envelope) {
             out.clear();
             out.writeFixed(0, LENGTH_BYTES);
             Vocabulary.write(out, envelope);
             out.setFixed(0, FrameReader.checkLength(out.size() - LENGTH_BYTES, Limits.FRAME_BYTES), LENGTH_BYTES);
-            return out.view();
+            return out.parts();
         }
     }
 

@@ -25,7 +25,7 @@ public final class HandshakeLimits {
     public static Bytes refusal(BraidException why) {
         ByteWriter out = new ByteWriter();
         out.writeRaw(Frames.PREAMBLE);
-        out.writeRaw(new Frames.Encoder().encode(new Envelope(0, Failure.of(why))));
+        new Frames.Encoder().encode(new Envelope(0, Failure.of(why))).forEach(out::writeRaw);
         return out.view();
     }
 

@@ -111,7 +111,7 @@ final class NettyConnection implements Connection {
         this.unsent = budget.newShare(loop.eventLoop(), evict);
         this.decoder = new Frames.Decoder(unfinished);
         this.requests = new OpenRequests(unanswered);
-        queue(Frames.PREAMBLE);
+        queue(List.of(Frames.PREAMBLE));
         requestFlush();
     }
 
@@ -331,14 +331,17 @@ final class NettyConnection implements Connection {
         blocked |= backlogBytes > HIGH_WATER_BYTES;
     }
 
-    private void queue(Bytes frame) {
+    private void queue(List<Bytes> frame) {
+        int length = Bytes.lengthOf(frame);
         ByteBuf last = chunks.peekLast();
-        if (last == null || last.writableBytes() < frame.length()) {
-            last = PooledByteBufAllocator.DEFAULT.directBuffer(Math.max(CHUNK_BYTES, frame.length() + uncopiedBytes));
+        if (last == null || last.writableBytes() < length) {
+            last = PooledByteBufAllocator.DEFAULT.directBuffer(Math.max(CHUNK_BYTES, length + uncopiedBytes));
             addChunk(last);
         }
-        last.writeBytes(frame.array(), frame.offset(), frame.length());
-        backlogBytes += frame.length();
+        for (Bytes part : frame) {
+            last.writeBytes(part.array(), part.offset(), part.length());
+        }
+        backlogBytes += length;
     }
 
     private void addChunk(ByteBuf chunk) {

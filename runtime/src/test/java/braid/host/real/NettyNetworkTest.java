@@ -129,7 +129,7 @@ final class NettyNetworkTest {
             expected.writeRaw(Frames.PREAMBLE);
             for (int i = 0; i < 100; i++) {
                 Envelope envelope = text(200_000 + i);
-                expected.writeRaw(new Frames.Encoder().encode(envelope));
+                new Frames.Encoder().encode(envelope).forEach(expected::writeRaw);
                 loop.execute(() -> {
                     stalled.send(envelope);
                     healthy.send(PING);

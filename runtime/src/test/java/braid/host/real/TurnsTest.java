@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import braid.host.Connection;
 import braid.link.LinkProtocol.Ping;
 import braid.wire.ByteWriter;
+import braid.wire.Bytes;
 import braid.wire.Envelope;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -39,7 +40,8 @@ final class TurnsTest implements Connection.Listener {
         ByteWriter burst = new ByteWriter();
         burst.writeRaw(Frames.PREAMBLE);
         Frames.Encoder encoder = new Frames.Encoder();
-        IntStream.range(0, MESSAGES).forEach(i -> burst.writeRaw(encoder.encode(new Envelope(0, new Ping(i)))));
+        IntStream.range(0, MESSAGES)
+                .forEach(i -> burst.writeRaw(Bytes.join(encoder.encode(new Envelope(0, new Ping(i))))));
 
         NetworkOptions options = new NetworkOptions(10, socketThreads, channel -> {}, (channel, to) -> {});
         try (NettyLoop started = new NettyLoop("test", options, closed::completeExceptionally)) {
