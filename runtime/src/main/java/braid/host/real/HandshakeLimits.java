@@ -10,9 +10,9 @@ import braid.wire.Bytes;
 import braid.wire.Envelope;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.Channel;
-import io.netty.handler.ssl.SslHandler;
+import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLPeerUnverifiedException;
+import org.jspecify.annotations.Nullable;
 
 /** What holds on a connection with TLS before the other side has said who it is. */
 public final class HandshakeLimits {
@@ -36,16 +36,11 @@ public final class HandshakeLimits {
                 && first.slice(first.readerIndex(), length).equals(Unpooled.wrappedBuffer(Frames.PREAMBLE.copy()));
     }
 
-    static boolean hasTls(Channel channel) {
-        return channel.pipeline().get(SslHandler.class) != null;
-    }
-
     /** Throws if the other side greets as a node, and has shown no certificate. TLS has checked any that it showed. */
-    static void checkClaim(Channel channel, Hello hello) {
-        SslHandler tls = channel.pipeline().get(SslHandler.class);
+    static void checkClaim(@Nullable SSLEngine tls, Hello hello) {
         if (tls != null && hello.node() != LinkProtocol.CLIENT) {
             try {
-                var unused = tls.engine().getSession().getPeerCertificates();
+                var unused = tls.getSession().getPeerCertificates();
             } catch (SSLPeerUnverifiedException none) {
                 throw new BraidException(
                         ErrorCode.UNAUTHENTICATED, "A node must show a certificate of this cluster's.");

@@ -11,7 +11,7 @@ final class LentBuffer {
 
     private @Nullable ByteBuf buffer;
 
-    /** Returns the buffer empty, to be released after use. One that was kept, as by TLS, is left to its keeper. */
+    /** Returns the buffer empty, to be released after use. One that was kept, as for a full socket, is left to its keeper. */
     ByteBuf borrow() {
         if (buffer == null || buffer.refCnt() > 1) {
             free();

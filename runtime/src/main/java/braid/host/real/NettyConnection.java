@@ -21,12 +21,15 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.unix.FileDescriptor;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,6 +63,7 @@ final class NettyConnection implements Connection {
     private final NettyLoop loop;
     private final Frames.Encoder encoder;
     private final LentBuffer buffer;
+    private final LentBuffer tlsBuffer;
     private final Frames.Decoder decoder;
     private final MemoryBudget.Share unfinished;
     private final MemoryBudget.Share paced;
@@ -71,6 +75,10 @@ final class NettyConnection implements Connection {
     private final Deque<Envelope> uncopied = new ArrayDeque<>();
     private @Nullable SocketChannel channel;
     private @Nullable FileDescriptor bare;
+    private @Nullable SSLEngine tls;
+    /** Set once the handshake is over. */
+    private @Nullable TlsRecords records;
+
     private @Nullable Listener listener;
     private State state = State.OPEN;
     private Runnable onFirstInput = () -> {};
@@ -97,11 +105,13 @@ final class NettyConnection implements Connection {
             NettyLoop loop,
             Frames.Encoder encoder,
             LentBuffer buffer,
+            LentBuffer tlsBuffer,
             MemoryBudget budget,
             Consumer<NettyConnection> flushLater) {
         this.loop = loop;
         this.encoder = encoder;
         this.buffer = buffer;
+        this.tlsBuffer = tlsBuffer;
         this.flushLater = flushLater;
         this.nextTurn = task -> loop.schedule(0, task);
         Runnable evict = () -> abort("the other side had stalled, and others needed the memory");
@@ -137,10 +147,17 @@ final class NettyConnection implements Connection {
         }
         channel = socket;
         onFirstInput = onHeardFrom;
-        if (HandshakeLimits.hasTls(socket)) {
-            decoder.frames.setLimit(HandshakeLimits.FRAME_BYTES);
-        }
         bare = Sockets.bare(socket);
+        SslHandler handshake = socket.pipeline().get(SslHandler.class);
+        if (handshake != null) {
+            tls = handshake.engine();
+            decoder.frames.setLimit(HandshakeLimits.FRAME_BYTES);
+            TlsRecords.takeOver(socket, handshake, tlsBuffer, ready -> {
+                records = ready;
+                bare = Sockets.bare(socket);
+                requestFlush();
+            });
+        }
         socket.pipeline().addLast(new Events());
         requestFlush();
     }
@@ -222,7 +239,7 @@ final class NettyConnection implements Connection {
     void flush() {
         flushWanted = false;
         SocketChannel socket = channel;
-        if (socket == null || !socket.isActive() || writesOpen > 0) {
+        if (socket == null || !socket.isActive() || (tls != null && records == null) || writesOpen > 0) {
             copyMessages(); // While the socket is full, frames stay here, so that small ones share a chunk.
             return;
         }
@@ -230,6 +247,9 @@ final class NettyConnection implements Connection {
             addChunk(buffer.borrow());
         }
         encodeMessages();
+        if (records != null && !chunks.isEmpty()) {
+            seal(records);
+        }
         if (bare != null && chunks.size() == 1 && chunks.element().hasMemoryAddress()) {
             writeDirectly(bare, chunks.element());
         }
@@ -275,6 +295,21 @@ final class NettyConnection implements Connection {
         // Netty's messages run like "finishConnect(..) failed with error(-111): Connection refused: /127.0.0.1:7400".
         String message = requireNonNullElse(cause.getMessage(), "closed");
         abort(message.replaceFirst("^\\w+\\(\\.\\.\\) failed[^:]*: ", "").replaceFirst(": \\S*/\\S+$", ""));
+    }
+
+    /** Encrypts the whole backlog, none of which is with the socket yet. */
+    private void seal(TlsRecords sealer) {
+        try {
+            sealer.seal(chunks);
+        } catch (SSLException broken) {
+            abort(broken);
+        }
+        backlogBytes = 0;
+        chunkBytes = 0;
+        for (ByteBuf chunk : chunks) {
+            backlogBytes += chunk.readableBytes();
+            chunkBytes += chunk.capacity();
+        }
     }
 
     /** Writes what the socket takes at once. With cold caches, the way through the pipeline is long. */
@@ -439,7 +474,7 @@ final class NettyConnection implements Connection {
 
     private boolean believes(Hello hello) {
         try {
-            HandshakeLimits.checkClaim(requireNonNull(channel), hello);
+            HandshakeLimits.checkClaim(tls, hello);
             decoder.frames.setLimit(Limits.FRAME_BYTES);
             if (hello.node() != LinkProtocol.CLIENT) {
                 expectNode();
@@ -468,7 +503,7 @@ final class NettyConnection implements Connection {
         @Override
         public void channelRead(ChannelHandlerContext context, Object input) {
             ByteBuf in = (ByteBuf) input;
-            if (bytesRead == 0) {
+            if (bytesRead == 0 && in.isReadable()) {
                 onFirstInput.run();
             }
             bytesRead += in.readableBytes();

@@ -178,7 +178,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
         @Override
         protected void run() {
             super.run();
-            network.buffer.free();
+            network.freeBuffers();
         }
     }
 }

@@ -29,8 +29,9 @@ import java.util.function.Function;
 final class NettyNetwork implements Network {
     private static final long ACCEPT_PAUSE_MICROS = 1_000_000;
 
-    final LentBuffer buffer = new LentBuffer();
     final Resolver resolver;
+    private final LentBuffer buffer = new LentBuffer();
+    private final LentBuffer tlsBuffer = new LentBuffer();
     private final Reads reads = new Reads(buffer);
     private final NettyLoop loop;
     private final NetworkOptions options;
@@ -103,7 +104,7 @@ final class NettyNetwork implements Network {
     }
 
     private NettyConnection newConnection() {
-        return new NettyConnection(loop, encoder, buffer, options.budget(), unflushed::add);
+        return new NettyConnection(loop, encoder, buffer, tlsBuffer, options.budget(), unflushed::add);
     }
 
     SocketChannel newChannelTo(Address target) {
@@ -147,6 +148,11 @@ final class NettyNetwork implements Network {
     /** Ends the socket threads, after what has been handed to them. */
     void close() {
         socketThreads.forEach(thread -> thread.loop.execute(thread.loop::close));
+    }
+
+    void freeBuffers() {
+        buffer.free();
+        tlsBuffer.free();
     }
 
     private void configure(SocketChannel channel) {

@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelConfig;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelOutboundHandler;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
@@ -66,9 +67,10 @@ public final class Sockets {
         var unused = tls == null ? channel.close() : tls.close();
     }
 
-    /** Returns a channel's socket if bytes may go straight to it, as they may while it has no handler such as TLS. */
+    /** Returns a channel's socket if bytes may go straight to it, as they may while no handler waits for them. */
     static @Nullable FileDescriptor bare(SocketChannel channel) {
-        return channel instanceof EpollSocketChannel epoll && channel.pipeline().first() == null ? epoll.fd() : null;
+        boolean handled = channel.pipeline().get(ChannelOutboundHandler.class) != null;
+        return channel instanceof EpollSocketChannel epoll && !handled ? epoll.fd() : null;
     }
 
     /** Explains why a port could not be opened. */
