@@ -34,7 +34,7 @@ public final class FrameReader {
         }
         int missing = length - unfinished.size();
         if (in.readableBytes() < missing) {
-            unfinished.append(in);
+            unfinished.appendTo(length, in);
             return null;
         }
         lengthRead = 0;

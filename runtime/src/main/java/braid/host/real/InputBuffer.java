@@ -5,11 +5,14 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The part of a request that has arrived, counted in a share of the budget. It takes at most twice what has arrived,
- * whatever length was declared. It is kept in small pieces, since the collector cannot move a large array.
+ * The part of a request that has arrived, counted in a share of the budget. It takes at most four times what has
+ * arrived, whatever length was declared. A large one is kept in pieces, since the collector cannot move a large array.
  */
 public final class InputBuffer {
     private static final int PIECE_BYTES = 256 << 10;
+
+    /** Half of a region of a node's heap. */
+    private static final int MOVABLE_BYTES = 2 << 20;
 
     private final MemoryBudget.Share share;
     private final List<byte[]> pieces = new ArrayList<>();
@@ -22,6 +25,15 @@ public final class InputBuffer {
 
     public int size() {
         return size;
+    }
+
+    /** Like {@link #append}, for a request of known length. If it can, it gathers that in the array that it will return. */
+    void appendTo(int length, ByteBuf in) {
+        if (capacity == 0 && length < MOVABLE_BYTES && length <= 4L * in.readableBytes()) {
+            pieces.add(new byte[length]);
+            capacity = length;
+        }
+        append(in);
     }
 
     /** Keeps all of the input. This may evict the share. */
@@ -42,7 +54,8 @@ public final class InputBuffer {
 
     /** Returns what was kept and the next bytes of the input as one array, and is empty afterwards. */
     public byte[] finish(ByteBuf in, int count) {
-        byte[] whole = new byte[size + count];
+        boolean inPlace = pieces.size() == 1 && capacity == size + count;
+        byte[] whole = inPlace ? pieces.remove(0) : new byte[size + count];
         in.readBytes(whole, size, count);
         if (size > 0) {
             int at = 0;
