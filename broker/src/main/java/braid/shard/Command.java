@@ -12,7 +12,7 @@ import java.util.List;
 
 /** The payload of a log entry. */
 public sealed interface Command {
-    /** Writers' batches as they came, repeats and all. Only logs from before {@link Block} have it. */
+    /** Writers' batches as they came, repeats and all. Earlier releases logged all writes so; now only a cold start does. */
     @Tag(1)
     record Append(List<Batch> batches) implements Command {}
 

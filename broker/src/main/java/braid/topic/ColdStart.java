@@ -1,5 +1,7 @@
 package braid.topic;
 
+import braid.shard.ShardProtocol.Close;
+import braid.model.Stamps;
 import braid.link.Futures;
 import braid.model.ErrorCode;
 import braid.peer.NodeContext;
@@ -43,10 +45,13 @@ final class ColdStart {
         this.deadline = context.loop().nowMicros() + PATIENCE_MICROS;
     }
 
-    /** Tells a shard that an intake may have parts for it from now on. */
+    /**
+     * Tells a shard that an intake may have parts for it from now on. It waits until the shard has all older ones, or a
+     * second cold start would take the new parts for as old as those.
+     */
     static CompletableFuture<?> introduce(NodeContext context, int intake, int shard) {
         Put put = new Put(SENDERS + intake, Put.KEEP_FIRST, Bytes.EMPTY);
-        return context.leaders().call(new UpdateRegisters(shard, List.of(put)));
+        return context.leaders().call(new Close(shard, Stamps.NONE)).thenCompose(ready -> context.leaders().call(new UpdateRegisters(shard, List.of(put))));
     }
 
     /** To be called when this node begins to lead a shard. */

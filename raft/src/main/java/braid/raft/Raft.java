@@ -166,6 +166,11 @@ public final class Raft {
         return leadership != null && self.commit() < log.lastIndex();
     }
 
+    /** The journal says that the log was committed this far. The catalog's replica may need that to find its own members. */
+    public void onKnownCommitted(long index) {
+        self.commitThrough(Math.min(index, log.lastIndex()));
+    }
+
     public void onFetched(Checkpoint checkpoint) {
         self.install(checkpoint);
     }

@@ -49,7 +49,7 @@ final class HostedReplica implements Replica {
     private Standing standing;
     private long termLed;
     private long applied;
-    private final long committedBeforeStart;
+
     private final Laziness laziness;
     private boolean awaited;
     private @Nullable Fetch fetchDue;
@@ -70,7 +70,7 @@ final class HostedReplica implements Replica {
         }
         raft = new Raft(shard, node.self(), state, stored.checkpoint(), stored.entries(), io);
         applied = raft.commitIndex();
-        committedBeforeStart = stored.commit();
+        raft.onKnownCommitted(stored.commit());
         laziness = new Laziness(node.budgets());
         standing = standing();
         machine = factory.create(this, stored.checkpoint());
@@ -183,7 +183,7 @@ final class HostedReplica implements Replica {
 
     ReplicaStatus status() {
         Entry last = raft.log().lastEntry();
-        long certain = Math.max(raft.commitIndex(), Math.min(committedBeforeStart, last.index()));
+
         return new ReplicaStatus(
                 shard,
                 raft.role(),
@@ -196,7 +196,7 @@ final class HostedReplica implements Replica {
                 last.term(),
                 last.stamp(),
                 raft.commitIndex(),
-                raft.log().entry(certain).stamp(),
+                raft.log().entry(raft.commitIndex()).stamp(),
                 raft.followers(),
                 raft.waitingFor());
     }

@@ -21,7 +21,7 @@ sealed interface Stored {
     /**
      * Entries that replace all from the index of the first, or, if they are copies, replace nothing.
      *
-     * @param commit the commit index at the time, which tells a forced recovery how much of the log is certain
+     * @param commit the commit index at the time
      */
     @Tag(2)
     record Entries(int shard, List<Entry> entries, boolean copies, long commit) implements Stored {
