@@ -1,13 +1,13 @@
 package braid.topic;
 
-import braid.shard.ShardProtocol.Close;
-import braid.model.Stamps;
 import braid.link.Futures;
 import braid.model.ErrorCode;
+import braid.model.Stamps;
 import braid.peer.NodeContext;
 import braid.shard.Command.Append;
 import braid.shard.Registers.Put;
 import braid.shard.Shard;
+import braid.shard.ShardProtocol.Close;
 import braid.shard.ShardProtocol.UpdateRegisters;
 import braid.topic.TopicProtocol.ReadBacklog;
 import braid.wire.Bytes;
@@ -51,7 +51,9 @@ final class ColdStart {
      */
     static CompletableFuture<?> introduce(NodeContext context, int intake, int shard) {
         Put put = new Put(SENDERS + intake, Put.KEEP_FIRST, Bytes.EMPTY);
-        return context.leaders().call(new Close(shard, Stamps.NONE)).thenCompose(ready -> context.leaders().call(new UpdateRegisters(shard, List.of(put))));
+        return context.leaders()
+                .call(new Close(shard, Stamps.NONE))
+                .thenCompose(ready -> context.leaders().call(new UpdateRegisters(shard, List.of(put))));
     }
 
     /** To be called when this node begins to lead a shard. */
