@@ -243,6 +243,10 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         advancing = true;
         try {
             sendReplies();
+            if (!isOpen()) {
+                // Nobody will take their answers, and they would only keep live clients waiting.
+                waiting.removeIf(frame -> !isWrite(frame) && !broker.lookups.admits(frame.capacity()));
+            }
             // The queue is polled before the flag is read, so that nothing starts after a request that was discarded.
             for (ByteBuffer next; mayStart(waiting.peek()) && (next = waiting.poll()) != null && !refused; ) {
                 start(next);
@@ -264,10 +268,14 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         if (frame == null) {
             return false;
         }
-        boolean writes = frame.remaining() >= Short.BYTES && frame.getShort(0) == Apis.PRODUCE;
+        boolean writes = isWrite(frame);
         return (started.isEmpty() || (writes && exclusive == null))
                 && (channel.isWritable() || !isOpen())
                 && hasMemoryFor(frame.capacity(), writes);
+    }
+
+    private static boolean isWrite(ByteBuffer frame) {
+        return frame.remaining() >= Short.BYTES && frame.getShort(0) == Apis.PRODUCE;
     }
 
     private boolean hasMemoryFor(int requestBytes, boolean writes) {
