@@ -252,9 +252,11 @@ final class ReadCheck {
 
     /** Returns the place that a reader has just reached. */
     private Place placeAt(Opened opened, Stream stream, int next) {
-        boolean atRisk = givenUp.overlaps(opened.askedAt(), now)
-                && hasAllBefore(givenUp.complete(), stream, next)
-                && (next <= 0 || givenUp.savedAt(history.log(stream).timeAt(next - 1)) <= givenUp.over());
+        boolean hasNewer = now > givenUp.over()
+                && next > 0
+                && givenUp.savedAt(history.log(stream).timeAt(next - 1)) > givenUp.over();
+        boolean atRisk =
+                givenUp.overlaps(opened.askedAt(), now) && hasAllBefore(givenUp.complete(), stream, next) && !hasNewer;
         return new Place(next, atRisk ? Standing.AT_RISK : Standing.SAFE);
     }
 
