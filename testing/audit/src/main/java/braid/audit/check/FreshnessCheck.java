@@ -3,7 +3,9 @@ package braid.audit.check;
 import braid.audit.record.Event.Got;
 import braid.audit.record.Event.Role;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** Times each follower's deliveries from the write's acknowledgement, where the cluster was healthy around it. */
 record FreshnessCheck(History history, Verdict verdict) {
@@ -16,6 +18,7 @@ record FreshnessCheck(History history, Verdict verdict) {
     void run() {
         Map<String, Long> longestHealthy = new TreeMap<>();
         Map<String, Long> longest = new TreeMap<>();
+        Map<String, Set<Long>> lateSeconds = new TreeMap<>();
         for (Got got : history.all(Got.class)) {
             long savedAt = history.acknowledgedAt(got.content().id());
             if (history.opened(got.reader()).role() != Role.FOLLOWER || savedAt == Long.MAX_VALUE) {
@@ -25,10 +28,19 @@ record FreshnessCheck(History history, Verdict verdict) {
             longest.merge(got.reader(), wait, Math::max);
             if (history.wasHealthy(savedAt - HEALTHY_BEFORE_MILLIS, savedAt + HEALTHY_AFTER_MILLIS)) {
                 longestHealthy.merge(got.reader(), wait, Math::max);
-                verdict.expect(Promise.FRESH, wait <= LIMIT_MILLIS, () -> wait + " ms for " + got);
+                if (!verdict.expect(Promise.FRESH, wait <= LIMIT_MILLIS, () -> wait + " ms for " + got)) {
+                    lateSeconds
+                            .computeIfAbsent(got.reader(), unused -> new TreeSet<>())
+                            .add(savedAt / 1_000);
+                }
             }
         }
-        verdict.note("Longest wait in ms when healthy: " + longestHealthy);
-        verdict.note("Longest wait in ms through faults: " + longest);
+        if (!longest.isEmpty()) {
+            verdict.note("Longest wait in ms when healthy: " + longestHealthy);
+            verdict.note("Longest wait in ms through faults: " + longest);
+        }
+        if (!lateSeconds.isEmpty()) {
+            verdict.note("The seconds whose writes came late: " + lateSeconds);
+        }
     }
 }

@@ -73,6 +73,14 @@ final class KafkaClients {
         });
     }
 
+    /** Has this process load the client's classes, which takes seconds once the other clients are starting too. */
+    void warmUp() {
+        try (var consumer = fromBeginning(scene.feed, "warm-up")) {
+            consumer.endOffsets(consumer.assignment());
+            consumer.poll(NativeClients.POLL);
+        }
+    }
+
     void follow(String name) {
         try (var consumer = fromBeginning(scene.feed, name)) {
             while (scene.reading) {

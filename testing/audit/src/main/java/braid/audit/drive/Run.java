@@ -80,6 +80,7 @@ final class Run {
                         "streams",
                         2));
         http.post("/v1/feeds", Map.of("name", scene.feed, "tables", tables, "streams", Scene.FIRST_STREAMS));
+        kafka.warmUp();
         scene.step("writing to " + scene.feed + " on " + scene.nodes.size() + " nodes");
     }
 
