@@ -59,3 +59,10 @@ had dialled the addresses that they remembered, and kept those connections. The 
 | With one shard trimmed by size, a Kafka consumer got none of the 61 changes that the other shards kept. | Not changed. Offsets are dense, so a partition begins after its last trimmed change. The audit checks that. |
 | After a recovery from a survivor that had restarted, a Kafka offset from before the loss failed. | Fixed: the journal keeps the commit index. |
 | After a restore, 46 acknowledged Kafka writes were saved again, 3 of them after newer writes to their keys. | Fixed: a shard saves those before any new write. |
+| An upgrade took every past forced recovery for a new one, and fenced all Kafka producers. The upgrade test found this. | Fixed. |
+| After recoveries that came a second apart, 56 records of librdkafka were saved twice. An error on one partition makes it take a new epoch for all, and send unanswered batches again. | Fixed: such a batch is refused. The audit now pauses between recoveries. |
+
+## What is left
+
+On a machine with three times more work than cores, the 1-second check failed in a run's first seconds. A debug log showed the Java consumer
+taking 5 s to reach its first request for metadata, with gaps of seconds inside the audit's process. The audit now starts that client once beforehand. The limit was not changed.
