@@ -49,6 +49,7 @@ had dialled the addresses that they remembered, and kept those connections. The 
 | An unbroken run of changes from `earliest` | Each shard now leaves out only what it has trimmed. All that is within retention must come, and no partition may have a hole. |
 | That a lost Kafka write is never saved again | One that the backup holds unfinished is, and the promise allows that if it keeps its order. |
 | No reads once every change is delivered | A group that starts late has had every change while some of its streams are still passing hand-offs. |
+| That no lost write is acknowledged once its disks are gone | A Kafka batch is answered when its last part is saved. That can be after one shard's recovery and before the next, which gives up an earlier part. |
 | That writes succeed 1.5 s after a recovery | A fenced producer is refused several batches in turn. The loss is over when none has failed for 1.5 s, and none may fail in the 13 s after that. |
 
 ## What it found in the fixes

@@ -57,16 +57,14 @@ final class AnswerCheck {
 
     private void checkSaved(Sent write, Acknowledged answer) {
         int index = whole.indexOf(answer.id());
-        if (givenUp.covers(answer.at())) {
-            if (index < 0) {
-                lostByWriter.merge(write.writer(), 1, Integer::sum);
-            } else {
-                // Its sequence number may differ, if a deposed leader had it too and that log was kept.
-                verdict.expect(
-                        Promise.STAYS_LOST,
-                        givenUp.savedAt(whole.timeAt(index)) <= givenUp.until() || history.mayBeSavedAgain(write),
-                        () -> write + " was " + answer + ", but is saved after the loss: " + whole.changes.get(index));
-            }
+        if (index < 0 && givenUp.mayHaveLost(write.at(), answer.at())) {
+            lostByWriter.merge(write.writer(), 1, Integer::sum);
+        } else if (givenUp.covers(answer.at())) {
+            // Its sequence number may differ, if a deposed leader had it too and that log was kept.
+            verdict.expect(
+                    Promise.STAYS_LOST,
+                    givenUp.savedAt(whole.timeAt(index)) <= givenUp.until() || history.mayBeSavedAgain(write),
+                    () -> write + " was " + answer + ", but is saved after the loss: " + whole.changes.get(index));
         } else if (verdict.expect(Promise.SAVED_ONCE, index >= 0, () -> "lost: " + write + ", " + answer)
                 && answer.sequence() != Event.UNKNOWN) {
             Got got = whole.changes.get(index);

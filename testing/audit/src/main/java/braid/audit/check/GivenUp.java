@@ -10,9 +10,9 @@ import java.util.List;
  *
  * @param zeroTime the time of day at which the record began, to place the times of changes on the record's clock
  */
-record GivenUp(long complete, long from, long until, long over, long zeroTime) {
+record GivenUp(long complete, long from, long until, long commanded, long over, long zeroTime) {
     private static final GivenUp NOTHING =
-            new GivenUp(Long.MAX_VALUE, Long.MAX_VALUE, Long.MIN_VALUE, Long.MIN_VALUE, 0);
+            new GivenUp(Long.MAX_VALUE, Long.MAX_VALUE, Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE, 0);
 
     static GivenUp of(List<Loss> losses, List<Clocks> clocks) {
         if (losses.isEmpty()) {
@@ -23,6 +23,7 @@ record GivenUp(long complete, long from, long until, long over, long zeroTime) {
                 loss.complete(),
                 loss.from(),
                 loss.until(),
+                loss.commanded(),
                 loss.over(),
                 clocks.get(0).time() - clocks.get(0).at());
     }
@@ -33,6 +34,11 @@ record GivenUp(long complete, long from, long until, long over, long zeroTime) {
 
     boolean covers(long at) {
         return from <= at && at <= until;
+    }
+
+    /** A Kafka batch is answered once all its parts are saved, which may be long after one that is then lost. */
+    boolean mayHaveLost(long sentAt, long acknowledgedAt) {
+        return sentAt <= until && from <= acknowledgedAt && acknowledgedAt <= commanded;
     }
 
     /** Returns whether something that began and ended so can have met the loss, or the recovery from it. */

@@ -165,7 +165,8 @@ final class ReadCheck {
 
     private boolean mayStray(Opened opened, Got got, Place before) {
         return opened.askedAt() <= givenUp.over()
-                && givenUp.covers(givenUp.savedAt(got.time()))
+                && (givenUp.covers(givenUp.savedAt(got.time()))
+                        || (strayedGroups.contains(got.reader()) && !isFromAfterLoss(got)))
                 && hasAllBefore(givenUp.from(), got.stream(), before.next());
     }
 

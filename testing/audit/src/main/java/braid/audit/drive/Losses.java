@@ -52,6 +52,7 @@ record Losses(Scene scene, LocalCluster cluster, Faults faults, Random random) {
         long until = gap();
 
         long from = cutAt;
+        long commanded = until;
         for (ShardStatus shard : shards) {
             if (shard.replicas().containsAll(peers)) {
                 long stamp = scene.retrying("recover", () -> faults.ask(admin -> admin.recover(shard.shard())))
@@ -60,6 +61,7 @@ record Losses(Scene scene, LocalCluster cluster, Faults faults, Random random) {
                 scene.step("recovered shard %d, kept until %.1f s"
                         .formatted(shard.shard(), Math.max(0, keptUntil) / 1000.0));
                 from = shard.shard() < 0 ? from : Math.min(from, keptUntil);
+                commanded = scene.now();
                 // An operator recovers shards one at a time, and clients' timeouts fall between the commands.
                 Scene.sleep(random.nextInt(GAP_MILLIS));
             }
@@ -67,7 +69,7 @@ record Losses(Scene scene, LocalCluster cluster, Faults faults, Random random) {
         cluster.wipeDisk(peers.get(random.nextInt(2)));
         faults.heal();
         from = Math.max(from, cutAt - MOST_LAG_MILLIS) - TICK_SLACK_MILLIS;
-        end(from, from, until);
+        end(from, from, until, commanded);
         return began;
     }
 
@@ -92,7 +94,7 @@ record Losses(Scene scene, LocalCluster cluster, Faults faults, Random random) {
         all.forEach(cluster::restoreDisk);
         faults.heal();
         scene.retrying("restored", () -> faults.ask(Admin::recordRestore));
-        end(complete, from, until);
+        end(complete, from, until, until);
         return began;
     }
 
@@ -103,7 +105,7 @@ record Losses(Scene scene, LocalCluster cluster, Faults faults, Random random) {
         return middle;
     }
 
-    private void end(long complete, long from, long until) {
+    private void end(long complete, long from, long until, long commanded) {
         scene.step("healthy again");
         // A writer learns of the loss when it next writes to each shard, and a Kafka producer over several batches.
         Scene.await(Run.PATIENCE, () -> {
@@ -112,6 +114,6 @@ record Losses(Scene scene, LocalCluster cluster, Faults faults, Random random) {
             scene.awaitAnswers(Run.PATIENCE);
             return scene.failures.get() == failures;
         });
-        scene.lost(complete, from, until);
+        scene.lost(complete, from, until, commanded);
     }
 }

@@ -138,8 +138,9 @@ public sealed interface Event {
      * commanded after that, and by {@code over} the cluster was healthy and refused no more writes.
      *
      * @param complete no later than {@code from}. Every kept log reaches this far, so no cursor before it may fail.
+     * @param commanded when the last shard had been recovered. Until then, a write that it had saved may be acknowledged.
      */
-    record Loss(long complete, long from, long until, long over) implements Event {}
+    record Loss(long complete, long from, long until, long commanded, long over) implements Event {}
 
     /** The cluster keeps changes for this long. Without this event, nothing passes retention within the run. */
     record Retained(long millis) implements Event {}

@@ -45,7 +45,7 @@ final class LossTest {
         record.open(0, "kafka", Role.FOLLOWER, "");
         record.deliver("kafka", TOPIC, FIRST, SECOND, SPARED, LOST);
         record.stop(25_000, "kafka", WHOLE, KAFKA_REFUSAL);
-        record.events.add(new Loss(10_000, 10_000, 20_000, 30_000));
+        record.events.add(new Loss(10_000, 10_000, 20_000, 24_000, 30_000));
     }
 
     @Test
@@ -72,6 +72,15 @@ final class LossTest {
     void aWriteFromAfterTheSpanIsLost() {
         record.write("other", new Change(9, 4, 21_000, 3));
         assertBreaks(Promise.SAVED_ONCE);
+    }
+
+    @Test
+    void aLostWriteMayBeAcknowledgedUntilItsShardIsRecovered() {
+        record.events.add(new Sent(19_000, "kafka", new Change(9, 0, 0, 0).content(), 0));
+        record.events.add(new Acknowledged(24_000, 9, UNKNOWN, UNKNOWN));
+        assertBreaks();
+        record.events.add(new Acknowledged(24_001, 9, UNKNOWN, UNKNOWN));
+        record.assertBreaks(Promise.SAVED_ONCE);
     }
 
     @Test
@@ -182,7 +191,7 @@ final class LossTest {
         Change spared = new Change(2, 4, 11_000, 3);
         Change next = new Change(5, 5, 40_000, JUMP + 4);
         TestingRecord other = new TestingRecord();
-        other.events.add(new Loss(10_000, 10_000, 20_000, 30_000));
+        other.events.add(new Loss(10_000, 10_000, 20_000, 24_000, 30_000));
         other.write("kafka", FIRST, SECOND, next);
         other.write("http-1", uncommitted);
         other.write("http-2", spared);
