@@ -88,14 +88,16 @@ public final class Shards {
                 new HistoryPace(context.loop(), context.config().tuning().historyBytesPerSecond());
         this.leading = new Leading(context);
         this.admission = new Admission(context.catalog());
+        SoleCopies soleCopies = new SoleCopies(context, this);
+        soleCopies.requireWhole();
         this.replicas = Replicas.open(
                 context.host(),
                 context.self(),
                 new PeerTransport(context.peers()),
                 this::create,
                 context.config().tuning().windowBytes());
-        // A crash may have come between a replica's removal and the deletion of its files.
-        replicas.removedShards().forEach(shard -> storage.open(shard, null).delete());
+        soleCopies.start();
+        new StrayHistory(context, this).start();
         new JournalExpiry(context.loop(), context.catalog(), this).start();
         // A window takes about half its size on disk.
         this.diskSpace =

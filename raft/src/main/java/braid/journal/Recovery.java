@@ -24,23 +24,13 @@ record Recovery(List<StoredSegment> live, List<SegmentFile> unused) {
     static Recovery of(Disk disk) throws IOException {
         List<StoredSegment> found = new ArrayList<>();
         List<SegmentFile> unused = new ArrayList<>();
-        for (String name : disk.list(SegmentFile.PREFIX)) {
-            SegmentFile file = SegmentFile.open(disk, name);
-            Bytes content = file.readAll();
-            SegmentHeader header = SegmentHeader.read(name, content);
-            if (header == null) {
-                unused.add(file);
-            } else {
-                found.add(StoredSegment.scan(file, header, content, record -> {}));
-            }
-        }
-        found.sort(Comparator.comparingLong(StoredSegment::number));
+        scan(disk, found, unused);
         List<StoredSegment> live = lastCompleteRun(found);
         long lastLive = live.isEmpty() ? 0 : live.get(live.size() - 1).number();
         for (StoredSegment segment : found) {
             if (segment.number() > lastLive) {
                 LOG.warn(
-                        "The journal is damaged: dropping {}. Other replicas will repair this node.",
+                        "The journal is damaged: dropping {}. Any other replicas will repair this node.",
                         segment.file().name());
             }
             if (live.isEmpty() || segment.number() < live.get(0).number() || segment.number() > lastLive) {
@@ -58,7 +48,22 @@ record Recovery(List<StoredSegment> live, List<SegmentFile> unused) {
         return new Recovery(live, unused);
     }
 
-    private static List<StoredSegment> lastCompleteRun(List<StoredSegment> segments) {
+    /** Opens every file, and sorts them into segments, in order, and files with no valid header. */
+    static void scan(Disk disk, List<StoredSegment> found, List<SegmentFile> unused) throws IOException {
+        for (String name : disk.list(SegmentFile.PREFIX)) {
+            SegmentFile file = SegmentFile.open(disk, name);
+            Bytes content = file.readAll();
+            SegmentHeader header = SegmentHeader.read(name, content);
+            if (header == null) {
+                unused.add(file);
+            } else {
+                found.add(StoredSegment.scan(file, header, content, record -> {}));
+            }
+        }
+        found.sort(Comparator.comparingLong(StoredSegment::number));
+    }
+
+    static List<StoredSegment> lastCompleteRun(List<StoredSegment> segments) {
         for (int last = segments.size() - 1; last >= 0; ) {
             long floor = segments.get(last).floor();
             int first = last;

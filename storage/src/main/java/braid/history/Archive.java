@@ -9,6 +9,7 @@ import braid.host.Worker;
 import braid.link.Futures;
 import braid.model.ErrorCode;
 import braid.readiness.Visits;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -50,6 +51,11 @@ public final class Archive {
         History history = new History(this, shard, manifest);
         histories.add(history);
         return history;
+    }
+
+    /** Blocks. */
+    public List<Integer> shardsWithFiles() throws IOException {
+        return HistoryFile.shardsOn(host.disk());
     }
 
     /** Returns the bytes read from history files on behalf of readers. */

@@ -11,6 +11,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Neither the header nor a window mentions an offset, so they can be copied between replicas one by one.
  */
 final class HistoryFile implements Closeable {
+    private static final String PREFIX = "history.";
+    private static final Pattern NAME = Pattern.compile(Pattern.quote(PREFIX) + "(-?[0-9]{1,9})[.].*");
+
     static final int VERSION = 1;
 
     private static final Bytes MAGIC = Bytes.utf8("braid-history\n");
@@ -68,8 +73,17 @@ final class HistoryFile implements Closeable {
         return use(disk, shard, start, bytes -> {}, use);
     }
 
+    static List<Integer> shardsOn(Disk disk) throws IOException {
+        return disk.list(PREFIX).stream()
+                .map(NAME::matcher)
+                .filter(Matcher::matches)
+                .map(name -> Integer.valueOf(name.group(1)))
+                .distinct()
+                .toList();
+    }
+
     static String prefix(int shard) {
-        return "history." + shard + ".";
+        return PREFIX + shard + ".";
     }
 
     static String name(int shard, long start) {

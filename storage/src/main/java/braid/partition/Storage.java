@@ -5,6 +5,8 @@ import braid.history.Manifest;
 import braid.host.Host;
 import braid.readiness.Visits;
 import braid.wire.Bytes;
+import java.io.IOException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The partition logs of all a node's replicas. */
@@ -22,6 +24,11 @@ public final class Storage {
     /** Opens a shard's logs, empty or from the result of a {@link PartitionLogs#seal}. Does not wait for the disk. */
     public PartitionLogs open(int shard, @Nullable Bytes state) {
         return new PartitionLogs(archive.open(shard, state == null ? Manifest.EMPTY : Manifest.decode(state)), visits);
+    }
+
+    /** Returns the shards that have history files on the disk. Blocks. */
+    public List<Integer> shardsWithFiles() throws IOException {
+        return archive.shardsWithFiles();
     }
 
     /** Returns the number of visits to a partition's log, in memory or on disk. */

@@ -1,0 +1,155 @@
+package braid.simulation;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import braid.client.ReadOptions;
+import braid.client.Start;
+import braid.config.NodeConfig.Policy;
+import braid.config.NodeConfig.Tuning;
+import braid.host.Disk;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.node.Node;
+import braid.simulation.SimCluster.Plan;
+import braid.testing.SimDisk;
+import braid.testing.SimHost;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** In a cluster of one node, nothing can repair the journal. */
+class SoleCopyTest extends Story {
+    private static final List<String> VALUES = List.of("Qz7#kW2$", "pL9!xR4%", "mN3&vB8*");
+
+    private SimDisk disk;
+    private SimDisk.Image sound;
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void damageToAnyAcknowledgedWriteStopsTheStart(int write) throws IOException {
+        saveTheValuesAndStop();
+        damage(VALUES.get(write));
+        assertRefusesToStart();
+    }
+
+    @Test
+    void aDamagedHeaderStopsTheStart() throws IOException {
+        saveTheValuesAndStop();
+        disk.flipBit("journal-0", 26);
+        assertRefusesToStart();
+    }
+
+    @Test
+    void aMissingJournalStopsTheStart() throws IOException {
+        saveTheValuesAndStop();
+        disk.list("journal-").forEach(disk::delete);
+        disk.syncFolder();
+        assertRefusesToStart();
+    }
+
+    @Test
+    void aFlippedBitAnywhereLosesNothingOrStopsTheStart() throws IOException {
+        start(1, 2, 20, 1);
+        int refused = 0;
+        for (int round = 0; round < 60; round++) {
+            save(30, i -> "key" + i);
+            stop();
+            disk.flipRandomBit("journal-");
+            try {
+                Node.start(restarted(), node(0).config);
+            } catch (BraidException refusal) {
+                refused++;
+                node(0).host.crash();
+                disk.restore(sound);
+            }
+            node(0).restart();
+            awaitHealth();
+            assertThat(readToEnd(reader(0)).changes).hasSameSizeAs(cluster.history.writes());
+        }
+        assertThat(refused).isPositive();
+    }
+
+    @Test
+    void aWriteThatAPowerCutToreNeverStopsTheStart() {
+        start(1, 2, 20, 1);
+        for (int round = 0; round < 100; round++) {
+            node(0).host.crashAfterDiskOperations(world.random().nextInt(12));
+            for (int i = 0; node(0).host.isUp(); i++) {
+                writer.write(
+                        orders,
+                        "key" + i,
+                        world.random().longs(40).boxed().toList().toString());
+                world.runFor(Duration.ofMillis(1));
+            }
+            node(0).restart();
+            awaitHealth();
+            world.runUntil(writer::isDone);
+        }
+        assertThat(readToEnd(reader(0)).changes).hasSameSizeAs(cluster.history.writes());
+    }
+
+    @Test
+    void anOperatorCanGiveUpWhatFollowsTheDamageOnce() throws IOException {
+        saveTheValuesAndStop();
+        damage(VALUES.get(1));
+        disk.create("accept-loss").close();
+        disk.syncFolder();
+        node(0).restart();
+        awaitHealth();
+        assertRefused(
+                ErrorCode.WRITER_FORGOTTEN,
+                () -> world.await(cluster.operator.writer().put("orders", keyIn(1), "told")));
+        world.await(cluster.operator.admin().recordRestore());
+        world.await(cluster.client(cluster.newHost("new")).writer().put("orders", keyIn(0), "later"));
+
+        assertThat(read(ReadOptions.feed("orders").from(Start.earliest()).untilNow()))
+                .extracting(change -> change.value().text())
+                .containsExactly(VALUES.get(0), "later");
+        assertThat(disk.list("accept-loss")).isEmpty();
+    }
+
+    /** The writes stay out of the checked history, since some are to be lost. */
+    private void saveTheValuesAndStop() {
+        start(new Plan(1, 2, Policy.DEFAULT, Tuning.DEFAULT), 20, 1);
+        for (int i = 0; i < VALUES.size(); i++) {
+            world.await(cluster.operator.writer().put("orders", keyIn(i % 2), VALUES.get(i)));
+        }
+        stop();
+    }
+
+    private void stop() {
+        pass(1);
+        node(0).host.crash();
+        disk = node(0).host.disk();
+        sound = disk.copy();
+    }
+
+    private SimHost restarted() {
+        node(0).host.restart();
+        return node(0).host;
+    }
+
+    private void damage(String value) throws IOException {
+        try (Disk.File file = disk.open("journal-0")) {
+            byte[] bytes = new byte[(int) file.size()];
+            file.read(0, bytes, 0, bytes.length);
+            disk.flipBit("journal-0", new String(bytes, ISO_8859_1).indexOf(value));
+        }
+    }
+
+    private void assertRefusesToStart() {
+        long written = disk.bytesWritten();
+        assertThatThrownBy(() -> Node.start(restarted(), node(0).config))
+                .hasMessageContainingAll("only copy", "backup", "accept-loss");
+        assertThat(disk.bytesWritten()).isEqualTo(written);
+        node(0).host.crash();
+        disk.restore(sound);
+        node(0).restart();
+        awaitHealth();
+    }
+}
