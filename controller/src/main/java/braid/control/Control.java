@@ -36,7 +36,7 @@ public final class Control {
         new Definitions(context, catalog, editor).start();
         new Mover(context, catalog, editor).start();
         new StampSync(context).start(editor);
-        new Pruner(context, catalog, editor, surveyor).start();
+        new Pruner(context, catalog, editor).start();
         new Purger(catalog, editor).start();
         new Duties(catalog, editor, surveyor).start(shards);
         new ReplicaAssigner(context, catalog, editor, surveyor).start(shards);

@@ -59,19 +59,13 @@ public final class ControlProtocol implements Vocabulary.Protocol {
     @Tag(167)
     record Reports(List<Report> reports) implements Message {}
 
-    /**
-     * How one node is.
-     *
-     * @param protocol its protocol version, or 0 if that is below 3
-     */
+    /** How one node is. */
     record Report(
             int node,
             String address,
             long version,
             boolean diskFull,
             List<ReplicaStatus> replicas,
-            int protocol,
-
             long historyBytes) {}
 
     /** A shard's leader says that the shard's voters are now its target. */

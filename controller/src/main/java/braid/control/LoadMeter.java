@@ -6,7 +6,6 @@ import static java.util.stream.Collectors.toList;
 
 import braid.host.Worker;
 import braid.link.Futures;
-import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.PartitionSet;
@@ -18,6 +17,7 @@ import braid.reshape.Grain;
 import braid.reshape.Layouts;
 import braid.reshape.Slots;
 import braid.shard.ShardProtocol.Count;
+import braid.shard.ShardProtocol.Counted;
 import braid.shard.ShardProtocol.Earliest;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -123,15 +123,7 @@ final class LoadMeter {
     }
 
     private CompletableFuture<long[]> count(Count request) {
-        return leaders.call(request).thenApply(counted -> {
-            if (request.cuts().length > 0 && counted.sums().length == 0) {
-                throw new BraidException(
-                        ErrorCode.UNSUPPORTED_VERSION,
-                        "The leader of shard %d runs an older release. Rebalance once all nodes are upgraded."
-                                .formatted(request.shard()));
-            }
-            return counted.sums();
-        });
+        return leaders.call(request).thenApply(Counted::sums);
     }
 
     /** Grains do not overlap, so each range of a grain's partitions reaches from one cut to the next. */

@@ -7,10 +7,6 @@ import braid.catalog.CatalogCopy;
 import braid.catalog.Schema;
 import braid.catalog.Schema.Committed;
 import braid.link.Futures;
-import braid.link.LinkProtocol;
-import braid.link.LinkProtocol.Hello;
-import braid.model.BraidException;
-import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Layout;
 import braid.model.PartitionSet;
@@ -38,9 +34,6 @@ final class Pruner {
     private static final long LONGEST_PAUSE_MILLIS = 600_000;
     private static final long LOOK_MICROS = 250_000;
 
-    /** A node of an older protocol version knows no horizons, and would read an old cursor under the wrong layout. */
-    private static final int SINCE_PROTOCOL = 3;
-
     /** Bounds the log entries that a round makes. */
     private static final int MAX_LAYOUTS_A_ROUND = 256;
 
@@ -51,30 +44,18 @@ final class Pruner {
     private final Leaders leaders;
     private final CatalogCopy catalog;
     private final Editor editor;
-    private final Surveyor surveyor;
 
     private long lastRoundMicros = Long.MIN_VALUE / 2;
 
-    Pruner(NodeContext context, CatalogCopy catalog, Editor editor, Surveyor surveyor) {
+    Pruner(NodeContext context, CatalogCopy catalog, Editor editor) {
         this.context = context;
         this.leaders = context.leaders();
         this.catalog = catalog;
         this.editor = editor;
-        this.surveyor = surveyor;
     }
 
     void start() {
         editor.whileLeading(LOOK_MICROS, this::roundIfDue);
-        context.dispatcher().onGreeting(this::refuseIfTooOld);
-    }
-
-    private void refuseIfTooOld(Hello other) {
-        if (other.node() != LinkProtocol.CLIENT && other.version() < SINCE_PROTOCOL && catalog.hasDroppedLayouts()) {
-            throw new BraidException(
-                    ErrorCode.UNSUPPORTED_VERSION,
-                    "This cluster has dropped old layouts, which takes release 0.3.0 or later. Upgrade node %d."
-                            .formatted(other.node()));
-        }
     }
 
     /** The pause is worked out anew each time, since the retention can change. */
@@ -91,19 +72,10 @@ final class Pruner {
         if (catalog.bytes() <= context.config().tuning().catalogBytesBeforePruning()) {
             return completedFuture(null);
         }
-        List<Feed> moved = catalog.feeds().stream()
+        return Futures.all(catalog.feeds().stream()
                 .filter(feed -> feed.keptLayouts().size() > 2)
-                .toList();
-        if (moved.isEmpty()) {
-            return completedFuture(null);
-        }
-        return surveyor.surveyAll()
-                .thenCompose(census -> census.reports().stream()
-                                        .filter(report -> report.protocol() >= SINCE_PROTOCOL)
-                                        .count()
-                                == catalog.nodes()
-                        ? Futures.all(moved.stream().map(this::prune).toList())
-                        : completedFuture(null));
+                .map(this::prune)
+                .toList());
     }
 
     private CompletableFuture<Void> prune(Feed feed) {

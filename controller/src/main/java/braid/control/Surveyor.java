@@ -6,7 +6,6 @@ import braid.control.ControlProtocol.Report;
 import braid.control.ControlProtocol.Reports;
 import braid.control.ControlProtocol.Survey;
 import braid.link.Futures;
-import braid.link.LinkProtocol;
 import braid.peer.NodeContext;
 import braid.replication.Replicas;
 import braid.shard.Shards;
@@ -71,7 +70,6 @@ final class Surveyor {
                         .map(replicas::status)
                         .filter(Objects::nonNull)
                         .toList(),
-                LinkProtocol.VERSION,
                 historyBytes.getAsLong());
     }
 }

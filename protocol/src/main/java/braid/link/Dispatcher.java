@@ -6,9 +6,7 @@ import braid.link.LinkProtocol.Hello;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.wire.Message;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -36,7 +34,6 @@ public final class Dispatcher {
     private final Map<Class<?>, BiConsumer<Link, Message>> listeners = new HashMap<>();
     private final Map<Class<?>, BiFunction<Link, Message, CompletableFuture<? extends Message>>> servers =
             new HashMap<>();
-    private final List<Consumer<Hello>> greetingChecks = new ArrayList<>();
     private Guard guard = new Guard() {};
 
     /** Handles messages that want no reply. Throwing a {@link BraidException} closes the link. */
@@ -57,14 +54,8 @@ public final class Dispatcher {
         guard = only;
     }
 
-    /** Looks at each greeting that the guard has passed. Throwing a {@link BraidException} closes the link. */
-    public void onGreeting(Consumer<Hello> check) {
-        greetingChecks.add(check);
-    }
-
     void greet(Link link, Hello hello) {
         guard.greet(link, hello);
-        greetingChecks.forEach(check -> check.accept(hello));
     }
 
     /** Returns what takes a link's messages. */

@@ -94,18 +94,6 @@ class PruningTest extends Story {
     }
 
     @Test
-    void nothingIsDroppedWhileANodeCannotSayWhichReleaseItRuns() {
-        moveBackAndForth(2);
-        node(5).host.kill();
-        save(keyOfStream(2));
-        pass(30);
-        assertThat(cluster.prunedThrough(changes.id())).isZero();
-
-        node(5).restart();
-        await(() -> cluster.prunedThrough(changes.id()) > 0);
-    }
-
-    @Test
     void aMergerThatHasMissedAMoveStillWaitsOnceItsFenceIsMerged() {
         SimReader reader = reader(3).via(node(5)).open();
         awaitCaughtUp(reader);
