@@ -118,7 +118,13 @@ final class Production {
                     "'" + table.name() + "' is a feed, which can only be read. Write to one of its tables.");
         }
         return call.caller().writes.awaitTurn().thenCompose(turn -> {
-            CompletableFuture<?> obstacle = trySave(table, data, onStarted);
+            CompletableFuture<?> obstacle;
+            try {
+                obstacle = trySave(table, data, onStarted);
+            } catch (BraidException refusal) {
+                // The memory budget paces the batches that are taken. One that is refused may have cost as much.
+                return pause(0).thenCompose(later -> CompletableFuture.<Void>failedFuture(refusal));
+            }
             return obstacle == null
                     ? completedFuture(null)
                     : obstacle.thenCompose(gone -> saveInTurn(table, data, onStarted));
@@ -133,9 +139,7 @@ final class Production {
             throw new BraidException(ErrorCode.UNAVAILABLE, "The producer has gone, and will send this again.");
         }
         if (broker.budget.isExhausted()) {
-            CompletableFuture<Void> pause = new CompletableFuture<>();
-            broker.loop.schedule(MEMORY_PAUSE_MICROS, () -> pause.complete(null));
-            return pause;
+            return pause(MEMORY_PAUSE_MICROS);
         }
         Decoded decoded = broker.decoder.decode(data.records(), table, data.index());
         CompletableFuture<Boolean> saved = new CompletableFuture<>();
@@ -155,6 +159,13 @@ final class Production {
                     saved.complete(failure == null);
                 }));
         return null;
+    }
+
+    /** Completes in a later turn of the loop, after the sockets have had theirs. */
+    private CompletableFuture<Void> pause(long micros) {
+        CompletableFuture<Void> pause = new CompletableFuture<>();
+        call.broker().loop.schedule(micros, () -> pause.complete(null));
+        return pause;
     }
 
     /** A producer without an id is known by its connection. */
