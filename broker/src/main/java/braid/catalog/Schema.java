@@ -28,6 +28,9 @@ public final class Schema {
     /** By feed id and version, each on its own, so that a move sends only its own layout. */
     public static final Kind<Committed> LAYOUT = new Kind<>("layout/", Committed.class);
 
+    /** By feed id, while a move is under way. */
+    public static final Kind<Proposal> PROPOSAL = new Kind<>("proposal/", Proposal.class);
+
     /** By number, from 0. */
     public static final Kind<Forced> RECOVERY = new Kind<>("recovery/", Forced.class);
 
@@ -150,6 +153,9 @@ public final class Schema {
             return new Definition(feed.withHorizons(pruned.oldestKept(), pruned.horizons()), ticket);
         }
     }
+
+    /** A layout that is yet to be committed or called off. */
+    public record Proposal(int feed, long number, Layout layout, long ticket) {}
 
     /** A layout, and the ticket of the request that made it. */
     public record Committed(Layout layout, long ticket) {

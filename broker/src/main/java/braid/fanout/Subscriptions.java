@@ -1,6 +1,7 @@
 package braid.fanout;
 
 import braid.catalog.Catalog;
+import braid.catalog.Schema;
 import braid.link.Dispatcher;
 import braid.link.Futures;
 import braid.link.Link;
@@ -68,11 +69,15 @@ public final class Subscriptions {
     private CompletableFuture<Described> describe(Describe request) {
         Catalog catalog = context.catalog();
         Feed known = catalog.feed(request.name());
-        CompletableFuture<Void> current = known != null && known.identity() == request.knownIdentity()
-                ? CompletableFuture.completedFuture(null)
-                : catalog.refresh().exceptionally(down -> null); // While the catalog is down, this node's copy will do.
-        return current.thenCompose(done -> catalog.requireFeed(request.name()))
-                .thenApply(feed -> new Described(feed, catalog.recoveries().size()));
+        // While the catalog is down, this node's copy will do.
+        CompletableFuture<Boolean> confirmed = known != null && known.identity() == request.knownIdentity()
+                ? CompletableFuture.completedFuture(false)
+                : catalog.refresh().handle((done, down) -> down == null);
+        return confirmed.thenCompose(current -> catalog.requireFeed(request.name())
+                .thenApply(feed -> new Described(
+                        feed,
+                        catalog.recoveries().size(),
+                        current && catalog.get(Schema.PROPOSAL, feed.id()) == null)));
     }
 
     private void subscribe(Link link, Subscribe request) {

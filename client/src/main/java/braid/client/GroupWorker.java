@@ -128,6 +128,11 @@ public final class GroupWorker implements Source {
     }
 
     @Override
+    public @Nullable BraidException obstacle() {
+        return intake.obstacle();
+    }
+
+    @Override
     public boolean isFinished() {
         return finished;
     }

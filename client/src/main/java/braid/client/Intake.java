@@ -14,8 +14,11 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The subscriptions that fill one consumer's inbox, within one budget of bytes. Made and owned by the loop, but
@@ -31,6 +34,9 @@ final class Intake {
     final Scan scan;
     /** A subscription ends once it is complete up to here. */
     final long lastStamp;
+
+    /** Why subscriptions were last turned away, until they are served again. */
+    final Map<Subscription, BraidException> obstacles = new ConcurrentHashMap<>();
 
     private final LoopGate gate;
     private final Switchboard switchboard;
@@ -96,6 +102,11 @@ final class Intake {
         Nodes nodes = switchboard.nodes;
         Loop.Timer timeout = nodes.loop.schedule(nodes.timeoutMicros, () -> expiredAtOnce.complete(false));
         return expiredAtOnce.whenComplete((expired, never) -> timeout.cancel());
+    }
+
+    @Nullable
+    BraidException obstacle() {
+        return obstacles.values().stream().findAny().orElse(null);
     }
 
     void onFirstPage() {

@@ -1,5 +1,6 @@
 package braid.client;
 
+import braid.model.BraidException;
 import braid.model.Cursor;
 import braid.model.Feed;
 import braid.model.HandOff;
@@ -41,6 +42,11 @@ final class Peek implements Source {
     @Override
     public void onReady(Runnable callback) {
         reader.onReady(callback);
+    }
+
+    @Override
+    public @Nullable BraidException obstacle() {
+        return reader.obstacle();
     }
 
     @Override

@@ -98,6 +98,11 @@ public final class Reader implements Source {
     }
 
     @Override
+    public @Nullable BraidException obstacle() {
+        return intake.obstacle();
+    }
+
+    @Override
     public boolean isFinished() {
         return intake.inbox.isFinished();
     }

@@ -1,12 +1,13 @@
 package braid.client;
 
+import braid.model.BraidException;
 import braid.model.Feed;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Something to take batches from, one thread at a time: a {@link Reader} or a group's worker. It rides through every
- * passing failure. After a final one, {@code poll} throws a {@link braid.model.BraidException}.
+ * passing failure. After a final one, {@code poll} throws a {@link BraidException}.
  */
 public interface Source extends AutoCloseable {
     /** Returns the feed as it was when reading began. */
@@ -25,6 +26,10 @@ public interface Source extends AutoCloseable {
      * poll} has returned null.
      */
     void onReady(Runnable callback);
+
+    /** Returns the passing failure that holds a stream up just now, or null. Any thread may call. */
+    @Nullable
+    BraidException obstacle();
 
     /** Returns whether a source that reads until now has given everything. */
     boolean isFinished();

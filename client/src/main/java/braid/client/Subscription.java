@@ -83,6 +83,7 @@ final class Subscription {
 
     void onPage(Page page) {
         credit -= page.weight();
+        intake.obstacles.remove(this);
         if (position.isBefore(page.from())) {
             String why = "A node skipped part of stream %d, from %s to %s. Nothing after the gap was delivered.";
             intake.fail(new BraidException(ErrorCode.INTERNAL, why.formatted(stream(), position, page.from())));
@@ -111,6 +112,10 @@ final class Subscription {
     }
 
     void onEnded(BraidException why) {
+        // What a node has answered says more than that the next one is down.
+        if ((link != null && link.isOpen()) || !intake.obstacles.containsKey(this)) {
+            intake.obstacles.put(this, why);
+        }
         switchboard.remove(id);
         link = null;
         if (why.isRetryable() && route != null) {
@@ -126,6 +131,7 @@ final class Subscription {
 
     void stop() {
         stopped = true;
+        intake.obstacles.remove(this);
         unsubscribe();
     }
 

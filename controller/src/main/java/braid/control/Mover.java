@@ -5,10 +5,10 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.CatalogCopy;
-import braid.catalog.Kind;
 import braid.catalog.Schema;
 import braid.catalog.Schema.Committed;
 import braid.catalog.Schema.Definition;
+import braid.catalog.Schema.Proposal;
 import braid.link.Futures;
 import braid.link.LinkProtocol.Done;
 import braid.model.BraidException;
@@ -56,16 +56,11 @@ import org.slf4j.LoggerFactory;
 final class Mover {
     private static final Logger LOG = LoggerFactory.getLogger(Mover.class);
 
-    /** By feed id. */
-    static final Kind<Proposal> PROPOSAL = new Kind<>("proposal/", Proposal.class);
-
     /** Fenced streams wait for the outcome, so this only leaves time for a home shard to elect a leader. */
     private static final long DEADLINE_MICROS = 3_000_000;
 
     private static final long SWEEP_MICROS = 1_000_000;
     private static final int BUSY_RETRY_MILLIS = 100;
-
-    record Proposal(int feed, long number, Layout layout, long ticket) {}
 
     private final NodeContext context;
     private final CatalogCopy catalog;
@@ -154,27 +149,28 @@ final class Mover {
     /** A layout made from any but the last would undo a move, and fence the wrong streams. */
     private void propose(Draft draft, Feed basis, Proposal proposal) {
         Feed now = catalog.feed(basis.id());
-        if (now == null || now.settled() != basis.settled() || catalog.get(PROPOSAL, basis.id()) != null) {
+        if (now == null || now.settled() != basis.settled() || catalog.get(Schema.PROPOSAL, basis.id()) != null) {
             throw new BraidException(
                     ErrorCode.BUSY, "Feed '" + basis.name() + "' is in the middle of another move.", BUSY_RETRY_MILLIS);
         }
         Definitions.checkRoom(catalog);
-        draft.put(PROPOSAL, basis.id(), proposal);
+        draft.put(Schema.PROPOSAL, basis.id(), proposal);
     }
 
     private CompletableFuture<?> settleAll() {
-        return Futures.all(catalog.all(PROPOSAL, "").stream().map(this::settle).toList());
+        return Futures.all(
+                catalog.all(Schema.PROPOSAL, "").stream().map(this::settle).toList());
     }
 
     private CompletableFuture<Done> settle(Proposal proposal) {
         settling.values().removeIf(CompletableFuture::isDone);
-        String name = Committed.name(proposal.feed, proposal.number);
+        String name = Committed.name(proposal.feed(), proposal.number());
         CompletableFuture<Done> settled = settling.get(name);
         if (settled == null) {
-            Feed feed = catalog.feed(proposal.feed);
+            Feed feed = catalog.feed(proposal.feed());
             settled = feed == null
                     ? editor.edit(draft -> decide(draft, proposal, OptionalLong.empty(), List.of()))
-                    : calculate(() -> new Transition(feed, feed.layout(), proposal.layout))
+                    : calculate(() -> new Transition(feed, feed.layout(), proposal.layout()))
                             .thenCompose(transition -> fence(feed, proposal, transition)
                                     .thenCompose(fence ->
                                             editor.edit(draft -> decide(draft, proposal, fence, transition.homes()))));
@@ -204,7 +200,7 @@ final class Mover {
         transition
                 .fences()
                 .forEach((home, streams) ->
-                        fences.add(context.leaders().call(new Fence(home, feed.id(), streams, proposal.number))));
+                        fences.add(context.leaders().call(new Fence(home, feed.id(), streams, proposal.number()))));
         if (fences.isEmpty()) { // It only adds streams that get nothing, so any recent stamp will do.
             fences.add(context.leaders().call(new Close(feed.homes().get(0), Stamps.NONE)));
         }
@@ -215,28 +211,30 @@ final class Mover {
     }
 
     private void decide(Draft draft, Proposal proposal, OptionalLong fence, List<Integer> newHomes) {
-        Proposal open = catalog.get(PROPOSAL, proposal.feed);
-        if (open == null || open.number != proposal.number) {
+        Proposal open = catalog.get(Schema.PROPOSAL, proposal.feed());
+        if (open == null || open.number() != proposal.number()) {
             return; // Another leader has decided it.
         }
-        draft.remove(PROPOSAL, proposal.feed);
-        Feed feed = catalog.feed(proposal.feed);
+        draft.remove(Schema.PROPOSAL, proposal.feed());
+        Feed feed = catalog.feed(proposal.feed());
         if (feed == null) {
             return;
         }
         List<Integer> homes = feed.homes();
         if (fence.isPresent()) {
-            Layout wanted = proposal.layout;
+            Layout wanted = proposal.layout();
             long stamp = Math.max(fence.getAsLong(), feed.layout().since() + 1);
-            Layout layout = new Layout(proposal.number, stamp, wanted.streams(), wanted.starts(), wanted.owners());
+            Layout layout = new Layout(proposal.number(), stamp, wanted.streams(), wanted.starts(), wanted.owners());
             draft.put(
-                    Schema.LAYOUT, Committed.name(feed.id(), proposal.number), new Committed(layout, proposal.ticket));
+                    Schema.LAYOUT,
+                    Committed.name(feed.id(), proposal.number()),
+                    new Committed(layout, proposal.ticket()));
             homes = newHomes;
         } else {
-            LOG.warn("Aborting move {} of feed {}: not every shard answered in time", proposal.number, feed.name());
+            LOG.warn("Aborting move {} of feed {}: not every shard answered in time", proposal.number(), feed.name());
         }
         Definition definition = requireNonNull(catalog.get(Schema.FEED, feed.id()));
-        draft.put(Schema.FEED, feed.id(), definition.settling(proposal.number, homes));
+        draft.put(Schema.FEED, feed.id(), definition.settling(proposal.number(), homes));
     }
 
     private CompletableFuture<Reshaped> requireCommitted(Feed feed, long ticket, List<Grain> measured) {

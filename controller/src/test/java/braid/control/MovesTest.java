@@ -3,6 +3,7 @@ package braid.control;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.catalog.Schema;
 import braid.client.Admin;
 import braid.client.ReadOptions;
 import braid.client.Start;
@@ -108,7 +109,7 @@ class MovesTest {
         cluster.await(askLeader(2, new Shape.Share(0, 50, 1)));
 
         assertThat(cluster.refusal(slow).code()).isEqualTo(ErrorCode.BUSY);
-        assertThat(cluster.copy(0).get(Mover.PROPOSAL, feed.id())).isNull();
+        assertThat(cluster.copy(0).get(Schema.PROPOSAL, feed.id())).isNull();
     }
 
     @Test
@@ -234,7 +235,7 @@ class MovesTest {
     }
 
     private void awaitOpenProposal() {
-        cluster.world.runUntil(() -> cluster.copy(0).get(Mover.PROPOSAL, feed.id()) != null);
+        cluster.world.runUntil(() -> cluster.copy(0).get(Schema.PROPOSAL, feed.id()) != null);
     }
 
     private Feed present() {

@@ -40,9 +40,14 @@ public final class ReadProtocol implements Vocabulary.Protocol {
         }
     }
 
-    /** A feed, and how many forced recoveries the cluster has had. */
+    /**
+     * A feed, and how many forced recoveries the cluster has had.
+     *
+     * @param atRest the catalog's leader has confirmed the feed, and no move was under way. So any other layout will
+     *     begin after all that the shards had closed before the request.
+     */
     @Tag(31)
-    public record Described(Feed feed, int recoveries) implements Message {}
+    public record Described(Feed feed, int recoveries, boolean atRest) implements Message {}
 
     /** Asks where these streams (see {@link View#stream()}) are best read. Any node can serve any of them. */
     @Tag(32)

@@ -80,10 +80,17 @@ final class Readout {
     /** Sends what a reader of one stream gives, and closes it at the end. Only a group's reader has a gate. */
     void start(Reader reader, @Nullable Gate gate) {
         exchange.onEnd(reader::close);
+        when(
+                StreamFinder.of(exchange.client(), reader, query.untilNow()),
+                streams -> begin(new Open(reader, streams, gate)));
+    }
+
+    private void begin(Open opened) {
         if (exchange.hasEnded()) {
             return;
         }
-        open = new Open(reader, new StreamFinder(exchange.client(), reader.feed()), gate);
+        open = opened;
+        Reader reader = opened.source;
         Cursor from = reader.start().get(0);
         place = Place.at(from);
         exchange.headers().set("Braid-Cursor", from.toString());
@@ -122,7 +129,6 @@ final class Readout {
             return;
         }
         if (batch != null) {
-            open.streams.onBatch(batch);
             take(new Taking(batch, batch.scan()), open);
             if (pageEnd != null && count > 0 && !exchange.hasEnded()) {
                 pageEnd.onBatch(batch.completeStamp());

@@ -57,7 +57,9 @@ public final class ChangeWriter {
         json.writeStringField("table", change.table().name());
         json.writeNumberField("partition", change.partition());
         json.writeNumberField("sequence", change.sequence());
-        json.writeNumberField("stream", stream);
+        if (stream != StreamFinder.UNKNOWN) {
+            json.writeNumberField("stream", stream);
+        }
         json.writeStringField("op", value == null ? "delete" : "put");
         if (bytes.hasKey()) {
             writeBytes("key", "key_base64", bytes.key());

@@ -1,42 +1,49 @@
 package braid.json;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import braid.client.Batch;
 import braid.client.BraidClient;
+import braid.client.Reader;
 import braid.client.Scan;
 import braid.model.Feed;
+import braid.protocol.ReadProtocol.Describe;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Names the stream of each change. A reader of a whole feed or of a partition meets no hand-offs, so for it the feed is
- * looked up again each second, and a change read just after a move may name the stream that it would have had before.
+ * Names the stream of each change, where that is certain. A reader of a whole feed or of a partition does not wait for
+ * moves, so it may get a change whose stream is yet to be decided.
  */
 public final class StreamFinder {
-    private static final long REFRESH_NANOS = 1_000_000_000;
+    public static final int UNKNOWN = -1;
 
-    private final BraidClient client;
-    private volatile Feed feed;
-    private volatile boolean refreshing;
-    private long refreshed = System.nanoTime();
+    /** Knows the stream only of what is read from one. */
+    public static final StreamFinder OF_BATCHES = new StreamFinder(null);
 
-    public StreamFinder(BraidClient client, Feed feed) {
-        this.client = client;
+    private final @Nullable Feed feed;
+
+    private StreamFinder(@Nullable Feed feed) {
         this.feed = feed;
     }
 
-    /** Call this once for each batch. */
-    public void onBatch(Batch batch) {
-        if (batch.stream() < 0 && !refreshing && System.nanoTime() - refreshed > REFRESH_NANOS) {
-            refreshed = System.nanoTime();
-            refreshing = true;
-            var unused = client.describe(feed.name()).whenComplete((found, failure) -> {
-                if (failure == null && found.identity() == feed.identity() && found.settled() >= feed.settled()) {
-                    feed = found;
-                }
-                refreshing = false;
-            });
+    /** A reader that ends has had its shards closed up to its end, so a feed at rest has the layouts of all it will read. */
+    public static CompletableFuture<StreamFinder> of(BraidClient client, Reader reader, boolean untilNow) {
+        if (!untilNow || reader.start().get(0).stream() >= 0) {
+            return completedFuture(OF_BATCHES);
         }
+        return client.call(new Describe(reader.feed().name()))
+                .thenApply(now ->
+                        now.atRest() && now.feed().identity() == reader.feed().identity()
+                                ? new StreamFinder(now.feed())
+                                : OF_BATCHES);
     }
 
+    /** Returns a stream's number, or {@link #UNKNOWN}. */
     public int streamOf(Batch batch, Scan change) {
-        return batch.stream() >= 0 ? batch.stream() : feed.streamOf(change.partitionId(), change.stamp());
+        if (batch.stream() >= 0) {
+            return batch.stream();
+        }
+        return feed == null ? UNKNOWN : feed.streamOf(change.partitionId(), change.stamp());
     }
 }

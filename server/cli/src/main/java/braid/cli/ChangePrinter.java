@@ -35,7 +35,6 @@ final class ChangePrinter {
 
     /** Prints a batch as far as the limit allows, and returns the cursor after what was printed. */
     Cursor print(Batch batch) throws IOException {
-        streams.onBatch(batch);
         Scan change = batch.scan();
         lines.clear();
         for (; left > 0 && change.next(); left--) {

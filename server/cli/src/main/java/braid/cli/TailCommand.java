@@ -100,7 +100,7 @@ final class TailCommand extends ClientCommand {
             if (!source.feed().name().equals(feed)) {
                 throw invalid("Group '" + name + "' reads '" + source.feed().name() + "', not '" + feed + "'.");
             }
-            print(client, source, (batch, printed) -> true, () -> false);
+            print(source, StreamFinder.OF_BATCHES, (batch, printed) -> true, () -> false);
         }
     }
 
@@ -112,7 +112,8 @@ final class TailCommand extends ClientCommand {
             options.partition(partition);
         }
         try (Reader reader = client.reader(untilNow ? options.untilNow() : options)) {
-            print(client, reader, (batch, printed) -> goesOn(reader, batch), () -> false);
+            StreamFinder streams = client.await(StreamFinder.of(client, reader, untilNow));
+            print(reader, streams, (batch, printed) -> goesOn(reader, batch), () -> false);
         }
     }
 
@@ -136,8 +137,8 @@ final class TailCommand extends ClientCommand {
         try (OnInterrupt interrupt = new OnInterrupt();
                 Closeable leaving = () -> client.await(worker.leave())) {
             print(
-                    client,
                     worker,
+                    StreamFinder.OF_BATCHES,
                     (batch, printed) -> {
                         worker.done(printed);
                         return true;
@@ -146,12 +147,13 @@ final class TailCommand extends ClientCommand {
         }
     }
 
-    private void print(BraidClient client, Source source, BiPredicate<Batch, Cursor> goesOn, BooleanSupplier stops)
+    private void print(Source source, StreamFinder streams, BiPredicate<Batch, Cursor> goesOn, BooleanSupplier stops)
             throws IOException {
-        ChangePrinter printer =
-                new ChangePrinter(terminal().out(), output().isJson(), new StreamFinder(client, source.feed()), limit);
+        ChangePrinter printer = new ChangePrinter(terminal().out(), output().isJson(), streams, limit);
+        WaitNotice notice = new WaitNotice(terminal().err());
         while (!printer.isFull() && !source.isFinished() && !stops.getAsBoolean()) {
             Batch batch = source.poll(POLL);
+            notice.update(source.obstacle());
             if (batch != null) {
                 Cursor printed = printer.print(batch);
                 if (printer.isClosed() || !goesOn.test(batch, printed)) {

@@ -1,0 +1,54 @@
+package braid.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.local.ClusterPlan;
+import braid.local.LocalCluster;
+import java.io.ByteArrayOutputStream;
+import java.io.InputStream;
+import java.io.PrintStream;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+final class WaitingTailTest {
+    @Test
+    void tailSaysWhichShardItWaitsForAndThenGoesOn(@TempDir Path folder) throws Exception {
+        ClusterPlan plan = ClusterPlan.of(3).withSettings(Map.of("cluster.shards", "1"));
+        try (LocalCluster cluster = LocalCluster.up(folder, plan)) {
+            Shell shell = new Shell(cluster.address(0));
+            shell.run("table", "create", "orders", "--partitions", 1).succeeded();
+            shell.run("put", "orders", "key", "before").succeeded();
+            cluster.kill(1);
+            cluster.kill(2);
+            assertThat(shell.run("put", "orders", "key", "perhaps", "--timeout", "2s")
+                            .exitCode())
+                    .isNotZero();
+
+            ByteArrayOutputStream out = new ByteArrayOutputStream();
+            ByteArrayOutputStream err = new ByteArrayOutputStream();
+            Terminal terminal = new Terminal(
+                    InputStream.nullInputStream(),
+                    new PrintStream(out, true, UTF_8),
+                    new PrintStream(err, true, UTF_8),
+                    Map.of("BRAID_SERVER", cluster.servers()));
+            CompletableFuture<Integer> tail = CompletableFuture.supplyAsync(
+                    () -> Braid.run(terminal, "tail", "orders", "--from", "1h", "--limit", "1"));
+            while (!err.toString(UTF_8).contains("shard 0")) {
+                assertThat(tail).as(err.toString(UTF_8)).isNotDone();
+                Thread.sleep(50);
+            }
+            cluster.start(1);
+            cluster.start(2);
+
+            assertThat(tail.get()).isZero();
+            assertThat(out.toString(UTF_8)).contains("before").hasLineCount(1);
+            assertThat(err.toString(UTF_8)).contains("Trying again.");
+        }
+    }
+}
