@@ -45,6 +45,8 @@ the current ones are in [docs/](../README.md#documentation). Options that were b
 | [kafka-records](kafka-records.md) | Decoding in one fixed buffer, timestamps, and which topic settings are accepted |
 | [debezium](debezium.md) | Why the first recipe lost rows, and what makes a copy equal |
 | [security](security.md) | Where rights are enforced, and what TLS runs on |
+| [memory-budget](memory-budget.md) | One budget for a node's connections, and what the largest requests cost |
+| [host-names](host-names.md) | Trying every address of a name, and noticing a host that has vanished |
 | [watching](watching.md) | What the live page and the metrics cost |
 | [processes](processes.md) | Timers, socket writes, and how nodes and commands start |
 | [jvm](jvm.md) | The nodes' compiler, collector, heap and threads |
