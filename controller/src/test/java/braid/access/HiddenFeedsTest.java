@@ -30,7 +30,7 @@ import org.junit.jupiter.api.Test;
 
 /** A cluster that was secured after it had a Kafka group, and a token with no right on that group's topic. */
 final class HiddenFeedsTest {
-    private static final List<String> FOUNDERS = List.of("db0:1", "db1:1", "db2:1");
+    private static final int NODES = 3;
 
     private final World world = new World(1);
     private final String first = Secrets.newToken();
@@ -49,7 +49,7 @@ final class HiddenFeedsTest {
                 anyone.call(new WriteKafkaGroup("payroll", new KafkaGroup(0, List.of(), offsets, Bytes.EMPTY))));
         anyone.abort();
 
-        for (int node = 0; node < FOUNDERS.size(); node++) {
+        for (int node = 0; node < NODES; node++) {
             world.host("db" + node).kill();
             world.host("db" + node).restart();
         }
@@ -79,20 +79,8 @@ final class HiddenFeedsTest {
     }
 
     private void startNodes(@Nullable Security security) throws IOException {
-        for (int node = 0; node < FOUNDERS.size(); node++) {
-            String address = FOUNDERS.get(node);
-            NodeConfig config = new NodeConfig(
-                    node,
-                    address,
-                    address,
-                    "",
-                    FOUNDERS,
-                    3,
-                    0,
-                    "",
-                    "",
-                    NodeConfig.Policy.DEFAULT,
-                    NodeConfig.Tuning.DEFAULT);
+        for (int node = 0; node < NODES; node++) {
+            NodeConfig config = LaggingNodeTest.configOf(node, NODES);
             Node.start(world.host("db" + node), config, security);
         }
     }

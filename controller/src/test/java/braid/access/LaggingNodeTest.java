@@ -33,19 +33,7 @@ final class LaggingNodeTest {
     @BeforeEach
     void start() throws IOException {
         for (int node = 0; node < 4; node++) {
-            String address = "db" + node + ":1";
-            NodeConfig config = new NodeConfig(
-                    node,
-                    address,
-                    address,
-                    "",
-                    FOUNDERS,
-                    4,
-                    0,
-                    "",
-                    "",
-                    NodeConfig.Policy.DEFAULT,
-                    NodeConfig.Tuning.DEFAULT);
+            NodeConfig config = configOf(node, 4);
             Node.start(world.host("db" + node), config, Security.of(Token.hashOf(first), "none"));
         }
         world.await(admin.admin().awaitReady());
@@ -86,6 +74,22 @@ final class LaggingNodeTest {
 
         assertThat(outcome(backDoor)).isEqualTo("UNAUTHENTICATED");
         assertThat(world.await(admin.tokens().list())).extracting(Token::name).containsExactly("first", "leaver");
+    }
+
+    static NodeConfig configOf(int node, int nodes) {
+        String address = "db" + node + ":1";
+        return new NodeConfig(
+                node,
+                address,
+                address,
+                "",
+                FOUNDERS,
+                nodes,
+                0,
+                "",
+                "",
+                NodeConfig.Policy.DEFAULT,
+                NodeConfig.Tuning.DEFAULT);
     }
 
     private String create(String name) {
