@@ -11,6 +11,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
@@ -46,6 +47,13 @@ public final class NodeTls {
         dialling = dialler(folder, "");
         SslContext strict = dialler(folder, "HTTPS");
         advertised.forEach(address -> rehearse(folder, strict, address));
+        if (!OpenSsl.isAvailable()) {
+            LOG.warn(
+                    "TLS runs on the JDK's slower engine, since BoringSSL did not load ({}). It needs Linux on x86-64, and a folder"
+                            + " that is not mounted noexec: if {} is, name another with -Dio.netty.native.workdir in BRAID_JAVA_OPTS.",
+                    OpenSsl.unavailabilityCause().getMessage(),
+                    System.getProperty("java.io.tmpdir"));
+        }
     }
 
     /** Adds TLS to a loop's network. */
