@@ -44,7 +44,7 @@ public record NodeConfig(
     /**
      * Sizes that users need not touch.
      *
-     * @param tickMicros how long busy senders batch; 0 to let the size of the cluster decide
+     * @param tickMicros how long busy senders batch; 0 to let the load decide
      * @param windowBytes the log bytes of a window; the same on every node, like {@code windowsPerFile}
      * @param ringBytes the memory for pages that wait for slower subscribers
      * @param historyBytesPerSecond how fast all readers together may read history on this node

@@ -200,7 +200,7 @@ final class Flow implements PageSource.Sink {
             ring.confirm(page);
             source.release(page.weight());
         }
-        flows.onPage(this);
+        flows.onPage(this, page);
     }
 
     @Override

@@ -5,6 +5,7 @@ import braid.merge.PageSource;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
+import braid.model.Page;
 import braid.model.Position;
 import braid.peer.NodeContext;
 import java.util.ArrayList;
@@ -88,13 +89,13 @@ final class Flows {
         }
     }
 
-    void onPage(Flow flow) {
+    void onPage(Flow flow, Page page) {
         boolean trails = flow.isTrailing();
         if (trails) {
             flow.sharedRead.reachedBy(flow).forEach(subscriber -> board(subscriber, flow));
         }
         flow.sharedRead.join(flow);
-        dispatcher.onPage(flow, trails);
+        dispatcher.onPage(flow, page, trails);
     }
 
     void forget(Flow flow) {

@@ -9,8 +9,8 @@ import java.util.Set;
 
 /** Decides when new pages go out, and keeps count of those that go to clients. */
 final class PageDispatcher {
-    /** Short, since one late page keeps all the others waiting, and a second message costs only this last step. */
-    private static final int LINGER_DIVISOR = 8;
+    /** The bytes of such a page cost more than a message, and its source may be waiting for it to be taken. */
+    private static final int LARGE_PAGE_BYTES = 64 << 10;
 
     private final NodeContext context;
     private final Gather gather;
@@ -20,7 +20,7 @@ final class PageDispatcher {
 
     PageDispatcher(NodeContext context) {
         this.context = context;
-        this.gather = new Gather(context.loop(), context::tickMicros, LINGER_DIVISOR, this::flush);
+        this.gather = new Gather(context.loop(), context::tickMicros, this::flush);
         context.counters().add("delivered_changes_total", () -> deliveredChanges);
         context.counters().add("delivered_bytes_total", () -> deliveredBytes);
     }
@@ -29,10 +29,13 @@ final class PageDispatcher {
      * Sends a flow's new page. A worker takes many streams on one connection, so waiting for the other live ones makes
      * it one write a tick. A flow that is behind keeps no tick: nobody waits for it, and it waits for nobody.
      */
-    void onPage(Flow flow, boolean trailing) {
+    void onPage(Flow flow, Page page, boolean trailing) {
         if (flow.topic.relayed() && !trailing) {
             due.add(flow);
             gather.heard(flow);
+            if (page.weight() >= LARGE_PAGE_BYTES) {
+                flow.pump();
+            }
         } else {
             flow.pump();
         }

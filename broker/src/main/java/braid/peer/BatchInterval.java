@@ -1,46 +1,62 @@
 package braid.peer;
 
-import braid.config.NodeConfig.Tuning;
+import braid.link.LinkProtocol.Load;
 
 /**
- * Chooses the tick. Each shard and each busy client costs a message or two in every tick, so a few can have a short tick
- * for next to nothing, and for a crowd those messages are most of a node's work.
+ * The one rule for how long busy senders batch. A round costs about the same however few changes are in it, so the tick
+ * is the cost of a round divided by the cores that rounds may take. Those shrink with what the busiest node has to spare.
  *
- * <p>The node at the head of the beat counts its clients, and the others follow what it asks for.
+ * <p>A round's parts are counted rather than timed, so the rule works in the simulation and one slow moment does not move
+ * it. The prices are from journal/batch-interval.md.
  */
-public final class BatchInterval {
-    private static final long SHORTEST_MICROS = 5_000;
+final class BatchInterval {
+    private static final long SHORTEST_MICROS = 2_000;
     private static final long LONGEST_MICROS = 20_000;
 
-    /** Below the longest tick, clients get about this many turns a second from one node. */
-    private static final long TURNS_PER_SECOND = 4_000;
+    /** One write to a socket, and waking its reader. */
+    private static final long MESSAGE_MICROS = 12;
 
-    /** A leader pays for each of its shards in every tick. With four times the usual number, that is most of a core. */
-    private static final int MOST_SHARDS_A_NODE = 8;
+    /** Passing on, checking, remembering and answering one writer's batch for one shard. */
+    private static final long BATCH_MICROS = 3;
 
-    private long askedMicros = SHORTEST_MICROS;
+    /** A shard's entry on three replicas, and its pages. Every shard counts, so that a sudden load finds a safe tick. */
+    private static final long ENTRY_MICROS = 250;
 
-    /** Returns a node's tick: the one it is set to, or else the longer of what the shards and the beat ask for. */
-    static long tickMicros(Tuning tuning, int shards, int nodes, long askedByBeat) {
-        if (tuning.tickMicros() > 0) {
-            return tuning.tickMicros();
-        }
-        if (shards > NodeContext.MOST_SHARDS_IF_SMALL && shards > MOST_SHARDS_A_NODE * nodes) {
-            return 2 * LONGEST_MICROS;
-        }
-        long forShards = shards <= 12 ? SHORTEST_MICROS : shards <= 48 ? 2 * SHORTEST_MICROS : LONGEST_MICROS;
-        return Math.max(forShards, askedByBeat);
+    private static final double CORES_FOR_A_CLUSTER = 1.5;
+    private static final double CORES_FOR_A_NODE = 0.05;
+
+    /** A node that is busier than this is busy with its changes, and a still longer tick would only add to their wait. */
+    private static final int MOST_BUSY_PERCENT = 75;
+
+    private static final long STEP_MICROS = 500;
+
+    private BatchInterval() {}
+
+    /** Returns the tick that suits a load. Only more shards than the nodes can serve in the longest tick make it longer. */
+    static long suiting(Load load, int shards, int nodes) {
+        double spare = 1 - Math.min(MOST_BUSY_PERCENT, load.busyPercent()) / 100.0;
+        double cores = (CORES_FOR_A_CLUSTER + nodes * CORES_FOR_A_NODE) * spare;
+        double forShards = shards * ENTRY_MICROS / cores;
+        double forClients = (load.messages() * MESSAGE_MICROS + load.batches() * BATCH_MICROS) / cores;
+        double longest = Math.max(LONGEST_MICROS, Math.min(2 * LONGEST_MICROS, forShards / 2));
+        return inSteps(Math.max(SHORTEST_MICROS, Math.min(longest, forShards + forClients)));
     }
 
-    /** Returns the tick to ask for with so many clients. It shortens only well below the number that lengthened it. */
-    public long forClients(long clients) {
-        long needed = clients * 1_000_000 / TURNS_PER_SECOND;
-        while (askedMicros < LONGEST_MICROS && needed > askedMicros) {
-            askedMicros *= 2;
+    /**
+     * Returns the tick for the next second. Senders are out of step for a moment after a change, and its effect is
+     * measured only seconds later. So a small difference is ignored, and the tick shortens a part of the way at a time.
+     */
+    static long next(long present, long suiting) {
+        if (suiting > present + present / 4) {
+            return suiting;
         }
-        while (askedMicros > SHORTEST_MICROS && needed < askedMicros / 3) {
-            askedMicros /= 2;
+        if (suiting < present - present / 8) {
+            return present - Math.max(STEP_MICROS, inSteps((present - suiting) / 4.0));
         }
-        return askedMicros;
+        return present;
+    }
+
+    private static long inSteps(double micros) {
+        return Math.round(micros / STEP_MICROS) * STEP_MICROS;
     }
 }

@@ -19,9 +19,10 @@ public record NodeContext(
         Peers peers,
         Leaders leaders,
         Beat beat,
+        RoundMeter rounds,
         Counters counters) {
     /** Up to this many shards, a writer's message to each district costs less than more stops for every batch. */
-    static final int MOST_SHARDS_IF_SMALL = 192;
+    private static final int MOST_SHARDS_IF_SMALL = 192;
 
     public Loop loop() {
         return host.loop();
@@ -56,7 +57,7 @@ public record NodeContext(
 
     /** Returns how long busy senders batch. */
     public long tickMicros() {
-        return BatchInterval.tickMicros(config.tuning(), catalog.shards(), catalog.nodes(), beat.tickMicros());
+        return rounds.tickMicros();
     }
 
     /** Returns whether a stream's merger may hear from hundreds of shards. */

@@ -74,11 +74,6 @@ public final class Peers {
                 && (link.remote() != null || node == self || !(requireNonNull(peers.get(node)).failed || isCutOff()));
     }
 
-    /** Returns how many clients are connected to this node. */
-    public long clients() {
-        return links.count() - links.countToNodes();
-    }
-
     /**
      * Returns whether links have failed and no other node is heard. Then waiting for yet another would only keep a
      * client from going elsewhere.

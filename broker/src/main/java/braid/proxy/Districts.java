@@ -7,7 +7,6 @@ import braid.link.LinkProtocol.ReadBeat;
 import braid.link.LinkProtocol.Time;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
-import braid.peer.BatchInterval;
 import braid.peer.NodeContext;
 import braid.protocol.WriteProtocol.District;
 import braid.protocol.WriteProtocol.Routes;
@@ -40,7 +39,6 @@ public final class Districts {
     private static final int BEAT_FAN_OUT = 4;
 
     private final NodeContext context;
-    private final BatchInterval batchInterval = new BatchInterval();
     private final Catalog catalog;
     private final Int2ObjectHashMap<Roles> roles = new Int2ObjectHashMap<>();
 
@@ -60,11 +58,10 @@ public final class Districts {
         for (; ; district = (district - 1) / BEAT_FAN_OUT) {
             int node = headOf(district);
             if (node != context.self()) {
-                return context.peers().call(node, new ReadBeat());
+                return context.peers().call(node, new ReadBeat(context.rounds().load()));
             } else if (district == 0) {
-                return CompletableFuture.completedFuture(new Time(
-                        context.loop().wallMicros(),
-                        batchInterval.forClients(context.peers().clients())));
+                return CompletableFuture.completedFuture(
+                        new Time(context.loop().wallMicros(), context.rounds().chooseTick()));
             }
         }
     }

@@ -56,7 +56,7 @@ public final class Proxy {
         this.districts = districts;
         this.ways = new Ways(context, districts);
         this.shards = shards;
-        this.forwarding = new Gather(context.loop(), context::tickMicros, 3, this::forward);
+        this.forwarding = new Gather(context.loop(), context::tickMicros, this::forward);
         this.senders = new Senders(context);
         this.toLeaders = new Onward(context, 1, context.leaders()::of, Write::new, this::refuse, this::answer);
         this.toProxies = new Onward(
@@ -74,10 +74,7 @@ public final class Proxy {
         Dispatcher dispatcher = context.dispatcher();
         dispatcher.serve(GetRoutes.class, (link, request) -> CompletableFuture.completedFuture(districts.routes()));
         dispatcher.serve(OpenSession.class, this::open);
-        dispatcher.serve(
-                ReadBeat.class,
-                (link, read) -> CompletableFuture.completedFuture(
-                        new Time(context.beat().micros(), context.tickMicros())));
+        dispatcher.serve(ReadBeat.class, this::tellBeat);
         dispatcher.on(Write.class, (link, write) -> {
             if (link.node() == LinkProtocol.CLIENT) {
                 accept(link, Stop.ENTRANCE, write.batches());
@@ -105,6 +102,13 @@ public final class Proxy {
         toLeaders.add(batch);
         batchesForwarded++;
         forwarding.heard(this);
+    }
+
+    private CompletableFuture<Time> tellBeat(Link asker, ReadBeat read) {
+        if (asker.node() != LinkProtocol.CLIENT) {
+            context.rounds().onReport(asker.node(), read.load());
+        }
+        return CompletableFuture.completedFuture(new Time(context.beat().micros(), context.tickMicros()));
     }
 
     private CompletableFuture<SessionOpened> open(Link sender, OpenSession open) {
@@ -150,6 +154,7 @@ public final class Proxy {
             onwardFrom(ways.stopFor(batch.shard(), sentTo)).add(batch);
         }
         batchesForwarded += batches.size();
+        context.rounds().onBatches(batches.size());
         forwarding.heard(sender);
     }
 

@@ -44,7 +44,7 @@ final class Leading {
 
     Leading(NodeContext context) {
         this.context = context;
-        this.gather = new Gather(context.loop(), context::tickMicros, 4, this::flush);
+        this.gather = new Gather(context.loop(), context::tickMicros, this::flush);
         this.timetable = new Pacer(context.loop(), context.beat()::micros, this::flush);
     }
 

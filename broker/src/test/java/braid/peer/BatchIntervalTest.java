@@ -1,38 +1,63 @@
 package braid.peer;
 
+import static braid.peer.BatchInterval.next;
+import static braid.peer.BatchInterval.suiting;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import braid.config.NodeConfig.Tuning;
+import braid.link.LinkProtocol.Load;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class BatchIntervalTest {
-    private final BatchInterval batchInterval = new BatchInterval();
-
     @Test
-    void theTickDoublesWithTheClientsUpToALimit() {
-        assertThat(IntStream.of(0, 20, 21, 40, 41, 5000).mapToLong(batchInterval::forClients))
-                .containsExactly(5_000L, 5_000L, 10_000L, 10_000L, 20_000L, 20_000L);
+    void theTickGrowsWithTheMessagesOfARoundUpToALimit() {
+        assertThat(IntStream.of(0, 300, 1_000, 50_000).mapToLong(sent -> suiting(new Load(sent, 0, 0), 12, 3)))
+                .isSorted()
+                .doesNotHaveDuplicates()
+                .startsWith(2_000L)
+                .endsWith(20_000L);
     }
 
     @Test
-    void manyShardsLengthenTheTickThatTheBeatAsksFor() {
-        assertThat(IntStream.of(12, 13, 48, 49)
-                        .mapToLong(shards -> BatchInterval.tickMicros(Tuning.DEFAULT, shards, 3, 0)))
-                .containsExactly(5_000L, 10_000L, 10_000L, 20_000L);
-        assertThat(BatchInterval.tickMicros(Tuning.DEFAULT, 12, 3, 20_000)).isEqualTo(20_000);
+    void halfAsMuchToSpareDoublesTheTick() {
+        assertThat(suiting(new Load(300, 0, 50), 12, 3)).isEqualTo(2 * suiting(new Load(300, 0, 0), 12, 3));
     }
 
     @Test
-    void aLargeClusterWithManyShardsForEachNodeTicksHalfAsOften() {
-        assertThat(BatchInterval.tickMicros(Tuning.DEFAULT, 576, 48, 20_000)).isEqualTo(40_000);
-        assertThat(BatchInterval.tickMicros(Tuning.DEFAULT, 576, 72, 20_000)).isEqualTo(20_000);
-        assertThat(BatchInterval.tickMicros(Tuning.DEFAULT, 192, 6, 20_000)).isEqualTo(20_000);
+    void onlyManyShardsForEachNodeLengthenItBeyondTwentyMilliseconds() {
+        Load crowd = new Load(50_000, 500_000, 100);
+        assertThat(IntStream.of(3, 48, 1_000).mapToLong(nodes -> suiting(crowd, Math.max(12, 2 * nodes), nodes)))
+                .containsOnly(20_000L);
+        assertThat(suiting(crowd, 576, 48)).isEqualTo(40_000);
     }
 
+    /** A shorter tick makes the nodes busier, which asks for a longer one, and the news is three seconds old. */
     @Test
-    void aClientThatComesAndGoesDoesNotChangeItBackAndForth() {
-        assertThat(IntStream.of(41, 40, 41, 30, 26, 3).mapToLong(batchInterval::forClients))
-                .containsExactly(20_000L, 20_000L, 20_000L, 20_000L, 10_000L, 5_000L);
+    void theTickComesToRestFromAnyStartUnderAnySteadyLoad() {
+        Random random = new Random(1);
+        for (int run = 0; run < 2_000; run++) {
+            int clients = random.nextInt(1_000);
+            double messagesASecond = Math.pow(10, 1 + 3 * random.nextDouble());
+            int busyWithChanges = random.nextInt(90);
+            int loopMicrosARound = random.nextInt(1_000 + 10 * clients);
+            long tick = 2_000 + 500L * random.nextInt(37);
+            ArrayDeque<Long> measured = new ArrayDeque<>(Collections.nCopies(3, tick));
+            List<Long> ticks = new ArrayList<>();
+            double busy = 0;
+            for (int second = 0; second < 120; second++) {
+                long then = measured.remove();
+                int messages = (int) (clients * Math.min(1, messagesASecond * then / 1e6));
+                busy += (Math.min(100, busyWithChanges + 100.0 * loopMicrosARound / then) - busy) / 3;
+                tick = next(tick, suiting(new Load(messages, 2 * messages, (int) busy), 12, 3));
+                measured.add(tick);
+                ticks.add(tick);
+            }
+            assertThat(ticks.subList(60, 120)).as("run %d: %s", run, ticks).containsOnly(tick);
+        }
     }
 }

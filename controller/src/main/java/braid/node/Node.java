@@ -23,6 +23,7 @@ import braid.peer.Leaders;
 import braid.peer.NodeContext;
 import braid.peer.OutgoingSubscriptions;
 import braid.peer.Peers;
+import braid.peer.RoundMeter;
 import braid.protocol.StatsProtocol.GetStats;
 import braid.protocol.StatsProtocol.Stats;
 import braid.proxy.Districts;
@@ -56,8 +57,18 @@ public final class Node {
         Links links = new Links(loop, host.network(), dispatcher, () -> Hello.of(catalog.cluster(), config.id(), ""));
         Peers peers = new Peers(loop, links, catalog, config.id());
         Beat beat = new Beat(loop, () -> districts().readBeat(shards().all()));
+        RoundMeter rounds =
+                new RoundMeter(host, catalog, links, beat, config.tuning().tickMicros());
         context = new NodeContext(
-                host, config, dispatcher, catalog, peers, new Leaders(loop, catalog, peers), beat, new Counters());
+                host,
+                config,
+                dispatcher,
+                catalog,
+                peers,
+                new Leaders(loop, catalog, peers),
+                beat,
+                rounds,
+                new Counters());
 
         districts = new Districts(context);
         Storage storage = new Storage(host, config.tuning().windowsPerFile());

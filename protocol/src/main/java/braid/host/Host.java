@@ -13,6 +13,14 @@ public interface Host {
         return 1L << 30;
     }
 
+    /** The CPU time of the loop's thread, and that of the whole process divided by its cores. */
+    record CpuTime(long loopMicros, long perCoreMicros) {}
+
+    /** Returns what has been used so far. Call it on the loop. A simulated host uses none. */
+    default CpuTime cpuTime() {
+        return new CpuTime(0, 0);
+    }
+
     /** Returns the worker of this name, starting it on first use. */
     Worker worker(String name);
 

@@ -17,8 +17,9 @@ public final class Beat {
     /** A larger difference is someone's wrong clock, and only its place within half a second is followed. */
     private static final long MAX_NUDGE_MICROS = 500_000;
 
-    private static final long FIRST_READINGS_APART_MICROS = 500_000;
-    private static final long READINGS_APART_MICROS = 4_000_000;
+    /** A little under a second, so that one who comes once a second is never too early. */
+    private static final long READINGS_APART_MICROS = 900_000;
+
     private static final int READINGS = 8;
 
     private record Reading(long roundTrip, long difference) {}
@@ -38,12 +39,17 @@ public final class Beat {
 
     /** Returns microseconds since 1970. */
     public long micros() {
+        keepUp();
+        return loop.wallMicros() + nudge;
+    }
+
+    /** Reads the reference, unless that has just been done. */
+    public void keepUp() {
         long now = loop.nowMicros();
         if (now >= nextReadingAt) {
-            nextReadingAt = now + (readings.size() < READINGS ? FIRST_READINGS_APART_MICROS : READINGS_APART_MICROS);
+            nextReadingAt = now + READINGS_APART_MICROS;
             loop.execute(this::read);
         }
-        return loop.wallMicros() + nudge;
     }
 
     /** Returns the tick that the reference last named, or 0. */

@@ -7,60 +7,64 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when a batch goes, further down the line than a {@link Pacer}: once every source that was active in the last
- * tick and a half has been heard, or after a short wait for the others. With no other source active it goes at once.
+ * Decides when a batch goes, further down the line than a {@link Pacer}. Input comes in rounds, one for each tick. A
+ * round's batch goes once every source of the last two rounds has been heard, or after a short wait for the others. So
+ * a lone message goes at once. Stragglers get one more batch, and whatever comes after that goes with the next round.
  */
 public final class Gather {
+    private static final int BATCHES_IN_A_ROUND = 2;
+
+    /** The part of a tick for which a batch waits for missing sources. */
+    private static final int LINGER_DIVISOR = 4;
+
     private final Loop loop;
     private final LongSupplier tickMicros;
-    private final int lingerDivisor;
     private final Runnable flush;
-    private final Map<Object, Source> active = new HashMap<>();
-    private Loop.@Nullable Timer linger;
-    private long batch = 1;
-    private boolean begun;
+    private final Map<Object, Source> sources = new HashMap<>();
+    private Loop.@Nullable Timer deadline;
+    private long round;
+    private long roundBegan = Long.MIN_VALUE / 2;
+    private int batchesLeft;
     private int missing;
     private boolean flushing;
 
     private static final class Source {
-        long heardAt;
-        long batch;
+        long round;
 
-        /** Heard for two batches running. One that was heard once may have sent a lone change. */
+        /** Heard in two rounds running. One that was heard once may have sent a lone change. */
         boolean regular;
+
+        Source(long round) {
+            this.round = round;
+        }
     }
 
-    /** Makes a gather that waits at most a tick divided by {@code lingerDivisor}. */
-    public Gather(Loop loop, LongSupplier tickMicros, int lingerDivisor, Runnable flush) {
+    public Gather(Loop loop, LongSupplier tickMicros, Runnable flush) {
         this.loop = loop;
         this.tickMicros = tickMicros;
-        this.lingerDivisor = lingerDivisor;
         this.flush = flush;
     }
 
     /** Says that a source has added to the batch. */
     public void heard(Object from) {
         long now = loop.nowMicros();
-        if (!begun) {
-            begun = true;
-            long quietSince = now - tickMicros.getAsLong() * 3 / 2;
-            active.values().removeIf(source -> source.heardAt < quietSince);
-            missing = 0;
-            for (Source source : active.values()) {
-                missing += source.regular ? 1 : 0;
-            }
+        long tick = tickMicros.getAsLong();
+        long linger = tick / LINGER_DIVISOR;
+        if (now - roundBegan >= tick - linger) {
+            beginRound(now, tick);
         }
-        Source source = active.computeIfAbsent(from, key -> new Source());
-        source.heardAt = now;
-        if (source.batch != batch) {
+        Source source = sources.get(from);
+        if (source == null) {
+            sources.put(from, new Source(round));
+        } else if (source.round != round) {
             missing -= source.regular ? 1 : 0;
-            source.regular = source.batch != 0;
-            source.batch = batch;
+            source.regular = true;
+            source.round = round;
         }
-        if (missing == 0) {
+        if (batchesLeft > 0 && missing == 0) {
             flushSoon();
-        } else if (linger == null) {
-            linger = loop.schedule(tickMicros.getAsLong() / lingerDivisor, this::flushSoon);
+        } else if (deadline == null) {
+            deadline = loop.schedule(batchesLeft > 0 ? linger : roundBegan + tick + linger - now, this::flushSoon);
         }
     }
 
@@ -74,17 +78,28 @@ public final class Gather {
 
     /** Returns whether a batch is about to go anyway. */
     public boolean isPending() {
-        return flushing || linger != null;
+        return flushing || deadline != null;
+    }
+
+    private void beginRound(long now, long tick) {
+        boolean afterLull = now - roundBegan >= 2 * tick;
+        sources.values().removeIf(source -> afterLull || source.round != round);
+        missing = 0;
+        for (Source source : sources.values()) {
+            missing += source.regular ? 1 : 0;
+        }
+        round++;
+        roundBegan = now;
+        batchesLeft = BATCHES_IN_A_ROUND;
     }
 
     private void run() {
-        if (linger != null) {
-            linger.cancel();
-            linger = null;
+        if (deadline != null) {
+            deadline.cancel();
+            deadline = null;
         }
         flushing = false;
-        begun = false;
-        batch++;
+        batchesLeft--;
         flush.run();
     }
 }

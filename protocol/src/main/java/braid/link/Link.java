@@ -52,6 +52,7 @@ public final class Link {
     private @Nullable BraidException closed;
     private boolean doomed;
     private long lastCall;
+    private long sent;
     private int requestsOpen;
     private int sweepsSinceSent;
     private int sweepsSinceHeard;
@@ -162,6 +163,13 @@ public final class Link {
         unanswered.forEach(call -> call.reply.completeExceptionally(reason));
     }
 
+    /** Returns how many messages were sent since the last call. */
+    long takeSent() {
+        long count = sent;
+        sent = 0;
+        return count;
+    }
+
     void sweep() {
         if (++sweepsSinceHeard > patience.closeAfterSweeps) {
             close(unavailable("no answer"));
@@ -201,6 +209,7 @@ public final class Link {
 
     private void send(long call, Message message) {
         if (closed == null) {
+            sent++;
             sweepsSinceSent = 0;
             spokeSinceHeard |= !(message instanceof Ping);
             requireNonNull(connection).send(new Envelope(call, message));

@@ -56,9 +56,29 @@ public final class LinkProtocol implements Vocabulary.Protocol {
     @Tag(4)
     public record Done() implements Message {}
 
-    /** Asks a node for the time of its {@link Beat}. */
+    /** Asks a node for the time of its {@link Beat}. A node that asks adds its load and that of those who ask it. */
     @Tag(5)
-    public record ReadBeat() implements Request<Time> {}
+    public record ReadBeat(Load load) implements Request<Time> {
+        public ReadBeat() {
+            this(Load.NONE);
+        }
+    }
+
+    /**
+     * What some nodes have to do.
+     *
+     * @param messages how many they send in a tick, counting one at most for each connection
+     * @param batches how many writers' batches they pass on in a tick
+     * @param busyPercent how much of its loop or of its cores the busiest uses
+     */
+    public record Load(int messages, int batches, int busyPercent) {
+        public static final Load NONE = new Load(0, 0, 0);
+
+        public Load plus(Load other) {
+            return new Load(
+                    messages + other.messages, batches + other.batches, Math.max(busyPercent, other.busyPercent));
+        }
+    }
 
     /** A node's {@link Beat}: its time, and the length of its tick. */
     @Tag(6)

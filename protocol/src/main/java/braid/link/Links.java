@@ -54,6 +54,17 @@ public final class Links {
         return open.stream().filter(link -> link.node() != LinkProtocol.CLIENT).count();
     }
 
+    /**
+     * Returns how many links are sent on in an average round, given the number of rounds since the last call. Several
+     * messages in one round share a write.
+     */
+    public int takeMessagesInARound(long rounds) {
+        return (int) (open.stream()
+                        .mapToLong(link -> Math.min(rounds, link.takeSent()))
+                        .sum()
+                / rounds);
+    }
+
     public void close() {
         List.copyOf(open).forEach(link -> link.close(new BraidException(ErrorCode.CLOSED, "The client was closed.")));
     }

@@ -6,8 +6,10 @@ import braid.host.Network;
 import braid.host.Worker;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -61,6 +63,14 @@ public final class RealHost implements Host, AutoCloseable {
     @Override
     public long heapBytes() {
         return Runtime.getRuntime().maxMemory();
+    }
+
+    @Override
+    public CpuTime cpuTime() {
+        long process = ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getProcessCpuTime();
+        return new CpuTime(
+                ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() / 1000,
+                process / 1000 / Runtime.getRuntime().availableProcessors());
     }
 
     @Override

@@ -70,7 +70,8 @@ class DistrictsTest extends Story {
 
     @Test
     void aReaderGetsOnePageATickHoweverBatchesStraggleIn() {
-        start(36, SHARDS, 5_000, 12);
+        Tuning tickOf20Millis = new Tuning(20_000, 4_096, 4, 1_024, 64 << 10, 400 << 20, 32, 5_000_000, 1 << 20);
+        start(new Plan(36, SHARDS, Policy.DEFAULT, tickOf20Millis), 5_000, 12);
         List<SimWriter> writers =
                 IntStream.range(0, 20).mapToObj(i -> new SimWriter(cluster)).toList();
         String key = keyOfStream(4);

@@ -1,0 +1,79 @@
+package braid.link;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.host.Loop;
+import braid.testing.World;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class GatherTest {
+    private static final long TICK = 10_000;
+
+    private final World world = new World(1);
+    private final Loop loop = world.host("node").loop();
+    private final StringBuilder batch = new StringBuilder();
+    private final List<String> batches = new ArrayList<>();
+    private final Gather gather = new Gather(loop, () -> TICK, () -> {
+        batches.add(batch.toString());
+        batch.setLength(0);
+    });
+
+    @Test
+    void aLoneMessageGoesAtOnceAndSoDoesASecond() {
+        hear("a", 10);
+        hear("b", 10);
+        assertThat(batches).containsExactly("a", "b");
+    }
+
+    @Test
+    void aRoundGoesAsSoonAsItsRegularSourcesAreHeard() {
+        makeRegular("abc");
+        hear("a", 500);
+        hear("b", 500);
+        hear("c", 10);
+        assertThat(batches).containsExactly("abc");
+    }
+
+    @Test
+    void aStragglerHoldsUpTheOthersForAQuarterOfATickAndThenWaitsForNobody() {
+        makeRegular("abc");
+        hear("ab", TICK / 4 + 10);
+        assertThat(batches).containsExactly("ab");
+        hear("c", 10);
+        assertThat(batches).containsExactly("ab", "c");
+    }
+
+    @Test
+    void aSourceThatHasStoppedIsWaitedForOnce() {
+        makeRegular("abc");
+        hear("ab", TICK);
+        hear("ab", 10);
+        assertThat(batches).containsExactly("ab", "ab");
+    }
+
+    @Test
+    void sourcesThatKeepNoRhythmShareAFewBatchesAndNoneIsLeftBehind() {
+        for (char source = 0; source < 1_000; source++) {
+            hear(String.valueOf(source), TICK / 100);
+        }
+        world.runFor(2 * TICK);
+        assertThat(batches).hasSizeLessThan(30);
+        assertThat(String.join("", batches)).hasSize(1_000);
+    }
+
+    private void makeRegular(String sources) {
+        hear(sources, TICK);
+        hear(sources, TICK);
+        batches.clear();
+    }
+
+    private void hear(String sources, long thenMicros) {
+        loop.execute(() -> sources.chars().forEach(source -> {
+            batch.append((char) source);
+            gather.heard(source);
+        }));
+        world.runFor(thenMicros);
+    }
+}
