@@ -207,14 +207,18 @@ final class Nodes {
         }
     }
 
-    /** Gives up early on a silent node if others answer, but not twice running: it may just be far away. */
+    /**
+     * Gives up early on a silent node if others answer or one has just been lost, but not twice running: it may just be
+     * far away.
+     */
     private void checkGreeting(Contact contact, Link link) {
         if (link.remote() != null) {
             contact.slowToGreet = false;
             passedOver = 0;
         } else if (!contact.slowToGreet
                 && passedOver < MOST_PASSED_OVER
-                && contacts.values().stream().anyMatch(Contact::hasGreeted)) {
+                && contacts.values().stream()
+                        .anyMatch(other -> other.hasGreeted() || loop.nowMicros() < other.shunnedUntil)) {
             passedOver++;
             contact.slowToGreet = true;
             link.close();
