@@ -92,7 +92,8 @@ final class Librdkafka {
         });
         try {
             BufferedReader output = process.inputReader(UTF_8);
-            for (String line = output.readLine(); line != null; line = output.readLine()) {
+            // A process that is told to end may do so in the middle of a line.
+            for (String line = output.readLine(); line != null && scene.isReading(name); line = output.readLine()) {
                 JsonNode message = JSON.readTree(line);
                 if (message.has("error")) {
                     throw new FinalError(message.get("error").asText(), line);
