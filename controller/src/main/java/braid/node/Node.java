@@ -96,6 +96,7 @@ public final class Node {
         monitor = Monitor.start(context, shards, catalog, control);
 
         Counters counters = context.counters();
+        counters.add("tick_micros", rounds::tickMicros);
         counters.add("links", links::count);
         counters.add("links_to_nodes", links::countToNodes);
         counters.add("partitions_examined_total", storage::partitionsExamined);

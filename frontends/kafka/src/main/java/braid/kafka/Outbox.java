@@ -46,6 +46,7 @@ final class Outbox {
 
     private final Loop loop;
     private final BraidClient client;
+    private final Beat beat;
     private final Pacer pacer;
     private final Map<Integer, Section> sections = new TreeMap<>();
     private long unsavedBytes;
@@ -53,10 +54,12 @@ final class Outbox {
     Outbox(Loop loop, BraidClient client) {
         this.loop = loop;
         this.client = client;
-        this.pacer = new Pacer(loop, new Beat(loop, () -> client.call(new ReadBeat()))::micros, this::flush);
+        this.beat = new Beat(loop, () -> client.call(new ReadBeat()));
+        this.pacer = new Pacer(loop, beat::micros, this::flush);
     }
 
-    CompletableFuture<Void> add(int section, ProducerBatch batch, long tickMicros) {
+    /** Sends a batch with the next tick. {@code firstTickMicros} serves until the beat has been read. */
+    CompletableFuture<Void> add(int section, ProducerBatch batch, long firstTickMicros) {
         ArrayDeque<Load> unsent = sections.computeIfAbsent(section, key -> new Section()).unsent;
         if (unsent.isEmpty() || unsent.getLast().bytes + batch.weight() > KafkaProtocol.PRODUCE_BYTES) {
             unsent.add(new Load());
@@ -67,7 +70,8 @@ final class Outbox {
         load.results.add(result);
         load.bytes += batch.weight();
         unsavedBytes += batch.weight();
-        pacer.setTick(tickMicros, tickMicros - LEAD_MICROS);
+        long tick = beat.tickMicros() > 0 ? beat.tickMicros() : firstTickMicros;
+        pacer.setTick(tick, tick - LEAD_MICROS);
         pacer.request();
         return result;
     }
