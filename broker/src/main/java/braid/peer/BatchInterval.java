@@ -14,15 +14,15 @@ final class BatchInterval {
     private static final long LONGEST_MICROS = 20_000;
 
     /** One write to a socket, and waking its reader. */
-    private static final long MESSAGE_MICROS = 12;
+    private static final long MESSAGE_MICROS = 25;
 
     /** Passing on, checking, remembering and answering one writer's batch for one shard. */
-    private static final long BATCH_MICROS = 3;
+    private static final long BATCH_MICROS = 6;
 
     /** A shard's entry on three replicas, and its pages. Every shard counts, so that a sudden load finds a safe tick. */
-    private static final long ENTRY_MICROS = 250;
+    private static final long ENTRY_MICROS = 500;
 
-    private static final double CORES_FOR_A_CLUSTER = 1.5;
+    private static final double CORES_FOR_A_CLUSTER = 2.75;
     private static final double CORES_FOR_A_NODE = 0.05;
 
     /** A node that is busier than this is busy with its changes, and a still longer tick would only add to their wait. */
@@ -32,14 +32,14 @@ final class BatchInterval {
 
     private BatchInterval() {}
 
-    /** Returns the tick that suits a load. Only more shards than the nodes can serve in the longest tick make it longer. */
+    /** Returns the tick that suits a load. It passes the longest only if entries alone would take twice the cores. */
     static long suiting(Load load, int shards, int nodes) {
+        double cores = CORES_FOR_A_CLUSTER + nodes * CORES_FOR_A_NODE;
         double spare = 1 - Math.min(MOST_BUSY_PERCENT, load.busyPercent()) / 100.0;
-        double cores = (CORES_FOR_A_CLUSTER + nodes * CORES_FOR_A_NODE) * spare;
-        double forShards = shards * ENTRY_MICROS / cores;
-        double forClients = (load.messages() * MESSAGE_MICROS + load.batches() * BATCH_MICROS) / cores;
-        double longest = Math.max(LONGEST_MICROS, Math.min(2 * LONGEST_MICROS, forShards / 2));
-        return inSteps(Math.max(SHORTEST_MICROS, Math.min(longest, forShards + forClients)));
+        long entries = shards * ENTRY_MICROS;
+        long round = entries + load.messages() * MESSAGE_MICROS + load.batches() * BATCH_MICROS;
+        double longest = Math.max(LONGEST_MICROS, Math.min(2 * LONGEST_MICROS, entries / (2 * cores)));
+        return inSteps(Math.max(SHORTEST_MICROS, Math.min(longest, round / (cores * spare))));
     }
 
     /**

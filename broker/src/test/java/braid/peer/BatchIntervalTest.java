@@ -25,7 +25,7 @@ class BatchIntervalTest {
 
     @Test
     void halfAsMuchToSpareDoublesTheTick() {
-        assertThat(suiting(new Load(300, 0, 50), 12, 3)).isEqualTo(2 * suiting(new Load(300, 0, 0), 12, 3));
+        assertThat(suiting(new Load(340, 0, 50), 12, 3)).isEqualTo(2 * suiting(new Load(340, 0, 0), 12, 3));
     }
 
     @Test
@@ -33,7 +33,7 @@ class BatchIntervalTest {
         Load crowd = new Load(50_000, 500_000, 100);
         assertThat(IntStream.of(3, 48, 1_000).mapToLong(nodes -> suiting(crowd, Math.max(12, 2 * nodes), nodes)))
                 .containsOnly(20_000L);
-        assertThat(suiting(crowd, 576, 48)).isEqualTo(40_000);
+        assertThat(suiting(crowd, 960, 48)).isEqualTo(40_000);
     }
 
     /** A shorter tick makes the nodes busier, which asks for a longer one, and the news is three seconds old. */
