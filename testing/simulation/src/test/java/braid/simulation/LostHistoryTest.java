@@ -12,6 +12,9 @@ import braid.client.Reader;
 import braid.client.Start;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
+import braid.protocol.KafkaProtocol.FindOffset;
+import braid.protocol.KafkaProtocol.Goal;
+import braid.protocol.KafkaProtocol.Offset;
 import braid.protocol.WriteProtocol;
 import braid.testing.SimDisk;
 import braid.testing.SimHost;
@@ -131,6 +134,31 @@ class LostHistoryTest extends Story {
         assertRefused(ErrorCode.CURSOR_UNSAFE, () -> valuesAfter(duringTheCut));
         put(newClient(), "new");
         assertThat(valuesAfter(older)).containsExactly("new");
+    }
+
+    @Test
+    void norDoTheyGetKafkaOffsetsThatOtherRecordsHad() {
+        put(client, "kept");
+        pass(1);
+        SimNode deposed = leaderOf(1);
+        List<SimNode> others = othersThan(deposed);
+        SimHost unlucky = cluster.newHost("unlucky");
+        BraidClient doomed = cluster.client(unlucky);
+        put(doomed, "also kept");
+        long lastStamp = SimCluster.shardOn(deposed, 1).replica().lastStamp();
+        var unused = doomed.writer().put("orders", key, "never committed");
+        world.runUntil(() -> SimCluster.shardOn(deposed, 1).replica().lastStamp() > lastStamp);
+        others.forEach(other -> network.blackHoleConnections(other.name()));
+        cutFromPeers(deposed);
+        unlucky.crash();
+        pass(3);
+        put(client, "lost, and read at offset 2");
+
+        recoverWithout(others);
+
+        assertThat(values()).containsExactly("kept", "also kept", "never committed");
+        Offset end = world.await(client.call(new FindOffset(changes.id(), 1, Goal.LATEST, 0)));
+        assertThat(end.eras()).as("the offsets that still name their records").containsExactly(2L);
     }
 
     @Test
