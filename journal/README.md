@@ -9,6 +9,7 @@ the current ones are in [docs/](../README.md#documentation). Options that were b
 | [main-job](main-job.md) | Which job comes first, and the jobs that lost |
 | [few-messages](few-messages.md) | Gateways, cells and relays, and one leader for each cell |
 | [tick](tick.md) | How long senders batch: wait against cores, and the floor of both |
+| [blocks](blocks.md) | Sorting and compressing once on the leader, and LZ4 against zstd |
 | [spare-follower](spare-follower.md) | Feeding the third copy in bulk |
 | [busy-writers](busy-writers.md) | The highest rate, writers that are behind, and writers that are rare |
 | [readiness](readiness.md) | Finding the partitions with news, against polling and scanning |
