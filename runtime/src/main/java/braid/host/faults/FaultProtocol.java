@@ -16,4 +16,8 @@ public final class FaultProtocol implements Vocabulary.Protocol {
     @Tag(270)
     public record Cut(List<Integer> nodes, List<String> addresses, boolean clients, long micros)
             implements Request<Done> {}
+
+    /** Makes the node's disk report no free space, or its true free space again. */
+    @Tag(271)
+    public record FillDisk(boolean full) implements Request<Done> {}
 }

@@ -9,6 +9,7 @@ import braid.host.Loop;
 import braid.host.Network;
 import braid.host.Worker;
 import braid.host.faults.FaultProtocol.Cut;
+import braid.host.faults.FaultProtocol.FillDisk;
 import braid.link.LinkProtocol;
 import braid.link.LinkProtocol.Done;
 import braid.link.LinkProtocol.Hello;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class FaultSwitch implements Network {
     private final Loop loop;
     private final Network network;
+    private final FillableDisk disk;
     private final List<Cut> cuts = new ArrayList<>();
     private final List<Wire> broken = new ArrayList<>();
 
@@ -37,7 +39,7 @@ public final class FaultSwitch implements Network {
 
         @Override
         public Disk disk() {
-            return host.disk();
+            return network.disk;
         }
 
         @Override
@@ -54,9 +56,10 @@ public final class FaultSwitch implements Network {
     private FaultSwitch(Host host) {
         this.loop = host.loop();
         this.network = host.network();
+        this.disk = new FillableDisk(host.disk());
     }
 
-    /** Returns the same host, with a switch in its network. Anyone who can connect can then work the switch. */
+    /** Returns the same host, with a switch in its network and its disk. Anyone who can connect can then work the switch. */
     public static Host fit(Host host) {
         return new Switched(host, new FaultSwitch(host));
     }
@@ -144,6 +147,9 @@ public final class FaultSwitch implements Network {
             if (envelope.message() instanceof Cut cut) {
                 send(new Envelope(-envelope.call(), new Done()));
                 begin(cut);
+            } else if (envelope.message() instanceof FillDisk fill) {
+                disk.setFull(fill.full());
+                send(new Envelope(-envelope.call(), new Done()));
             } else {
                 requireNonNull(listener).onMessage(envelope);
             }

@@ -1,6 +1,8 @@
 package braid.local;
 
 import braid.authority.Authority;
+import braid.client.BraidClient;
+import braid.host.faults.FaultProtocol.FillDisk;
 import braid.host.real.Address;
 import braid.host.real.FolderLock;
 import braid.host.tls.Credentials;
@@ -185,6 +187,13 @@ public final class LocalCluster implements AutoCloseable {
 
     public void wipeDisk(int node) {
         node(node).wipeDisk();
+    }
+
+    /** Makes a node take its disk for full, or no longer. It must run with {@code testing.fault.switch}. */
+    public void setDiskFull(int node, boolean full) {
+        try (BraidClient client = BraidClient.connect(address(node))) {
+            client.await(client.call(new FillDisk(full)));
+        }
     }
 
     /** Sets a copy of a stopped node's data aside, for {@link #restoreDisk}. */

@@ -1,0 +1,52 @@
+package braid.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.local.ClusterPlan;
+import braid.protocol.AdminProtocol.NodeStatus;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Future;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FullDiskProducersTest {
+    @Test
+    void nothingIsAcknowledgedUntilThereIsRoomAndIdempotentRetriesAreSavedOnce(@TempDir Path folder) throws Exception {
+        ClusterPlan plan = ClusterPlan.of(1).withSettings(Map.of("testing.fault.switch", "true"));
+        try (TestCluster cluster = new TestCluster(folder, plan);
+                var idempotent = cluster.producer("request.timeout.ms", 1_000);
+                var plain = cluster.producer("request.timeout.ms", 1_000, "enable.idempotence", false)) {
+            cluster.createTable("orders", 1);
+            cluster.nodes.setDiskFull(0, true);
+            TestCluster.await(
+                    "a full disk",
+                    () -> cluster.braid.await(cluster.braid.admin().status()).nodes().stream()
+                            .allMatch(NodeStatus::diskFull));
+
+            List<Future<?>> sent = List.of(
+                    idempotent.send(new ProducerRecord<>("orders", "a", "idempotent")),
+                    plain.send(new ProducerRecord<>("orders", "b", "plain")));
+            for (var producer : List.of(idempotent, plain)) {
+                TestCluster.await(
+                        "a retry",
+                        () -> producer.metrics().entrySet().stream()
+                                .anyMatch(metric -> metric.getKey().name().equals("record-retry-total")
+                                        && (double) metric.getValue().metricValue() > 0));
+            }
+            assertThat(sent).noneMatch(Future::isDone);
+
+            cluster.nodes.setDiskFull(0, false);
+            for (Future<?> record : sent) {
+                record.get();
+            }
+            assertThat(cluster.readAll("orders"))
+                    .extracting(ConsumerRecord::value)
+                    .containsOnly("idempotent", "plain")
+                    .containsOnlyOnce("idempotent");
+        }
+    }
+}
