@@ -27,6 +27,7 @@ final class Broker {
     final Apis apis;
     final Decoder decoder = new Decoder();
     final KeyOrder keyOrder = new KeyOrder();
+    final RefusedOffsets refusedOffsets = new RefusedOffsets();
     final Complaints complaints;
     final Directory directory;
     final Cache cache;

@@ -104,9 +104,9 @@ final class Fetch {
         items.add(item);
         Futures.whenDone(
                 call.broker().loop,
-                call.connection()
-                        .claims
-                        .of(call, name, asked.fetchOffset())
+                call.broker()
+                        .refusedOffsets
+                        .claim(call, name, asked.fetchOffset())
                         .thenAccept(claim -> onClaimed(item, claim)),
                 claimed -> wakeIfParked(),
                 refusal -> {
@@ -201,6 +201,7 @@ final class Fetch {
             }
             if (item.refusal != null) {
                 call.connection().claims.forget(item.name);
+                call.broker().refusedOffsets.onRefused(call, item.name, item.asked.fetchOffset(), item.refusal);
                 call.complain("cannot read " + item.name + ": " + item.refusal.getMessage());
                 item.answer
                         .setErrorCode(Refusals.ofReading(item.refusal).code())

@@ -60,6 +60,21 @@ class ResumingTest extends ClusterFixture {
     }
 
     @Test
+    void seekBeyondTheEndStaysAnErrorForAClientThatConnectsAgain() throws IOException {
+        tableWithTenRecords("retried");
+        try (Wire wire = new Wire(cluster.nodes.kafkaAddress(0))) {
+            assertThat(wire.fetch("retried", 25, 1).errorCode()).isNotZero();
+        }
+        cluster.write("retried", 10, 30);
+        try (Wire wire = new Wire(cluster.nodes.kafkaAddress(0))) {
+            assertThat(Errors.forCode(wire.fetch("retried", 25, 1).errorCode()))
+                    .isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED);
+            assertThat(wire.fetch("retried", 10, 1).records().sizeInBytes()).isPositive();
+            assertThat(wire.fetch("retried", 25, 1).records().sizeInBytes()).isPositive();
+        }
+    }
+
+    @Test
     void groupThatKafkajsResetsToTheEarliestStartsThere() throws Exception {
         tableWithTenRecords("rewound");
         String reset = """
