@@ -68,7 +68,7 @@ public final class CatalogCopy implements Catalog {
     /** Reads the disk, and refuses one that belongs to another node. */
     public CatalogCopy(Host host, NodeConfig config) throws IOException {
         seeds = config.founders();
-        file = new CopyFile(host, config.id(), () -> List.copyOf(facts.values()), this::hasDroppedLayouts);
+        file = new CopyFile(host, config.id(), () -> List.copyOf(facts.values()));
         apply(file.load());
     }
 
@@ -208,10 +208,6 @@ public final class CatalogCopy implements Catalog {
         ignored.removeAll(settings.lines());
         ignored.removeAll(NodeConfig.Policy.DEFAULT.asSettings().lines());
         return ignored;
-    }
-
-    public boolean hasDroppedLayouts() {
-        return feedsById.values().stream().anyMatch(feed -> feed.oldestKept() > 0);
     }
 
     /** Returns the stamp of the last change in this copy. */

@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -26,10 +25,8 @@ final class CopyFile {
     private static final Logger LOG = LoggerFactory.getLogger(CopyFile.class);
     private static final String NEXT_NAME = "catalog.next";
     private static final int MARK = 0x42_43_41_54; // BCAT
-    private static final int FORMAT = 1;
-
-    /** The same format, under a number that stops the releases which would overlook a feed's horizons. */
-    private static final int FORMAT_WITH_HORIZONS = 2;
+    /** Format 1 is the same, but no feed in it has horizons. */
+    private static final int FORMAT = 2;
 
     private static final int HEADER_BYTES = 6;
     private static final int CHECKSUM_BYTES = 4;
@@ -42,15 +39,13 @@ final class CopyFile {
     private final Host host;
     private final int node;
     private final Supplier<List<Fact>> facts;
-    private final BooleanSupplier hasHorizons;
     private @Nullable CompletableFuture<Void> wanted;
     private boolean busy;
 
-    CopyFile(Host host, int node, Supplier<List<Fact>> facts, BooleanSupplier hasHorizons) {
+    CopyFile(Host host, int node, Supplier<List<Fact>> facts) {
         this.host = host;
         this.node = node;
         this.facts = facts;
-        this.hasHorizons = hasHorizons;
     }
 
     /** Returns what was saved, or nothing if that is missing or damaged: any other node can give it again. Blocks. */
@@ -72,11 +67,11 @@ final class CopyFile {
             return List.of();
         }
         long format = in.readFixed(2);
-        if (format != FORMAT && format != FORMAT_WITH_HORIZONS) {
+        if (format > FORMAT) {
             throw new BraidException(
                     ErrorCode.UNSUPPORTED_VERSION,
                     "The catalog on this disk has format %d, and this release reads up to %d. Run a newer release."
-                            .formatted(format, FORMAT_WITH_HORIZONS));
+                            .formatted(format, FORMAT));
         }
         Content content = Records.read(in, Content.class);
         if (content.node != node) {
@@ -108,10 +103,9 @@ final class CopyFile {
             return;
         }
         Content content = new Content(node, facts.get());
-        int format = hasHorizons.getAsBoolean() ? FORMAT_WITH_HORIZONS : FORMAT;
         Futures.whenDone(
                 host.loop(),
-                host.worker("catalog").submit(() -> write(format, content)),
+                host.worker("catalog").submit(() -> write(content)),
                 written -> {
                     host.loop().schedule(PAUSE_MICROS, this::saveWanted);
                     if (written) {
@@ -124,10 +118,10 @@ final class CopyFile {
     }
 
     /** Returns false if there is no room, which leaves the older copy in place. */
-    private boolean write(int format, Content content) throws IOException {
+    private boolean write(Content content) throws IOException {
         ByteWriter out = new ByteWriter();
         out.writeFixed(MARK, 4);
-        out.writeFixed(format, 2);
+        out.writeFixed(FORMAT, 2);
         Records.write(out, Content.class, content);
         out.writeFixed(out.view().checksum(), CHECKSUM_BYTES);
         Disk disk = host.disk();

@@ -11,7 +11,6 @@ import braid.control.ControlProtocol.Reports;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Stamps;
-import braid.node.Node;
 import braid.protocol.AdminProtocol.ClusterStatus;
 import braid.wire.Bytes;
 import braid.wire.Envelope;
@@ -214,22 +213,5 @@ class FoundingTest {
         assertThat(cluster.copy(3).cluster()).isZero();
         cluster.awaitReady();
         assertThat(cluster.copy(3).feed("orders")).isNotNull();
-    }
-
-    @Test
-    void everyNodeMayReturnAtANewAddress() {
-        TestCluster cluster = TestCluster.of(6);
-        cluster.runFor(1000);
-        cluster.kill(0, 1, 2, 3, 4, 5);
-        List<String> founders = List.of("db0:7500", "db1:7500", "db2:7500");
-        List<Node> moved = IntStream.range(0, 6)
-                .mapToObj(node ->
-                        cluster.start(cluster.host(node), cluster.config(node, "db" + node + ":7500", founders)))
-                .toList();
-        cluster.runFor(8000);
-
-        ClusterStatus status = cluster.await(moved.get(5).control().status());
-        assertThat(status.problems()).isEmpty();
-        assertThat(status.nodes()).hasSize(6).allMatch(node -> node.address().endsWith(":7500"));
     }
 }

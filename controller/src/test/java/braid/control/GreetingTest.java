@@ -60,8 +60,18 @@ class GreetingTest {
     }
 
     @Test
+    void everyNodeMayReturnAtANewAddress() {
+        TestCluster cluster = TestCluster.of(6);
+        cluster.runFor(1000);
+        assertAllCanReturnAtNewAddresses(cluster);
+    }
+
+    @Test
     void votersThatAreNoFoundersMayAllReturnAtNewAddresses() {
-        TestCluster cluster = withDrainedFounders();
+        assertAllCanReturnAtNewAddresses(withDrainedFounders());
+    }
+
+    private static void assertAllCanReturnAtNewAddresses(TestCluster cluster) {
         cluster.kill(0, 1, 2, 3, 4, 5);
 
         List<String> founders = List.of("db0:7500", "db1:7500", "db2:7500");

@@ -19,13 +19,7 @@ import org.junit.jupiter.api.Test;
 class UnevenTrimsTest extends Story {
     @Test
     void trimmedChangesWithStampsFromTheFutureHideNothing() {
-        start(new Plan(6, 2, keeping(Duration.ofSeconds(8)), SMALL), 20, 2);
-        SimNode fast = leaderOf(1);
-        fast.setClockOffset(Duration.ofMinutes(10));
-        pass(1);
-        save(keyIn(1));
-        fast.setClockOffset(Duration.ZERO);
-        pass(30);
+        trimAChangeFromTheFuture(2);
         Write retained = save(keyIn(0));
 
         SimReader reader = reader().open();
@@ -38,13 +32,7 @@ class UnevenTrimsTest extends Story {
 
     @Test
     void norFromAKafkaConsumerWhoseOffsetsCannotSkipThem() {
-        start(new Plan(6, 2, keeping(Duration.ofSeconds(8)), SMALL), 20, 1);
-        SimNode fast = leaderOf(1);
-        fast.setClockOffset(Duration.ofMinutes(10));
-        pass(1);
-        save(keyIn(1));
-        fast.setClockOffset(Duration.ZERO);
-        pass(30);
+        trimAChangeFromTheFuture(1);
         save(5, i -> keyIn(0));
 
         Offset earliest = world.await(cluster.operator.call(new FindOffset(changes.id(), 0, Goal.EARLIEST, 0)));
@@ -106,5 +94,15 @@ class UnevenTrimsTest extends Story {
             save(200, i -> key);
         }
         pass(15);
+    }
+
+    private void trimAChangeFromTheFuture(int streams) {
+        start(new Plan(6, 2, keeping(Duration.ofSeconds(8)), SMALL), 20, streams);
+        SimNode fast = leaderOf(1);
+        fast.setClockOffset(Duration.ofMinutes(10));
+        pass(1);
+        save(keyIn(1));
+        fast.setClockOffset(Duration.ZERO);
+        pass(30);
     }
 }
