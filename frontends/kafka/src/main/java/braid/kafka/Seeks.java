@@ -57,6 +57,10 @@ final class Seeks {
             Call<?> call, Feed feed, int stream, long which) {
         return call.caller()
                 .offset(feed, stream, which == LATEST_TIMESTAMP ? Goal.LATEST : Goal.EARLIEST, 0)
+                .thenCompose(edge -> which == EARLIEST_TIMESTAMP && edge.changes() > 0
+                        ? MirrorProgress.requireNoneIn(call.caller(), feed.name())
+                                .thenApply(none -> edge)
+                        : completedFuture(edge))
                 .thenApply(edge -> new ListOffsetsPartitionResponse()
                         .setOffset(Numbering.of(edge).offsetAt(edge.changes())));
     }

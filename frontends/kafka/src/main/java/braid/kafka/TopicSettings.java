@@ -46,7 +46,7 @@ final class TopicSettings {
             "segment.jitter.ms",
             "segment.ms");
 
-    /** MirrorMaker has its own topics compacted, but writes anew whatever it needs and does not find in them. */
+    /** MirrorMaker has its own topics compacted, but writes anew what it misses in them, bar its {@link MirrorProgress}. */
     private static final Pattern MIRROR_MAKERS = Pattern.compile(
             "mm2-(configs|offsets|offset-syncs|status)\\..+\\.internal|.+\\.checkpoints\\.internal|(.+\\.)?heartbeats");
 

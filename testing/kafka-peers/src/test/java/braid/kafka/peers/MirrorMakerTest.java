@@ -3,6 +3,9 @@ package braid.kafka.peers;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.model.Feed;
+import braid.protocol.KafkaProtocol.FindOffset;
+import braid.protocol.KafkaProtocol.Goal;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,12 +19,16 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
 
-/** MirrorMaker 2 from Braid into a real Kafka broker. By default it also runs a worker on Braid, for its heartbeats. */
+/** MirrorMaker 2 between Braid and a real Kafka broker. By default it runs a worker on the source too, for heartbeats. */
 class MirrorMakerTest extends Peers {
+    private static final int SHARDS = 12;
+
     private final List<Program> running = new ArrayList<>();
 
     @Test
@@ -30,22 +37,7 @@ class MirrorMakerTest extends Peers {
         braid.await(braid.admin().createTable("orders", 200, "", 4));
         write(0, 500);
 
-        // Only the replication factors differ from the defaults, since the broker is alone.
-        Path settings = Files.writeString(folder.resolve("mm2.properties"), """
-                clusters = braid, kafka
-                braid.bootstrap.servers = %s
-                kafka.bootstrap.servers = %s
-                braid->kafka.enabled = true
-                replication.factor = 1
-                checkpoints.topic.replication.factor = 1
-                braid->kafka.heartbeats.topic.replication.factor = 1
-                kafka.offset.storage.replication.factor = 1
-                kafka.status.storage.replication.factor = 1
-                kafka.config.storage.replication.factor = 1
-                """.formatted(kafkaServers(), kafka));
-        Program mirror = start(
-                javaWith(mirrorMakersClassPath(), "org.apache.kafka.connect.mirror.MirrorMaker", settings.toString()));
-        running.add(mirror);
+        Program mirror = startMirror(kafka, "braid->kafka");
         awaitTopic(kafka, "braid.orders");
         assertThat(read(kafka, "braid.orders", 500)).isEqualTo(read(kafkaServers(), "orders", 500));
 
@@ -58,6 +50,101 @@ class MirrorMakerTest extends Peers {
         assertThat(mirror.output().lines().filter(line -> line.contains("ERROR")))
                 .as("errors, but for the ACLs that Braid does not have")
                 .allMatch(line -> line.contains("syncing topic ACLs"));
+
+        // Its progress is in the target, so it loses nothing with its topics in Braid, whether it is running or not.
+        List<String> copied = new ArrayList<>(read(kafkaServers(), "orders", 1000));
+        expireEverything("mm2-configs.kafka.internal");
+        write(1000, 1100);
+        read(kafka, "braid.orders", 1100);
+        stop(mirror);
+        write(1100, 1200);
+        copied.addAll(read(kafkaServers(), "orders", 200));
+        long heartbeats = countIn("heartbeats");
+        startMirror(kafka, "braid->kafka");
+        assertThat(read(kafka, "braid.orders", 1200)).containsExactlyInAnyOrderElementsOf(copied);
+        await("the worker on Braid", () -> isAllUp() && countIn("heartbeats") > heartbeats);
+    }
+
+    @Test
+    void intoBraidItStopsRatherThanCopyAgainOnceRetentionHasTakenItsProgress() throws Exception {
+        String kafka = startKafka();
+        try (var producer = new KafkaProducer<>(
+                Map.<String, Object>of("bootstrap.servers", kafka), new StringSerializer(), new StringSerializer())) {
+            producer.send(new ProducerRecord<>("orders", "key", "value")).get();
+        }
+        Program mirror = startMirror(kafka, "kafka->braid");
+        awaitTopic(kafkaServers(), "kafka.orders");
+        awaitTopic(kafkaServers(), "kafka.checkpoints.internal");
+        read(kafkaServers(), "kafka.orders", 1);
+        stop(mirror);
+        expireEverything("mm2-offsets.kafka.internal");
+
+        Program again = startMirror(kafka, "kafka->braid");
+        await("an end or a second copy", () -> !again.process().isAlive() || countIn("kafka.orders") > 1);
+        assertThat(countIn("kafka.orders")).isEqualTo(1);
+        assertThat(again.output()).contains("Not authorized to access topics: [mm2-offsets.kafka.internal]");
+    }
+
+    /** From Braid, only the replication factors differ from the defaults, since the broker is alone. */
+    private Program startMirror(String kafka, String flow) throws IOException {
+        Path settings = Files.writeString(folder.resolve("mm2.properties"), """
+                clusters = braid, kafka
+                braid.bootstrap.servers = %s
+                kafka.bootstrap.servers = %s
+                %s.enabled = true
+                replication.factor = 1
+                checkpoints.topic.replication.factor = 1
+                braid->kafka.heartbeats.topic.replication.factor = 1
+                kafka->braid.offset-syncs.topic.replication.factor = 1
+                kafka->braid.sync.topic.configs.enabled = false
+                kafka.offset.storage.replication.factor = 1
+                kafka.status.storage.replication.factor = 1
+                kafka.config.storage.replication.factor = 1
+                """.formatted(kafkaServers(), kafka, flow));
+        Program mirror = start(
+                javaWith(mirrorMakersClassPath(), "org.apache.kafka.connect.mirror.MirrorMaker", settings.toString()));
+        running.add(mirror);
+        return mirror;
+    }
+
+    /** It saves its progress as it stops. */
+    private void stop(Program mirror) throws InterruptedException {
+        running.remove(mirror);
+        mirror.process().destroy();
+        mirror.process().waitFor();
+    }
+
+    /** Shortens the retention until every shard has trimmed a table that was written last. */
+    private void expireEverything(String written) throws Exception {
+        assertThat(countIn(written)).isPositive();
+        Feed last = braid.await(braid.admin().createTable("last", 200, "", SHARDS));
+        for (int i = 0; i < 200; i++) {
+            var unused = braid.writer().put("last", "k" + i, "v");
+        }
+        braid.await(braid.writer().flush());
+        setRetention(Duration.ofSeconds(2));
+        for (int stream = 0; stream < SHARDS; stream++) {
+            var first = new FindOffset(last.id(), stream, Goal.OFFSET, 0);
+            await(
+                    "the trim",
+                    () -> braid.call(first)
+                            .handle((found, refusal) -> found == null)
+                            .join());
+        }
+        setRetention(Duration.ofDays(1));
+    }
+
+    private void setRetention(Duration retention) {
+        braid.await(braid.admin().changeSettings(braid.await(braid.admin().previewSettings(retention, null, null))));
+    }
+
+    /** Returns how many records a topic has ever had. */
+    private long countIn(String topic) {
+        try (var consumer = consumerOf(kafkaServers(), topic)) {
+            return consumer.endOffsets(consumer.assignment()).values().stream()
+                    .mapToLong(Long::longValue)
+                    .sum();
+        }
     }
 
     private static String mirrorMakersClassPath() {
