@@ -40,9 +40,9 @@ default settings can give a wrong result, lose data or leak.
 | Nodes | Forced recovery may lose changes | Needs `--force`, and readers are told. |
 | Command line | `tail` starts at `latest` | Kept, as `tail -f` does. A new group has no default start. |
 | Command line | A pipe is saved up to its first bad line | Kept. The error says so, and the exit code is 1. |
-| Command line | `stream` in a whole feed's JSON can be the one from before a move | **Left, and can be wrong.** Making it exact would have whole feeds wait at fences. Cursors and order do not use it. |
+| Command line | `stream` in a whole feed's JSON can be the one from before a move | **Changed.** It is right or absent; see [the last wrong answers](last-wrong-answers.md). |
 | Command line | `tail --stream` goes on past a hand-off | Kept. It notes it, and one stream has nobody to wait for. |
-| Command line | `tail` from a time or a cursor waits without a word while a shard is down | Left. It skips nothing, and goes on by itself. |
+| Command line | `tail` from a time or a cursor waits without a word while a shard is down | **Changed.** It names the shard on standard error. |
 | Command line | `tail` with no majority said `NOT_LEADER` | **Changed** for every request to a shard's leader: `UNAVAILABLE`, with the shard and its nodes. |
 | Monitoring | A lag known on some streams covers only those | Kept. `braid_group_lag_known` is 0, a lag of 0 is left out, and an example alert fires. |
 | Monitoring | A reader outside a group has no lag | Kept. It gets `CURSOR_EXPIRED`. |
