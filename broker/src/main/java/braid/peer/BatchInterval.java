@@ -47,7 +47,7 @@ final class BatchInterval {
      * measured only seconds later. So a small difference is ignored, and the tick shortens a part of the way at a time.
      */
     static long next(long present, long suiting) {
-        if (suiting > present + present / 4) {
+        if (suiting > present + present / 8 + STEP_MICROS) {
             return suiting;
         }
         if (suiting < present - present / 8) {
