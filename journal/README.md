@@ -59,5 +59,7 @@ the current ones are in [docs/](../README.md#documentation). Options that were b
 | [kafka-tuning](kafka-tuning.md) | The settings tried for Kafka's side of the comparison |
 | [scaling](scaling.md) | From 48 machines to 912: entrances, junctions and relays |
 | [wide-mergers](wide-mergers.md) | Keeping a merger of hundreds of shards live, and links that die in one direction |
+| [batch-interval](batch-interval.md) | One rule for the tick, and why the wait is not 8 ms |
+| [one-leader](one-leader.md) | One leader node against three, and who serves the readers |
 | [timetable](timetable.md) | When a large cluster's leaders propose |
 | [merging](merging.md) | One common order against a vector cursor, relays against direct subscriptions, and adaptive batching |
