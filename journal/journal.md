@@ -4,7 +4,7 @@ Every replica of a node writes to one journal, so its commit is on the path of e
 programs, made before this project, settled the outline: 48 writers that each sync 12 KB every 5 ms see a p99 of 1.1 ms
 on files written in advance, 3.5 ms on growing files, and 23 to 48 ms with a file for each replica. So there is one
 journal, and its files are reused. The choices below rest on reasoning and on simulated faults. No alternative was
-built or timed.
+built then; [copies](copies.md) times direct I/O.
 
 ## Telling new records from a file's old ones
 

@@ -65,7 +65,8 @@ fifth higher can double it. With enough cores the two behave alike through fault
 
 On 12 nodes at a quarter of Tidewell's load, 16% of the nodes' samples were in TLS: 9% sending and 7% receiving. AES-GCM
 itself was 1.6%, the rest of BoringSSL about 5%, and the remainder Netty's engine, handler and buffers, with no single
-step above 1%. Driving the engine without Netty's handler could gain about 5% at most, and was not built.
+step above 1%. Driving the engine without Netty's handler seemed able to gain about 5% at most.
+[tls-records](tls-records.md) shows that it gained more.
 
 ## A forbidden write
 
