@@ -121,7 +121,7 @@ final class PendingWrites {
     }
 
     private PendingWrites weighed() {
-        weight = bytes.size() + OBJECT_BYTES;
+        weight = bytes.view().array().length + OBJECT_BYTES;
         return this;
     }
 }

@@ -18,7 +18,7 @@ final class ClientLoops implements AutoCloseable {
     private static final int FIRST_WRITER_THREADS = 4;
 
     private static final double WRITES_EACH_AT_FIRST = 40_000;
-    private static final double WRITES_EACH = 500_000;
+    private static final double WRITES_EACH = 400_000;
     private static final double DELIVERIES_EACH = 800_000;
     private static final double DELIVERED_BYTES_EACH = 200e6;
 

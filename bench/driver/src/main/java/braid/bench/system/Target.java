@@ -19,7 +19,7 @@ public interface Target extends AutoCloseable {
 
     /** Returns how many writes a second one thread can hand to this system's clients with time to spare. */
     default double writesPerThread() {
-        return 500_000;
+        return 350_000;
     }
 
     /** Returns whether a team's workers run on different threads, so that a lock between them would add to waits. */
