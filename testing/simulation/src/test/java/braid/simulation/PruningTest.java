@@ -94,6 +94,20 @@ class PruningTest extends Story {
     }
 
     @Test
+    void aNodeThatWasDownWhileLayoutsWereDroppedRefusesTheirCursors() {
+        Cursor cursor = readToEnd(reader(3)).lastCursor();
+        moveBackAndForth(2);
+        node(5).host.kill();
+        save(keyOfStream(2));
+        await(() -> cluster.prunedThrough(changes.id()) > 0);
+
+        node(5).restart();
+
+        assertThat(readToEnd(reader(3).after(cursor).via(node(5))).failure().code())
+                .isEqualTo(ErrorCode.CURSOR_EXPIRED);
+    }
+
+    @Test
     void aMergerThatHasMissedAMoveStillWaitsOnceItsFenceIsMerged() {
         SimReader reader = reader(3).via(node(5)).open();
         awaitCaughtUp(reader);
