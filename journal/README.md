@@ -27,6 +27,7 @@ the current ones are in [docs/](../README.md#documentation). Options that were b
 | [catalog](catalog.md) | Spreading the catalog, and the acts that an old copy must not decide |
 | [old-layouts](old-layouts.md) | Dropping old layouts without reading a cursor under the wrong one |
 | [leftovers](leftovers.md) | Shedding what dropped feeds, nodes and tokens leave |
+| [last-wrong-answers](last-wrong-answers.md) | Damage against a torn write, a change's stream, MirrorMaker after retention, and what is left |
 | [caveats](caveats.md) | Typed values, and a verdict on each caveat of the docs |
 | [client](client.md) | How the client rides through faults |
 | [groups](groups.md) | One register for a group, and which reports release a hand-off |
@@ -46,6 +47,8 @@ the current ones are in [docs/](../README.md#documentation). Options that were b
 | [kafka-records](kafka-records.md) | Decoding in one fixed buffer, timestamps, and which topic settings are accepted |
 | [debezium](debezium.md) | Why the first recipe lost rows, and what makes a copy equal |
 | [security](security.md) | Where rights are enforced, and what TLS runs on |
+| [tls-records](tls-records.md) | Who drives the TLS engine, and what a message costs with each |
+| [copies](copies.md) | Copies, socket threads, direct I/O, and what the disk can sync |
 | [memory-budget](memory-budget.md) | One budget for a node's connections, and what the largest requests cost |
 | [host-names](host-names.md) | Trying every address of a name, and noticing a host that has vanished |
 | [watching](watching.md) | What the live page and the metrics cost |
