@@ -56,6 +56,8 @@ buffer's lock and the future.
 | 1,200,000, one team | 3.8 | 1.8 ms | With the thread's buffer |
 | 2,100,000, one team | 6.0 | 3.8 ms | With the thread's buffer and a profiler. The nodes' p99 was 540 ms. |
 | 3,000,000 on nine nodes; on six with their files in memory | 14.3; 10.4 | 8 s; 10 s | Not held. About 2,100,000 and 1,600,000 were acknowledged, until the writers' buffers were full. All checks passed. |
+| 3,000,000 values of 70 bytes, on nine nodes | 9.5 | 53 ms | Held, with a p99 of 203 ms. The median lateness was 1 ms, at a load average of 33. |
+| 140 values of 1 MiB | 0.67 | 3 ms | Release 0.3.0 took 0.75 cores for 146 |
 | 990,000, 60 teams | 20.7 | 69 ms | Not held (p99 5.8 s). With the nodes, the machine was full. |
 | One team catches up, beside 600,000 live | | | 3,600,000 changes a second, on nine threads |
 
