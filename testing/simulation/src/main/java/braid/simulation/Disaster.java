@@ -90,6 +90,13 @@ final class Disaster {
         cluster.await("shard " + shard + " to be recovered", () -> tryToRecover(shard, loss), cluster::toString);
     }
 
+    private long logEndOf(int shard) {
+        return cluster.replicasOf(shard).stream()
+                .mapToLong(node -> SimCluster.shardOn(node, shard).replica().lastStamp())
+                .max()
+                .orElse(0);
+    }
+
     private boolean tryToRecover(int shard, Loss loss) {
         if (cluster.leaderOf(shard)
                 .filter(node -> SimCluster.shardOn(node, shard).replica().isInTouch())
@@ -99,7 +106,7 @@ final class Disaster {
         try {
             Recovered preview = world.await(cluster.operator.admin().previewRecovery(shard));
             if (shard != Catalog.SHARD) {
-                loss.ofShard(shard, preview.stamp());
+                loss.ofShard(shard, preview.stamp(), logEndOf(shard));
             }
             log.accept("recovering " + preview);
             world.await(cluster.operator.admin().recover(shard));

@@ -91,6 +91,7 @@ public final class History {
             if (loss != null && loss.mayTake(write)) {
                 write.position = kept.get(write);
                 write.lost = write.position == null;
+                require(!loss.isSavedAgain(write), "A lost write was saved again", write);
             } else {
                 require(
                         !write.isAcknowledged() || write.position != null || write.id < trimmableWrites,

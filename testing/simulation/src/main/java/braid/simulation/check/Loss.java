@@ -18,6 +18,7 @@ public final class Loss {
     private final History history;
     private final long backedUpAt;
     private final Map<Integer, Long> keptByShard = new TreeMap<>();
+    private final Map<Integer, Long> logEndByShard = new TreeMap<>();
     private final List<Notice> notices = new ArrayList<>();
     private long endedAt = Write.NEVER;
     private long lastShardAt;
@@ -27,8 +28,9 @@ public final class Loss {
         this.backedUpAt = backedUpAt;
     }
 
-    /** A shard is to be recovered by force, and is said to keep all up to a stamp. */
-    public void ofShard(int shard, long kept) {
+    /** A shard is to be recovered by force, and is said to keep all up to a stamp, from a log that may go further. */
+    public void ofShard(int shard, long kept, long logEnd) {
+        logEndByShard.merge(shard, logEnd, Math::max);
         keptByShard.merge(shard, kept, Math::min);
         lastShardAt = history.now();
     }
@@ -75,12 +77,21 @@ public final class Loss {
     }
 
     /**
-     * Returns whether a reader that opened at a moment need not find an acknowledged write in place: it opened in the history
-     * that was given up, or a restore took the write back to before its acknowledgement.
+     * Returns whether a reader that opened at a moment need not find an acknowledged write in place: the loss may have moved it
+     * since, or a restore took the write back to before its acknowledgement.
      */
     boolean voidsAcknowledgement(Write write, long openedAt) {
-        return concerns(write)
-                && (openedAt < endedAt || (isRestore() && mayTake(write) && write.acknowledgedAt < endedAt));
+        return mayTake(write) && (openedAt < endedAt || (isRestore() && write.acknowledgedAt < endedAt));
+    }
+
+    /** Returns whether a write that was acknowledged before the loss stands where no kept log can have had it. */
+    boolean isSavedAgain(Write write) {
+        if (write.position == null || endedAt < write.acknowledgedAt) {
+            return false;
+        }
+        return isRestore()
+                ? backedUpAt < write.sentAt
+                : write.position.stamp() > logEndByShard.getOrDefault(write.shard(), 0L);
     }
 
     /** Returns whether a cursor, first given at a moment, is sure to lie in the history that is kept. */

@@ -189,6 +189,30 @@ class HistoryTest {
     }
 
     @Test
+    void aWriteFromAfterTheBackupThatIsSavedAgainIsCaught() {
+        readLostChange();
+        assertBroken(() -> settleOn(first, second, history.writes().get(2)), "saved again");
+    }
+
+    @Test
+    void aWriteBeyondTheSurvivorsLogThatIsSavedAgainIsCaught() {
+        Loss loss = history.expectForcedRecovery();
+        loss.onHistoryEnded();
+        loss.ofShard(0, at(1).stamp(), at(1).stamp());
+        assertBroken(() -> settleOn(first, second), "saved again");
+    }
+
+    @Test
+    void aLaterLossDoesNotExcuseAReadUntilNowThatMissedAKeptWrite() {
+        Reading early = history.read("early", View.of(feed, 0));
+        early.startsAfter(Position.START);
+        early.onChange(first);
+        early.onEndedAtNow();
+        history.expectRestore().onHistoryEnded();
+        assertBroken(this::verify, "until now missed");
+    }
+
+    @Test
     void anAcknowledgementWithoutAPositionStillNeedsItsChange() {
         history.acknowledged(history.send("producer", table, "key", "x"));
         assertBroken(() -> settleOn(first, second), "never delivered");
