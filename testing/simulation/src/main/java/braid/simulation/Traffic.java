@@ -20,6 +20,9 @@ final class Traffic {
     private final List<SimWriter> writers = new ArrayList<>();
     private final List<SimKafkaProducer> producers = new ArrayList<>();
     private final int keys;
+    /** Leaders compress, so only the other runs fill many windows. */
+    private final boolean compressible;
+
     private int sent;
 
     /** Makes the writers, and keeps their machines in {@code clients}. */
@@ -29,6 +32,7 @@ final class Traffic {
         this.tables = tables;
         this.clients = clients;
         this.keys = cluster.pick(List.of(3, 40, 5_000));
+        this.compressible = random.nextInt(3) == 0;
         for (int i = 0; i < WRITERS; i++) {
             addWriter();
         }
@@ -76,8 +80,7 @@ final class Traffic {
         SimKafkaProducer producer = !producers.isEmpty() && random.nextInt(3) == 0 ? cluster.pick(producers) : null;
         for (int i = 0; i < size; i++) {
             int key = random.nextInt(1 + random.nextInt(keys));
-            String filler =
-                    random.nextInt(10) == 0 ? null : "v".repeat(random.nextInt(random.nextInt(100) == 0 ? 5_000 : 60));
+            String filler = random.nextInt(10) == 0 ? null : filler();
             String name = "wh" + key % 7 + "/" + key;
             if (producer == null) {
                 writer.write(cluster.pick(tables), name, filler);
@@ -91,6 +94,11 @@ final class Traffic {
             cluster.world.schedule(random.nextLong(8_000), writer.host::crash);
             addWriter();
         }
+    }
+
+    private String filler() {
+        int length = random.nextInt(random.nextInt(100) == 0 ? 5_000 : 60);
+        return compressible ? "v".repeat(length) : cluster.world.noise(length);
     }
 
     private void addWriter() {

@@ -44,6 +44,7 @@ class ErasureTest extends Story {
             writer.write(orders, "key" + i, SECRET + world.noise(i * 10));
             world.runUntil(writer::isDone);
         }
+        assertThat(filesWithTheSecret()).anyMatch(name -> name.contains("journal"));
 
         pass(LIFE_SECONDS);
 

@@ -17,8 +17,6 @@ import org.junit.jupiter.api.Test;
 
 /** A forced recovery breaks the first promise on purpose, so this story keeps its changes out of the checked history. */
 class ForcedRecoveryTest extends Story {
-    private static final List<Header> PADDING = List.of(new Header("padding", Bytes.of(new byte[500])));
-
     @Test
     void readersAreToldAndTheHistoryThatWasGivenUpNeverComesBack() {
         start(6, 2, 20, 2);
@@ -62,10 +60,11 @@ class ForcedRecoveryTest extends Story {
     /** Writes enough to end several history files, through a writer of its own. */
     private List<String> put(String key, String label) {
         BraidClient client = cluster.client(cluster.newHost(label));
+        List<Header> padding = List.of(new Header("padding", Bytes.utf8(world.noise(500))));
         List<String> values = new ArrayList<>();
         IntStream.range(0, 100).forEach(i -> values.add(label + i));
         values.forEach(
-                value -> world.await(client.writer().put("orders", Bytes.utf8(key), Bytes.utf8(value), PADDING)));
+                value -> world.await(client.writer().put("orders", Bytes.utf8(key), Bytes.utf8(value), padding)));
         return values;
     }
 

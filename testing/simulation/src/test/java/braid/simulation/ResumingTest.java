@@ -168,7 +168,7 @@ class ResumingTest extends Story {
     @Test
     void valuesOfTheLargestSizePassThroughSmallerPagesAndBuffers() {
         start(3, 2, 20, 1);
-        String filler = "x".repeat(Limits.VALUE_BYTES - 2);
+        String filler = world.noise(Limits.VALUE_BYTES - 2);
         List<Write> writes =
                 List.of(writer.write(orders, "big", filler), writer.write(orders, "big", filler), save("big"));
         assertThat(writes.get(1).value().length()).isEqualTo(Limits.VALUE_BYTES);

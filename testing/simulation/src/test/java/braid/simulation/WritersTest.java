@@ -40,6 +40,24 @@ class WritersTest extends Story {
         assertThat(readToEnd(reader(0)).changes).hasSize(3).isEqualTo(cluster.history.writes());
     }
 
+    /** The copy meets its original in the same entry, in one that is not yet committed, and in the applied log. */
+    @Test
+    void aBatchThatComesTwiceIsSavedOnce() {
+        start(3, 1, 5, 1);
+        for (long micros = 0; micros < 20_000; micros += 1 + micros / 2) {
+            long delay = micros;
+            network.intercept((from, to, envelope, forward) -> {
+                forward.accept(envelope, 0);
+                if (envelope.message() instanceof WriteProtocol.Write) {
+                    forward.accept(envelope, delay);
+                }
+            });
+            save("key");
+        }
+        pass(1);
+        assertThat(readToEnd(reader(0)).changes).isEqualTo(cluster.history.writes());
+    }
+
     /** Only the number of other writers makes a shard forget one, whatever the clocks say. */
     @ParameterizedTest
     @ValueSource(ints = {300, 10_000})
