@@ -67,3 +67,21 @@ had dialled the addresses that they remembered, and kept those connections. The 
 
 On a machine with three times more work than cores, the 1-second check failed in a run's first seconds. A debug log showed the Java consumer
 taking 5 s to reach its first request for metadata, with gaps of seconds inside the audit's process. The audit now starts that client once beforehand. The limit was not changed.
+
+## Where the checkers excused too much
+
+A second reading compared each excuse with the manual. Each case below now has a planted test. None hid a fault in the runs that followed.
+
+| Checker | It excused | Now |
+| --- | --- | --- |
+| Audit | A lost write of any shard, after a forced recovery of some | The partitions of the other shards must lose nothing. |
+| Audit | A Kafka write that was saved again, after a forced recovery too | Only after a restore, as promised. |
+| Audit | A lost write that was acknowledged seconds after its disks were gone, from any writer | Only from Kafka and HTTP, which answer for a batch that spans shards. |
+| Simulation | Any write that a read until now missed, if a loss came later in the run | Only a write that the loss may have taken. |
+| Simulation | A lost write that came back at another position, if it kept its order | An acknowledged write must lie within the backup or the survivor's log. |
+
+Since leaders compress, repeated letters fill hardly any window. The random runs wrote nothing else, so two in three now write noise.
+
+One recovery run on 12 nodes counted reads while it was quiet: 102 on one node twice, 4 s apart, and 164 on another between them. None was empty,
+and no reader got a change. The same count twice suggests one tail read again, as when a Kafka flow is opened anew from the stamp before its offset.
+The record does not show who asked, so that is a guess.

@@ -20,6 +20,7 @@ import static braid.audit.check.Promise.OFFSETS;
 import static braid.audit.check.Promise.OLDER_CURSORS;
 import static braid.audit.check.Promise.OLD_LAYOUTS;
 import static braid.audit.check.Promise.ONE_STREAM;
+import static braid.audit.check.Promise.RECORDS;
 import static braid.audit.check.Promise.RECOVERY;
 import static braid.audit.check.Promise.RESUME;
 import static braid.audit.check.Promise.RETRY_HINT;
@@ -183,7 +184,17 @@ public final class Audit implements Callable<Integer> {
             case RECOVERY, DEPOSED, RESTORE -> underLoadAnd(LOSS_IS_TOLD, OLDER_CURSORS, STAYS_LOST);
             case UPGRADE -> underLoadAnd(FLOOD, UPGRADE);
             case PROBES ->
-                EnumSet.of(EARLIEST, FLOOD, EXPIRY, HEAD_START, OLD_LAYOUTS, RECOVERY, ACCESS, BAD_CURSOR, LIMITS);
+                EnumSet.of(
+                        EARLIEST,
+                        FLOOD,
+                        EXPIRY,
+                        HEAD_START,
+                        OLD_LAYOUTS,
+                        RECOVERY,
+                        ACCESS,
+                        BAD_CURSOR,
+                        LIMITS,
+                        RECORDS);
         };
     }
 

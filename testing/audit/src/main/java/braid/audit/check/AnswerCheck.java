@@ -3,12 +3,15 @@ package braid.audit.check;
 import braid.audit.check.History.Log;
 import braid.audit.record.Event;
 import braid.audit.record.Event.Acknowledged;
+import braid.audit.record.Event.Content;
 import braid.audit.record.Event.Failed;
 import braid.audit.record.Event.Got;
 import braid.audit.record.Event.Sent;
+import braid.audit.record.Event.Spared;
 import braid.audit.record.Event.Stream;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -23,12 +26,20 @@ final class AnswerCheck {
     private final Log whole;
     private final Map<String, Integer> lostByWriter = new TreeMap<>();
     private final Set<String> toldWriters = new HashSet<>();
+    private final Set<List<String>> sparedKeys = new HashSet<>();
 
     AnswerCheck(History history, Verdict verdict) {
         this.history = history;
         this.verdict = verdict;
         this.givenUp = history.givenUp;
         this.whole = history.log(Stream.WHOLE);
+        for (Spared spared : history.all(Spared.class)) {
+            whole.changes.stream()
+                    .filter(got -> got.content().table().equals(spared.table())
+                            && spared.partitions().contains(got.partition()))
+                    .forEach(got ->
+                            sparedKeys.add(List.of(spared.table(), got.content().key())));
+        }
     }
 
     void run() {
@@ -57,9 +68,9 @@ final class AnswerCheck {
 
     private void checkSaved(Sent write, Acknowledged answer) {
         int index = whole.indexOf(answer.id());
-        if (index < 0 && givenUp.mayHaveLost(write.at(), answer.at())) {
+        if (index < 0 && givenUp.mayHaveLost(write, answer.at()) && !isSpared(write.content())) {
             lostByWriter.merge(write.writer(), 1, Integer::sum);
-        } else if (givenUp.covers(answer.at())) {
+        } else if (givenUp.covers(answer.at()) && !isSpared(write.content())) {
             // Its sequence number may differ, if a deposed leader had it too and that log was kept.
             verdict.expect(
                     Promise.STAYS_LOST,
@@ -73,6 +84,10 @@ final class AnswerCheck {
                     got.partition() == answer.partition() && got.sequence() == answer.sequence(),
                     () -> answer + " is saved as " + got);
         }
+    }
+
+    private boolean isSpared(Content content) {
+        return sparedKeys.contains(List.of(content.table(), content.key()));
     }
 
     /** Kafka's clients choose their own words for a producer that the cluster no longer knows. */

@@ -68,6 +68,7 @@ public final class Checker {
             case ACCESS -> Promise.ACCESS;
             case BAD_CURSOR -> Promise.BAD_CURSOR;
             case LIMITS -> Promise.LIMITS;
+            case RECORDS -> Promise.RECORDS;
             case UPGRADE -> Promise.UPGRADE;
         };
     }

@@ -1,7 +1,9 @@
 package braid.audit.check;
 
+import braid.audit.record.Event;
 import braid.audit.record.Event.Clocks;
 import braid.audit.record.Event.Loss;
+import braid.audit.record.Event.Sent;
 import java.util.List;
 
 /**
@@ -10,9 +12,9 @@ import java.util.List;
  *
  * @param zeroTime the time of day at which the record began, to place the times of changes on the record's clock
  */
-record GivenUp(long complete, long from, long until, long commanded, long over, long zeroTime) {
+record GivenUp(boolean restore, long complete, long from, long until, long commanded, long over, long zeroTime) {
     private static final GivenUp NOTHING =
-            new GivenUp(Long.MAX_VALUE, Long.MAX_VALUE, Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE, 0);
+            new GivenUp(false, Long.MAX_VALUE, Long.MAX_VALUE, Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE, 0);
 
     static GivenUp of(List<Loss> losses, List<Clocks> clocks) {
         if (losses.isEmpty()) {
@@ -20,6 +22,7 @@ record GivenUp(long complete, long from, long until, long commanded, long over, 
         }
         Loss loss = losses.get(0);
         return new GivenUp(
+                loss.restore(),
                 loss.complete(),
                 loss.from(),
                 loss.until(),
@@ -36,9 +39,10 @@ record GivenUp(long complete, long from, long until, long commanded, long over, 
         return from <= at && at <= until;
     }
 
-    /** A Kafka batch is answered once all its parts are saved, which may be long after one that is then lost. */
-    boolean mayHaveLost(long sentAt, long acknowledgedAt) {
-        return sentAt <= until && from <= acknowledgedAt && acknowledgedAt <= commanded;
+    /** Kafka and HTTP answer a batch once all its parts are saved, which may be long after one that is then lost. */
+    boolean mayHaveLost(Sent write, long acknowledgedAt) {
+        long lastAnswer = write.writer().startsWith(Event.LIBRARY) ? until : commanded;
+        return write.at() <= until && from <= acknowledgedAt && acknowledgedAt <= lastAnswer;
     }
 
     /** Returns whether something that began and ended so can have met the loss, or the recovery from it. */

@@ -147,7 +147,8 @@ final class History {
 
     /** A backup may hold a Kafka write that was still under way. Its saving is then done again, but in its order. */
     boolean mayBeSavedAgain(Sent write) {
-        return write.writer().contains(Event.KAFKA)
+        return givenUp.restore()
+                && write.writer().contains(Event.KAFKA)
                 && write.at() < givenUp.from()
                 && givenUp.covers(acknowledgedAt(write.content().id()));
     }

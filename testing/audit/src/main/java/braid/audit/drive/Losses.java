@@ -1,11 +1,17 @@
 package braid.audit.drive;
 
+import braid.audit.record.Event.Spared;
 import braid.client.Admin;
+import braid.client.BraidClient;
 import braid.local.LocalCluster;
 import braid.model.Stamps;
+import braid.model.Table;
 import braid.protocol.AdminProtocol.ShardStatus;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Faults that give up acknowledged changes, and what the docs tell an operator to do then. Each returns the time of day at which its loss began. */
@@ -53,6 +59,7 @@ record Losses(Scene scene, LocalCluster cluster, Faults faults, Random random) {
 
         long from = cutAt;
         long commanded = until;
+        Set<Integer> recovered = new HashSet<>();
         for (ShardStatus shard : shards) {
             if (shard.replicas().containsAll(peers)) {
                 long stamp = scene.retrying("recover", () -> faults.ask(admin -> admin.recover(shard.shard())))
@@ -62,6 +69,7 @@ record Losses(Scene scene, LocalCluster cluster, Faults faults, Random random) {
                         .formatted(shard.shard(), Math.max(0, keptUntil) / 1000.0));
                 from = shard.shard() < 0 ? from : Math.min(from, keptUntil);
                 commanded = scene.now();
+                recovered.add(shard.shard());
                 // An operator recovers shards one at a time, and clients' timeouts fall between the commands.
                 Scene.sleep(random.nextInt(GAP_MILLIS));
             }
@@ -69,8 +77,22 @@ record Losses(Scene scene, LocalCluster cluster, Faults faults, Random random) {
         cluster.wipeDisk(peers.get(random.nextInt(2)));
         faults.heal();
         from = Math.max(from, cutAt - MOST_LAG_MILLIS) - TICK_SLACK_MILLIS;
-        end(from, from, until, commanded);
+        end(false, from, from, until, commanded);
+        recordSpared(recovered);
         return began;
+    }
+
+    private void recordSpared(Set<Integer> recovered) {
+        try (BraidClient client = scene.connect(Run.PATIENCE)) {
+            for (String name : scene.tables) {
+                Table table = client.await(client.describe(name)).tables().get(0);
+                Set<Integer> spared = IntStream.range(0, table.partitions())
+                        .filter(partition -> !recovered.contains(table.shardOf(partition)))
+                        .boxed()
+                        .collect(Collectors.toSet());
+                scene.recorder.add(new Spared(name, spared));
+            }
+        }
     }
 
     /** Stops all nodes and copies their folders, lets them work on, and then puts the copies back. */
@@ -94,7 +116,7 @@ record Losses(Scene scene, LocalCluster cluster, Faults faults, Random random) {
         all.forEach(cluster::restoreDisk);
         faults.heal();
         scene.retrying("restored", () -> faults.ask(Admin::recordRestore));
-        end(complete, from, until, until);
+        end(true, complete, from, until, until);
         return began;
     }
 
@@ -105,7 +127,7 @@ record Losses(Scene scene, LocalCluster cluster, Faults faults, Random random) {
         return middle;
     }
 
-    private void end(long complete, long from, long until, long commanded) {
+    private void end(boolean restore, long complete, long from, long until, long commanded) {
         scene.step("healthy again");
         // A writer learns of the loss when it next writes to each shard, and a Kafka producer over several batches.
         Scene.await(Run.PATIENCE, () -> {
@@ -114,6 +136,6 @@ record Losses(Scene scene, LocalCluster cluster, Faults faults, Random random) {
             scene.awaitAnswers(Run.PATIENCE);
             return scene.failures.get() == failures;
         });
-        scene.lost(complete, from, until, commanded);
+        scene.lost(restore, complete, from, until, commanded);
     }
 }

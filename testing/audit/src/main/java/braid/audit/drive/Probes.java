@@ -50,6 +50,7 @@ record Probes(Recorder recorder, Path folder, long seed) {
         Mark foreign;
         try (LocalCluster cluster = LocalCluster.up(folder.resolve("plain"), THREE)) {
             foreign = BadCursors.firstMarkIn(cluster);
+            new KeylessRecords(recorder, cluster).run();
             new KcatFlood(recorder, cluster).run(random);
         }
         try (LocalCluster cluster = LocalCluster.up(folder.resolve("secured"), THREE.withSecurity(true))) {

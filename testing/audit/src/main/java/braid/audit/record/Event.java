@@ -2,6 +2,7 @@ package braid.audit.record;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
+import java.util.Set;
 
 /** One line of a record. All clients run in one process, so times are milliseconds on one steady clock. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "event")
@@ -140,7 +141,10 @@ public sealed interface Event {
      * @param complete no later than {@code from}. Every kept log reaches this far, so no cursor before it may fail.
      * @param commanded when the last shard had been recovered. Until then, a write that it had saved may be acknowledged.
      */
-    record Loss(long complete, long from, long until, long commanded, long over) implements Event {}
+    record Loss(boolean restore, long complete, long from, long until, long commanded, long over) implements Event {}
+
+    /** These partitions are on shards that were not recovered by force, so the loss takes nothing from them. */
+    record Spared(String table, Set<Integer> partitions) implements Event {}
 
     /** The cluster keeps changes for this long. Without this event, nothing passes retention within the run. */
     record Retained(long millis) implements Event {}
@@ -171,6 +175,7 @@ public sealed interface Event {
             ACCESS,
             BAD_CURSOR,
             LIMITS,
+            RECORDS,
             UPGRADE
         }
     }

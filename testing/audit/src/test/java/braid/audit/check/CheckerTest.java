@@ -71,6 +71,7 @@ class CheckerTest {
         events.add(new Probed(Subject.BAD_CURSOR, "changed", "CURSOR_DAMAGED", "CURSOR_DAMAGED"));
         events.add(new Probed(Subject.LIMITS, "longer", "TOO_LARGE", "TOO_LARGE"));
         events.add(new Probed(Subject.UPGRADE, "old", "[old, new]", "[old, new]"));
+        events.add(new Probed(Subject.RECORDS, "offsets", "[]", "[]"));
         events.add(clocks(0, 0));
         events.add(new Outage(sent(0).at(), sent(3).at() + 3_000));
         read("earliest", Role.EARLIEST, Stream.WHOLE, 0, 1);
@@ -396,6 +397,12 @@ class CheckerTest {
     void anUpgradeThatLosesWhatWasStored() {
         events.add(new Probed(Subject.UPGRADE, "old", "[old, new]", "[new]"));
         assertBreaks(Promise.UPGRADE);
+    }
+
+    @Test
+    void aDeliveryReportNamesAnOffset() {
+        events.add(new Probed(Subject.RECORDS, "offsets", "[]", "[0]"));
+        assertBreaks(Promise.RECORDS);
     }
 
     @Test

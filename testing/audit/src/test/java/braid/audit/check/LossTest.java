@@ -14,7 +14,9 @@ import braid.audit.record.Event.Loss;
 import braid.audit.record.Event.Reached;
 import braid.audit.record.Event.Role;
 import braid.audit.record.Event.Sent;
+import braid.audit.record.Event.Spared;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -45,7 +47,7 @@ final class LossTest {
         record.open(0, "kafka", Role.FOLLOWER, "");
         record.deliver("kafka", TOPIC, FIRST, SECOND, SPARED, LOST);
         record.stop(25_000, "kafka", WHOLE, KAFKA_REFUSAL);
-        record.events.add(new Loss(10_000, 10_000, 20_000, 24_000, 30_000));
+        record.events.add(new Loss(false, 10_000, 10_000, 20_000, 24_000, 30_000));
     }
 
     @Test
@@ -84,6 +86,19 @@ final class LossTest {
     }
 
     @Test
+    void theLibraryAcknowledgesALostWriteLate() {
+        record.events.add(new Sent(19_000, "native", new Change(9, 0, 0, 0).content(), 0));
+        record.events.add(new Acknowledged(24_000, 9, 7, 5));
+        assertBreaks(Promise.SAVED_ONCE);
+    }
+
+    @Test
+    void aShardThatWasNotRecoveredLosesAWrite() {
+        record.events.add(new Spared(LOST.content().table(), Set.of(7)));
+        assertBreaks(Promise.SAVED_ONCE);
+    }
+
+    @Test
     void aLostWriteIsSavedAgain() {
         record.keep(AFTERWARDS, FIRST, SECOND, SPARED, NEW, new Change(LOST.id(), 5, 41_000, JUMP + 4));
         record.assertBreaks(Promise.STAYS_LOST, Promise.KEY_ORDER, Promise.TIMES);
@@ -96,6 +111,8 @@ final class LossTest {
         record.events.add(new Acknowledged(15_000, held.id(), UNKNOWN, UNKNOWN));
         record.events.removeIf(event -> event instanceof Acknowledged answer && answer.id() == NEW.id());
         record.events.add(new Acknowledged(NEW.time(), NEW.id(), UNKNOWN, UNKNOWN));
+        record.events.replaceAll(
+                event -> event instanceof Loss ? new Loss(true, 10_000, 10_000, 20_000, 20_000, 30_000) : event);
         List<Event> sound = List.copyOf(record.events);
 
         record.keep(AFTERWARDS, FIRST, SECOND, SPARED, held, new Change(NEW.id(), 5, NEW.time(), JUMP + 4));
@@ -105,6 +122,16 @@ final class LossTest {
         record.events.addAll(sound);
         record.keep(AFTERWARDS, FIRST, SECOND, SPARED, NEW, new Change(held.id(), 5, 41_000, JUMP + 4));
         record.assertBreaks(Promise.KEY_ORDER);
+    }
+
+    @Test
+    void aForcedRecoverySavesAKafkaWriteAgain() {
+        Change again = new Change(9, 4, 22_000, JUMP + 3);
+        record.events.add(new Sent(9_000, "kafka", again.content(), 0));
+        record.events.add(new Acknowledged(15_000, again.id(), UNKNOWN, UNKNOWN));
+        record.events.add(new Acknowledged(NEW.time(), NEW.id(), UNKNOWN, UNKNOWN));
+        record.keep(AFTERWARDS, FIRST, SECOND, SPARED, again, new Change(NEW.id(), 5, NEW.time(), JUMP + 4));
+        record.assertBreaks(Promise.STAYS_LOST, Promise.TIMES);
     }
 
     @Test
@@ -191,7 +218,7 @@ final class LossTest {
         Change spared = new Change(2, 4, 11_000, 3);
         Change next = new Change(5, 5, 40_000, JUMP + 4);
         TestingRecord other = new TestingRecord();
-        other.events.add(new Loss(10_000, 10_000, 20_000, 24_000, 30_000));
+        other.events.add(new Loss(false, 10_000, 10_000, 20_000, 24_000, 30_000));
         other.write("kafka", FIRST, SECOND, next);
         other.write("http-1", uncommitted);
         other.write("http-2", spared);
