@@ -7,7 +7,7 @@ any cluster, so half of its wait was spent in the writers, beside idle cores. A 
 
 ```
 cost   = 25 µs a message + 6 µs a batch + 500 µs a shard
-cores  = (2.75 + 0.05 a node) x the share that the busiest node has to spare, at least a quarter
+cores  = (2.75 + 0.03 a node) x the share that the busiest node has to spare, at least a quarter
 ```
 
 Each node counts its messages and batches, and reads its CPU time, once a second. The sums travel with the readings of the beat, which already form a tree.

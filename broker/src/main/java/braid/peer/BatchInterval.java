@@ -23,7 +23,7 @@ final class BatchInterval {
     private static final long ENTRY_MICROS = 500;
 
     private static final double CORES_FOR_A_CLUSTER = 2.75;
-    private static final double CORES_FOR_A_NODE = 0.05;
+    private static final double CORES_FOR_A_NODE = 0.03;
 
     /** A node that is busier than this is busy with its changes, and a still longer tick would only add to their wait. */
     private static final int MOST_BUSY_PERCENT = 75;
@@ -47,7 +47,7 @@ final class BatchInterval {
      * measured only seconds later. So a small difference is ignored, and the tick shortens a part of the way at a time.
      */
     static long next(long present, long suiting) {
-        if (suiting > present + present / 8 + STEP_MICROS) {
+        if (suiting > present + present / 8 + STEP_MICROS || suiting >= Math.max(present, LONGEST_MICROS)) {
             return suiting;
         }
         if (suiting < present - present / 8) {

@@ -36,6 +36,11 @@ class BatchIntervalTest {
         assertThat(suiting(crowd, 960, 48)).isEqualTo(40_000);
     }
 
+    @Test
+    void aLoadThatNeedsTheLongestTickGetsIt() {
+        assertThat(next(18_000, 20_000)).isEqualTo(20_000);
+    }
+
     /** A shorter tick makes the nodes busier, which asks for a longer one, and the news is three seconds old. */
     @Test
     void theTickComesToRestFromAnyStartUnderAnySteadyLoad() {
