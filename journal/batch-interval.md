@@ -28,6 +28,24 @@ One run for each cluster, with the tick changed every few seconds. One 32-core m
 So one more round costs about 16 ms of CPU on three nodes and 57 on 48, where the prices give 17 and 71. The prices are fitted to these two clusters, and their split
 between messages, batches and shards comes from one profile. The cores are a policy: they keep Tidewell near the CPU that it took before.
 
+## Against the last release
+
+Single alternating runs of 5 to 15 s, on a machine with other work, with every other change of this release included. They had 0.05 cores a node, and two batches a round.
+
+| Workload | Wait p99, ms | Server cores |
+| --- | --- | --- |
+| Tidewell on three nodes | 21 against 33 | 2.8 against 2.4 |
+| Tidewell | 30 against 33 | 7.1 against 6.2 |
+| One hot key | 14 against 36 | 2.6 against 2.0 |
+| Idle, in its first seconds | 25 against 27 | 1.3 against 1.1 |
+| Small, with a burst and late teams | 26 against 18 | 2.9 against 2.5 |
+| Cold start, two pairs | 471 against 223; 432 against 461 | 6.4 against 4.1; 9.1 against 6.6 |
+
+The second row is why a node now adds only 0.03 cores, which leaves 48 busy nodes at 20 ms. With `tuning.tick = 14ms` they trade a quarter more cores for a quarter less wait.
+
+A cold cluster meets its first load at 2 ms. That costs cores for a few seconds, but seemingly no wait: fixed at 20 ms, two cold starts had 508 and 619 ms on 6.4 cores. Starting
+every cluster at 20 ms would slow the first seconds of those with few clients, so it was not done.
+
 ## Options
 
 | Option | Verdict |
@@ -46,7 +64,7 @@ A change of load takes about four seconds to reach the writers.
 ## Stages
 
 `Gather` had a different wait at each stage, and no bound on how often it sent: a straggler began a new batch, and then waited for all the senders that had
-just gone. It now knows rounds. It waits a quarter of a tick, a straggler waits only for other stragglers, and a third batch goes with the next round.
+just gone. It now knows rounds. It waits a quarter of a tick, a straggler waits only for other stragglers, and a fourth batch goes with the next round.
 At 8 ms on three nodes, each stage sends 125 to 128 times a second.
 
 | Tried on 48 nodes | Wait p99, ms | Server cores |
@@ -55,6 +73,9 @@ At 8 ms on three nodes, each stage sends 125 to 128 times a second.
 | Stragglers always go with the next round, at 14 ms, on a busy machine | 50 against 40 | 7.5 against 7.9 |
 
 The second batch stays. Over 1% of rounds have a straggler, so without it the p99 grows by most of a tick.
+
+I first allowed only two. With 500 writers, whose batches arrive all through a tick, leaders were at that limit, and the p99 was 51 ms against 46 in the last release.
+In one noisy run, alternating, two gave 67 and 58 ms, and three gave 69 and 43 on no more cores. That proves little. I took three, which is nearer to the old behaviour.
 
 ## Why not 8 ms
 
