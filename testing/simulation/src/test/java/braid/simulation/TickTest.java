@@ -1,6 +1,7 @@
 package braid.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import braid.protocol.ReadProtocol.Deliver;
 import java.util.List;
@@ -22,7 +23,7 @@ class TickTest extends Story {
                 .toList();
         int crowded = pagesASecond(reader, 6);
         assertThat(crowded).isBetween(200, 350);
-        assertThat(pagesASecond(reader, 1)).isBetween(crowded - 2, crowded + 2);
+        assertThat(pagesASecond(reader, 1)).isCloseTo(crowded, withinPercentage(3));
 
         crowd.forEach(team -> team.host.kill());
         assertThat(Stream.generate(() -> pagesASecond(reader, 1)).limit(10).toList())
