@@ -42,6 +42,8 @@ Single alternating runs of 5 to 15 s, on a machine with other work, with every o
 | Cold start, two pairs | 471 against 223; 432 against 461 | 6.4 against 4.1; 9.1 against 6.6 |
 
 The second row is why a node now adds only 0.03 cores, which leaves 48 busy nodes at 20 ms. With `tuning.tick = 14ms` they trade a quarter more cores for a quarter less wait.
+One more pair, with the final constants and tests running beside it, had 39 against 38 ms on 5.9 cores against 6.0. In both pairs the second second after the start
+was worse than before, with a p99 of 0.4 to 0.5 s against 0.05. An idle cluster of 48 rests at about 11 ms, which may be why.
 
 A cold cluster meets its first load at 2 ms. That costs cores for a few seconds, but seemingly no wait: fixed at 20 ms, two cold starts had 508 and 619 ms on 6.4 cores. Starting
 every cluster at 20 ms would slow the first seconds of those with few clients, so it was not done.
