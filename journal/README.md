@@ -58,6 +58,7 @@ the current ones are in [docs/](../README.md#documentation). Options that were b
 | [audit](audit.md) | The independent check of the promises, on real processes |
 | [auditing-losses](auditing-losses.md) | How the audit judges recoveries, restores and one-way cuts under load |
 | [checker](checker.md) | Checking every delivery of a benchmark without remembering the writes |
+| [fast-clients](fast-clients.md) | What a write and a delivery cost the benchmark and the library, and which gain is whose |
 | [baseline](baseline.md) | The baseline that speed is compared against |
 | [kafka-tuning](kafka-tuning.md) | The settings tried for Kafka's side of the comparison |
 | [scaling](scaling.md) | From 48 machines to 912: entrances, junctions and relays |
