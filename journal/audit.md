@@ -129,6 +129,20 @@ The audit's HTTP clients pick any node, also a silent one, and give it 3 s befor
 The library of 0.2.0 was tried once against six nodes of an earlier commit of 0.3.0, by 0.2.0's audit with `--server`, seed 504 and no
 faults. It passed, with 53,609 writes. No test repeats this.
 
+## The runs of 0.4.0
+
+Each was made once, at commit `f7b515c`, with seeds that had not been tried, and passed. [Promises](../docs/promises.md#results) has the
+commands and counts. The earlier release for `upgrade` was built from `8cb17c9`. Another test used six of the 32 cores meanwhile.
+
+| Seed | Scenarios | Minutes |
+| --- | --- | --- |
+| 1401 | `faults`, `cuts` | 7 |
+| 1402, beside it | `retention`, `recovery`, `deposed`, `restore`, `upgrade`, `probes` | 9 |
+| 1403, after the first | `deposed` on 12 nodes | 1.5 |
+
+The thinnest margin was 2,823 ms of 3,000, while a leader was cut from both its followers. Only the reader of all streams, which waits
+at hand-offs, took that long; the reader of the whole feed stayed under 1.5 s. The cause was not established.
+
 ## What it cannot find
 
 The audit passed on code in which the simulation then found two faults, each once in 20,000 runs. Both need a power cut at
