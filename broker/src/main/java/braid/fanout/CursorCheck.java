@@ -97,17 +97,22 @@ final class CursorCheck {
         if (!view.followsLayouts()) {
             return false;
         }
+        // An epoch vouches for a shard only as far back as the stream has had it without a break, as it has its home.
+        BitSet vouched = new BitSet();
+        if (lineage.hasEpoch()) {
+            present.keySet().forEach(vouched::set);
+        }
         List<Layout> layouts = feed.keptLayouts();
-        for (int i = 1; i < layouts.size() && layouts.get(i).since() < stamp; i++) {
+        for (int i = layouts.size() - 1; i > 0 && layouts.get(i).since() > recovery.stamp(); i--) {
             long end = layouts.get(i).since();
-            BitSet earlier = new BitSet();
-            if (end > recovery.stamp()) {
+            if (end < stamp) {
+                BitSet earlier = new BitSet();
                 feed.markShards(layouts.get(i - 1), stream -> stream == view.stream() ? earlier : null);
-            }
-            if (earlier.stream()
-                    .anyMatch(shard ->
-                            !(lineage.hasEpoch() && present.containsKey(shard)) && end > recovery.keptIn(shard))) {
-                return true;
+                if (earlier.stream().anyMatch(shard -> !vouched.get(shard) && end > recovery.keptIn(shard))) {
+                    return true;
+                }
+                earlier.set(view.homeIn(feed));
+                vouched.and(earlier);
             }
         }
         return recovery.stamp() < feed.horizonOf(view.stream());

@@ -12,6 +12,7 @@ import braid.client.Reader;
 import braid.client.Start;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
+import braid.model.Lineage;
 import braid.protocol.KafkaProtocol.FindOffset;
 import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.KafkaProtocol.Offset;
@@ -159,6 +160,33 @@ class LostHistoryTest extends Story {
         assertThat(values()).containsExactly("kept", "also kept", "never committed");
         Offset end = world.await(client.call(new FindOffset(changes.id(), 1, Goal.LATEST, 0)));
         assertThat(end.eras()).as("the offsets that still name their records").containsExactly(2L);
+    }
+
+    /** A node that has not yet heard of the recovery gives such a cursor to a reader that saw the lost change. */
+    @Test
+    void aShardsNewEpochDoesNotVouchForWhatAStreamReadBeforeGivingItAway() {
+        SimNode survivor = followerOf(1);
+        List<SimNode> others = othersThan(survivor);
+        world.await(move(key, 0));
+        pass(1);
+        cutFromPeers(survivor);
+        put(client, "lost");
+        world.await(move(key, 1));
+        world.await(move(key, 0));
+        recoverWithout(others);
+        put(newClient(), "new");
+        ReadOptions late = ReadOptions.feed("changes").streams(0).from(Start.latest());
+        Cursor fresh;
+        try (Reader reader = world.await(client.openReader(late))) {
+            fresh = reader.start().get(0);
+        }
+        assertThat(fresh.lineage().hasEpoch()).isTrue();
+        Lineage unaware = Lineage.of(0).withEpoch(fresh.lineage().leaderEpoch());
+        Cursor cursor = new Cursor(fresh.feedIdentity(), 0, fresh.position(), unaware);
+
+        assertRefused(
+                ErrorCode.CURSOR_UNSAFE,
+                () -> read(late.from(Start.after(cursor)).untilNow()));
     }
 
     @Test
