@@ -55,10 +55,10 @@ public final class Loss {
 
     /**
      * Returns whether a write is of the new history for a reader that differs from it in some shards. Shards are recovered
-     * one by one, and nothing of a shard is lost before its turn.
+     * one by one, and nothing of a shard is lost before its turn. A stream that has given those shards away does not wait for them.
      */
-    boolean isNewTo(Write write, BitSet differing) {
-        boolean anyShardCounts = keptByShard.size() <= 1 || lastShardAt < write.sentAt;
+    boolean isNewTo(Write write, BitSet differing, boolean gaveThemAway) {
+        boolean anyShardCounts = keptByShard.size() <= 1 || (lastShardAt < write.sentAt && !gaveThemAway);
         return concerns(write) && endedAt < write.sentAt && (anyShardCounts || differing.get(write.shard()));
     }
 

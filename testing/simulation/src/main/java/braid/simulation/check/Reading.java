@@ -124,11 +124,12 @@ public final class Reading {
         trimmableAtExpiry = trimmableWrites;
     }
 
-    /** Returns whether the reader has come past every acknowledged write of its view. */
+    /** Returns whether the reader has come past every acknowledged write of its view. One that holds a lost change never has. */
     public boolean isCaughtUp(Feed feed) {
-        return history.writes().stream()
-                .filter(write -> write.isPlaced() && (reached == null || reached.isBefore(write.position())))
-                .noneMatch(write -> History.isIn(write, feed, view));
+        return delivered.stream().noneMatch(delivery -> delivery.write.lost)
+                && history.writes().stream()
+                        .filter(write -> write.isPlaced() && (reached == null || reached.isBefore(write.position())))
+                        .noneMatch(write -> History.isIn(write, feed, view));
     }
 
     @Override
@@ -205,8 +206,10 @@ public final class Reading {
         }
         strays.forEach(stray -> differing.set(stray.write.shard()));
         for (Delivery each : delivered) {
+            Set<Integer> shards = view.partitionsAt(feed, each.position.stamp()).keySet();
+            boolean gaveThemAway = !differing.isEmpty() && shards.stream().noneMatch(differing::get);
             require(
-                    !loss.isNewTo(each.write, differing),
+                    !loss.isNewTo(each.write, differing, gaveThemAway),
                     "A reader went on from lost changes to new ones",
                     this,
                     each.write,
