@@ -64,6 +64,7 @@ highest stamp a hundred times in a retention.
 | Seeds that failed | Cause |
 | --- | --- |
 | 2 of 6,000 | After a forced recovery the survivor is the only voter, so its clock alone was the majority that trims. Nine days ahead, it deleted everything. |
+| 2022277, 2023790 | A forced recovery was answered before it was on disk. The survivor crashed, and the old majority came back with what had been given up. The answer now waits for the new era's first commit. |
 | 14 of 4,000 | After a restore, an intake sent its open rounds again, behind newer writes. See [kafka-writes.md](kafka-writes.md). |
 | 1 of 8,000 | A move's stamp could lie below an acknowledged change of a fast shard, which then went to a stream whose end a reader had taken. A reader of all streams had always hidden this by closing the homes. |
 

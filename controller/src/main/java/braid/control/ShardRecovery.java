@@ -56,6 +56,8 @@ final class ShardRecovery {
     /** Puts the restated facts above any that a copy out of reach may have, however wrong a clock was. */
     private static final long STAMP_LEAP = Stamps.ofMillis(Duration.ofDays(1).toMillis());
 
+    private static final long SAVE_MICROS = 30_000_000;
+
     private final NodeContext context;
     private final Shards shards;
     private final CatalogCopy catalog;
@@ -137,6 +139,10 @@ final class ShardRecovery {
                         "Nothing was changed: " + Words.shards(List.of(shard))
                                 + " has a majority, and needs no recovery.");
             }
+            if (requireNonNull(census.leaderOf(shard)).commitStamp()
+                    <= earlier.recovery().stamp()) {
+                throw unsaved(shard);
+            }
             return completedFuture(describe(earlier));
         }
         Force force = choose(request.ticket(), holding, census);
@@ -193,7 +199,7 @@ final class ShardRecovery {
         CompletableFuture<?> known = shard == Catalog.SHARD
                 ? completedFuture(null)
                 : context.leaders().call(new RecordRecovery(force)).thenCompose(recorded -> catalog.refresh());
-        return known.thenCompose(current -> catalog.save()).thenApply(saved -> {
+        return known.thenCompose(current -> catalog.save()).thenCompose(saved -> {
             Replicas replicas = shards.replicas();
             replicas.ensure(shard, Members.of(force.voters()), false);
             ReplicaStatus own = requireNonNull(replicas.status(shard));
@@ -204,8 +210,20 @@ final class ShardRecovery {
                 takingOver = force;
             }
             replicas.forceRecover(shard, force.voters());
-            return new Done();
+            return Futures.retrying(context.loop(), SAVE_MICROS, () -> committedBeyond(own));
         });
+    }
+
+    /** Until the new era's first entry is on disk, a crash would undo the recovery, and the old majority could return. */
+    private CompletableFuture<Done> committedBeyond(ReplicaStatus before) {
+        ReplicaStatus now = shards.replicas().status(before.shard());
+        return now != null && now.commitIndex() > before.lastIndex()
+                ? completedFuture(new Done())
+                : CompletableFuture.failedFuture(unsaved(before.shard()));
+    }
+
+    private static BraidException unsaved(int shard) {
+        return new BraidException(ErrorCode.UNAVAILABLE, "The recovery of shard " + shard + " is not saved yet.", 10);
     }
 
     /** Only after a forced recovery can a leader's log be behind its copy, so that shows it also after a crash. */

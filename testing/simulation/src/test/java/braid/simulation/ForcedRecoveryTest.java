@@ -9,9 +9,11 @@ import braid.client.Start;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
 import braid.model.Header;
+import braid.replication.Replica;
 import braid.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -51,6 +53,38 @@ class ForcedRecoveryTest extends Story {
             }
             pass(1);
         }
+    }
+
+    @Test
+    void aRecoveryIsAnsweredOnlyOnceItWouldOutlastAPowerCut() {
+        start(6, 2, 20, 2);
+        String key = keyIn(1);
+        List<String> kept = put(key, "kept");
+        SimNode survivor = followerOf(1);
+        List<SimNode> others =
+                cluster.replicasOf(1).stream().filter(node -> node != survivor).toList();
+        network.isolate(survivor.name());
+        put(key, "lost");
+        others.forEach(node -> node.host.crash());
+        network.blackHoleConnections(survivor.name());
+        network.heal();
+        pass(3);
+
+        Replica replica = SimCluster.shardOn(survivor, 1).replica();
+        CompletableFuture<?> recovered = cluster.operator.admin().recover(1);
+        world.runUntil(() -> replica.members().voters().size() == 1);
+        survivor.host.disk().setStalled(true);
+        pass(1);
+        assertThat(recovered).isNotDone();
+        survivor.host.disk().setStalled(false);
+        world.await(recovered);
+        survivor.host.crash();
+        others.forEach(SimNode::restart);
+        pass(2);
+        survivor.restart();
+        pass(5);
+
+        assertThat(read(stream())).extracting(Change::valueText).isEqualTo(kept);
     }
 
     private static ReadOptions stream() {
