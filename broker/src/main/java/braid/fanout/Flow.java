@@ -32,7 +32,7 @@ final class Flow implements PageSource.Sink {
     final Ring ring;
     private final Flows flows;
     private final PageSource source;
-    private final Set<Subscriber> subscribers = new LinkedHashSet<>();
+    private final Set<Subscriber> subscribers = new LinkedHashSet<>(2);
     /** The end of the last page that any subscriber has been sent. */
     private Position taken;
 

@@ -31,6 +31,12 @@ final class Flows {
     private static final long TURN_MICROS = 1_000_000;
     private static final long SWEEP_MICROS = 250_000;
 
+    /**
+     * Between two sweeps clients may add this many flows, and the rest wait. Tens of thousands that open at once keep
+     * the nodes busy for so long that they lose touch with each other.
+     */
+    private static final int MAX_GROWTH = 2_048;
+
     /** Makes the source of a new flow. */
     interface Sources {
         PageSource create(Feed feed, Topic topic, Position after, PageSource.Sink sink);
@@ -49,6 +55,7 @@ final class Flows {
     /** The flows that trail another of their topic. Each sweep finds them anew. */
     private final Set<Flow> trailing = new LinkedHashSet<>();
 
+    private int flowsAtSweep;
     private int topicsWithFlows;
     /** How many subscribers are behind and want to read. Each sweep counts them anew. */
     private int laggards;
@@ -76,7 +83,9 @@ final class Flows {
         if (covering != null) {
             board(subscriber, covering);
         } else if (!sharedRead.isPast(position)) {
-            start(subscriber, sharedRead);
+            if (!subscriber.topic.relayed() || all.size() < flowsAtSweep + MAX_GROWTH) {
+                start(subscriber, sharedRead);
+            }
         } else if (hasPlaceFor(subscriber.topic) && !waitsForSharedRead(subscriber)) {
             start(isCrowded(sharedRead) ? sharedRead.hindmostFrom(subscriber) : subscriber, sharedRead);
         }
@@ -250,6 +259,7 @@ final class Flows {
                 flow.subscribers().forEach(Subscriber::fallOff);
             }
         }
+        flowsAtSweep = all.size();
         placeQueuedSoon();
     }
 

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class Ring {
     private record Slot(Page page, long addedAt, int epochBefore) {}
 
-    private final List<Slot> slots = new ArrayList<>();
+    private final List<Slot> slots = new ArrayList<>(2);
 
     private Position start;
     private Position head;

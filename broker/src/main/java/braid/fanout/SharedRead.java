@@ -18,8 +18,9 @@ final class SharedRead {
     private static final long MAX_GAP_STAMPS = Stamps.ofMillis(60_000);
     private static final int MAX_GAP_IN_LAGS = 3;
 
-    final List<Flow> flows = new ArrayList<>();
-    final Set<Subscriber> waiting = new LinkedHashSet<>();
+    // These start small, since a node may have tens of thousands of topics with one reader each.
+    final List<Flow> flows = new ArrayList<>(1);
+    final Set<Subscriber> waiting = new LinkedHashSet<>(2);
 
     /** Returns the foremost flow whose ring covers a position. */
     @Nullable

@@ -54,9 +54,9 @@ public final class Merger implements PageSource {
     private final NodeContext context;
     private final View view;
     private final Sink sink;
-    private final List<ShardSubscription> subscriptions = new ArrayList<>();
+    private final List<ShardSubscription> subscriptions = new ArrayList<>(1);
     /** Pieces in stream order that are complete up to {@link #merged}, and not yet in a page. */
-    private final ArrayDeque<Piece> ready = new ArrayDeque<>();
+    private final ArrayDeque<Piece> ready = new ArrayDeque<>(1);
 
     private Feed feed;
     private @Nullable HandOff handOff;

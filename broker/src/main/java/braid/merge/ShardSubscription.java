@@ -21,7 +21,7 @@ import java.util.List;
 final class ShardSubscription extends IncomingSubscription {
     private final Merger merger;
     private final OpenWatch interest;
-    private final ArrayDeque<Piece> pieces = new ArrayDeque<>();
+    private final ArrayDeque<Piece> pieces = new ArrayDeque<>(1);
     private final Timeline epochs = new Timeline(List.of());
     private Position position;
     private long raised = Stamps.NONE;
