@@ -43,6 +43,23 @@ That is 4.4 µs a write at the median, against 7.8. The aim was 2.5. At 1.5 mill
 **What it costs.** A window that is stored as it was logged has a partition's changes in many pieces. A history read of one busy partition
 then expands about a quarter of its shard's bytes, against 1.6% of a regrouped window. That is computed from the sizes, not measured.
 
+## With the other changes of 0.4.0
+
+Three alternating runs each on an idle machine, each commit with its own benchmark tool. The new [tick](batch-interval.md) spends some of the
+saved CPU on a shorter wait. The first three rows are from 86828c4 or just after, and the others from 226a62a, before the tick's last tuning.
+
+| Work | p99 on 8cb17c9, ms | Now | Server cores on 8cb17c9 | Now |
+| --- | --- | --- | --- | --- |
+| Tidewell, 48 nodes | 37.6, 36.4, 34.6 | 35.8, 35.8, 34.8 | 6.34, 5.53, 4.89 | 5.58, 5.55, 5.14 |
+| Tidewell, 3 nodes | 39.2, 36.1, 37.1 | 24.4, 23.3, 21.6 | 2.78, 2.19, 2.27 | 2.89, 2.75, 2.57 |
+| 600,000 a second, one team | 38.4, 36.4, 34.0 | 26.0, 24.3, 23.6 | 5.92, 5.36, 5.24 | 3.86, 3.35, 3.53 |
+| One hot key | 36, 35, 35 | 14, 13, 15 | 1.9, 1.6, 1.6 | 2.2, 2.0, 2.2 |
+| Every partition busy | 44, 45, 45 | 27, 30, 30 | 2.8, 2.7, 2.7 | 2.5, 2.5, 2.8 |
+| Large values | 36, 39, 37 | 22, 20, 25 | 2.2, 2.3, 2.1 | 2.6, 2.5, 2.7 |
+| Huge values | 79, 62, 61 | 35, 31, 41 | 1.6, 1.6, 1.4 | 1.1, 1.1, 1.1 |
+| Many writers | 46, 46, 46 | **51, 48, 52** | 3.6, 3.7, 3.7 | 3.2, 3.1, 3.4 |
+| The first 6 s after a cold start | 176, 209, 177 | **246, 260, 350** | 4.6, 4.3, 4.4 | **7.6, 7.4, 7.9** |
+
 ## LZ4 or zstd
 
 `workloads/capacity.json`, alternating on an idle machine whose disk synced 1.6 GB a second (465 MB in one probe). The loser is in

@@ -68,6 +68,11 @@ highest stamp a hundred times in a retention.
 | 14 of 4,000 | After a restore, an intake sent its open rounds again, behind newer writes. See [kafka-writes.md](kafka-writes.md). |
 | 1 of 8,000 | A move's stamp could lie below an acknowledged change of a fast shard, which then went to a stream whose end a reader had taken. A reader of all streams had always hidden this by closing the homes. |
 
+Two more of 100,000 seeds failed in the checker. One run ended half a second after healing, before a reader of lost changes had reconnected; it now
+waits for that reader. In the other, a stream had given the damaged shard away, and got a change of another recovered shard before its node heard of
+the recovery. Only the catalog on the data path could stop that, so the promise was narrowed: the reader is still told. Reading that code showed a real
+hole: a shard's new epoch vouched for a stream that had read lost changes, given the shard away and gained it again.
+
 ## Thousands of streams
 
 Finding a start took streams × layouts × tables × ranges steps. It is now one pass over each layout, and mergers open about 2,000
