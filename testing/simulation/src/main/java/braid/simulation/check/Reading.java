@@ -206,8 +206,10 @@ public final class Reading {
         }
         strays.forEach(stray -> differing.set(stray.write.shard()));
         for (Delivery each : delivered) {
-            Set<Integer> shards = view.partitionsAt(feed, each.position.stamp()).keySet();
-            boolean gaveThemAway = !differing.isEmpty() && shards.stream().noneMatch(differing::get);
+            boolean gaveThemAway = !differing.isEmpty()
+                    && view.existsIn(feed)
+                    && view.partitionsAt(feed, each.position.stamp()).keySet().stream()
+                            .noneMatch(differing::get);
             require(
                     !loss.isNewTo(each.write, differing, gaveThemAway),
                     "A reader went on from lost changes to new ones",
