@@ -131,8 +131,8 @@ faults. It passed, with 53,609 writes. No test repeats this.
 
 ## The runs of 0.4.0
 
-Each was made once, at commit `f7b515c`, with seeds that had not been tried, and passed. [Promises](../docs/promises.md#results) has the
-commands and counts. The earlier release for `upgrade` was built from `8cb17c9`. Another test used six of the 32 cores meanwhile.
+Each was made once, at commit `f7b515c`, with seeds that had not been tried, and passed, in 51 million checks.
+[Promises](../docs/promises.md#results) has the commands, and the counts of [the last run](#the-last-run-of-040), which failed. The earlier release for `upgrade` was built from `8cb17c9`. Another test used six of the 32 cores meanwhile.
 
 | Seed | Scenarios | Minutes |
 | --- | --- | --- |
@@ -142,6 +142,32 @@ commands and counts. The earlier release for `upgrade` was built from `8cb17c9`.
 
 The thinnest margin was 2,823 ms of 3,000, while a leader was cut from both its followers. Only the reader of all streams, which waits
 at hand-offs, took that long; the reader of the whole feed stayed under 1.5 s. The cause was not established.
+
+## The last run of 0.4.0
+
+It was made once, at commit `2804d38`, with new seeds, on a machine that was idle at its start. **Two of its eight scenarios failed.** Nothing was
+run again, and no limit was changed. The run on 12 nodes was left out.
+
+| Seed | Passed | Failed | Minutes |
+| --- | --- | --- | --- |
+| 2401 | `faults` | `cuts` | 5.5 |
+| 2402, beside it | `retention`, `deposed`, `restore`, `upgrade`, `probes` | `recovery` | 8 |
+
+**`cuts` broke the 3-second limit**, in 119 of 9,390 checks. The record has three spans of longer waits. In the last two, writes were
+acknowledged within 40 ms. The cause was not established. The feed is moved during the cuts, and the slow reader waits at hand-offs.
+
+| Cut | Longest wait | Who waited |
+| --- | --- | --- |
+| `LEADER_CUT_FROM_ALL_BUT_FOLLOWERS` | 3,712 ms | The writer, for its acknowledgement |
+| `NOBODY_HEARS_LEADER` | 3,119 ms | Only the reader of all streams |
+| `LEADER_HEARS_NOBODY` | 4,128 ms | Only the reader of all streams |
+
+**`recovery` broke "An idle partition is never read"**, in 17 of 565 checks. The last write was acknowledged at 43.7 s, and every live reader
+had it by 43.8 s. Between 48.1 and 49.2 s four nodes counted 66 to 123 more reads each, none of them empty. The same steps (12, 66, 68, 87 and 111) had
+come between 45 and 47.4 s, so something seems to read the same spans again. One suspect is the HTTP group's poll of stream 7, which a resize
+retired at 37.4 s. From 39.7 s on it got the same cursor every second, while the library's cursor of that stream advanced. That is not proven.
+
+Three commits changed the product since `f7b515c`: `ec83507`, `845b496` and `2804d38`. From reading them, none explains either failure, but no run tested that.
 
 ## What it cannot find
 
