@@ -192,3 +192,5 @@ property of Braid, and it is one of slow cores under a costly network. It also m
 
 On 240 of these faster servers a zone cut took 2.2 s, against 3.6 s before the zones took turns, and the load started with a longest wait of 0.8 s.
 Since both the code and the machines changed, that shows that the fixes do no harm, and not how much they gain.
+
+In [Scaling](../docs/scaling.md), the fast machines ran `4c79be8`. The slow ones ran `296ab07` on 912 servers, and builds close to it on 48 and 240.
