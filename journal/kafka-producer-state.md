@@ -37,6 +37,20 @@ number 0. So any new epoch that begins with one of the last five batches is fenc
 or a producer of equal records could fail in two partitions by turns for ever. The batch is refused and not called saved,
 since it may yet be another with the same bytes. The simulated producer now renumbers in either client's way.
 
+"The last five" was wrong too, which one seed in 100,000 showed (4021168). A client has five batches in flight on each connection, not in all. Two
+waited at one node while six later ones passed through another. After the recovery the first was refused, and the second came again as number 0 of a new
+epoch, too old to be recognised. I had guessed at the 45 recoveries that followed each other, but one is enough.
+
+| Option, all reasoned about and only the last built | Why not |
+| --- | --- |
+| Keep more checksums | Any number is too few, and a mark is written again in every round. |
+| Keep five for each connection | Exact, but the intake does not know connections, and a mark would grow with them. |
+| Always refuse five more epochs | Six errors in each partition for every producer, also an idle one. |
+| Doubt every new epoch whose timestamps are not later | With constant timestamps, librdkafka's partitions could fence each other by turns for ever. |
+| **The same, but only after a fence** | Chosen. A mark keeps the latest timestamp that it has taken. A batch with a later one is new whatever the clock said; a wrong clock only costs errors. |
+
+A Java producer that takes a new epoch by itself, after its delivery timeout, is still judged by the last five. Kafka would repeat all of them.
+
 Targets could make this exact by keeping each producer's last number. That is the lane for each producer and partition that
 the intake exists to avoid.
 

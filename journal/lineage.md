@@ -73,9 +73,8 @@ waits for that reader. In the other, a stream had given the damaged shard away, 
 the recovery. Only the catalog on the data path could stop that, so the promise was narrowed: the reader is still told. Reading that code showed a real
 hole: a shard's new epoch vouched for a stream that had read lost changes, given the shard away and gained it again.
 
-**Open.** The next 100,000 seeds, from 4,000,000 on 2804d38, found one fault of the system that is not yet understood. In seed 4021168, with 200 shards
-of which 45 are recovered by force, an idempotent Kafka producer's write is saved twice. The first copy is below the safe point. Fifteen more seeds failed
-from a slip in the checker, and pass without it.
+The next 100,000 seeds, from 4,000,000 on 2804d38, found one fault of the system: in seed 4021168 an idempotent Kafka producer's write was saved
+twice. [Kafka producers' state](kafka-producer-state.md) has the cause. Fifteen more seeds failed from a slip in the checker, and pass without it.
 
 ## Thousands of streams
 

@@ -58,8 +58,10 @@ final class Producers {
      * @param recent for each of the last batches, its first number and then its checksum
      * @param fences how many epochs are still to be refused at most, counting this one
      * @param contents for each of the last batches, a checksum that covers its timestamps too
+     * @param latest the latest timestamp in any batch of the last epoch that was taken
      */
-    private record Mark(long producer, int epoch, int next, long[] recent, long usedAt, int fences, long[] contents) {}
+    private record Mark(
+            long producer, int epoch, int next, long[] recent, long usedAt, int fences, long[] contents, long latest) {}
 
     /** A producer whose id counts at least {@code recoveries} began after the loss. */
     private record Loss(long at, int recoveries) {}
@@ -103,6 +105,7 @@ final class Producers {
         Mark mark = markOf(key, batch, now);
         int checksum = ChangeFormat.checksumWithoutTimestamps(batch.changes());
         int content = batch.changes().checksum();
+        long latest = ChangeFormat.latestTimestamp(batch.changes());
         long print = ((long) batch.sequence() << 32) | Integer.toUnsignedLong(checksum);
         if (mark.fences > 0 && batch.epoch() <= mark.epoch) {
             throw fenced();
@@ -123,13 +126,14 @@ final class Producers {
                             .formatted(batch.epoch(), batch.sequence()));
         }
         int fences = (mark.fences > 0 ? mark.fences : fencesFor(mark)) - 1;
-        if (!sameEpoch && fences > 0 && mayHaveTaken(mark, content)) {
+        if (!sameEpoch && fences > 0 && mayHaveTaken(mark, content, latest)) {
             throw fence(key, batch, mark.contents, fences, now);
         }
         long[] recent = append(sameEpoch ? mark.recent : NONE, print);
         long[] contents = append(sameEpoch ? mark.contents : NONE, content);
         int next = (batch.sequence() + batch.count()) & Integer.MAX_VALUE;
-        put(key, new Mark(batch.producer(), batch.epoch(), next, recent, now, 0, contents));
+        long latestInEpoch = sameEpoch ? Math.max(mark.latest, latest) : latest;
+        put(key, new Mark(batch.producer(), batch.epoch(), next, recent, now, 0, contents, latestInEpoch));
         return true;
     }
 
@@ -156,7 +160,7 @@ final class Producers {
                 throw fence(key, batch, NONE, RECENT_BATCHES, now);
             }
             boolean goesOn = batch.sequence() > 0 && forgotten.expects(key, batch.epoch(), batch.sequence());
-            return new Mark(batch.producer(), batch.epoch(), goesOn ? batch.sequence() : 0, NONE, now, 0, NONE);
+            return new Mark(batch.producer(), batch.epoch(), goesOn ? batch.sequence() : 0, NONE, now, 0, NONE, 0);
         }
         Mark mark = markIn(stored);
         // However late a repeat comes, it must not be called saved.
@@ -194,9 +198,15 @@ final class Producers {
         return mark.contents.length == 0 ? Math.max(mark.fences, 1) : 1 + RECENT_BATCHES;
     }
 
-    /** A fenced mark has no contents if they were lost, and then any batch may be one of them. */
-    private static boolean mayHaveTaken(Mark mark, int content) {
-        return mark.contents.length == 0 || Arrays.stream(mark.contents).anyMatch(earlier -> earlier == content);
+    /**
+     * A fenced mark has no contents if they were lost, and then any batch may be one of them. Otherwise they are only the
+     * last few, and a batch that another node has left unanswered may be older. A later timestamp rules that out.
+     */
+    private static boolean mayHaveTaken(Mark mark, int content, long latest) {
+        boolean mayBeOlder = mark.fences > 0 && mark.contents.length == RECENT_BATCHES && latest <= mark.latest;
+        return mayBeOlder
+                || mark.contents.length == 0
+                || Arrays.stream(mark.contents).anyMatch(earlier -> earlier == content);
     }
 
     private static long[] append(long[] earlier, long last) {
@@ -209,7 +219,7 @@ final class Producers {
     private BraidException fence(String key, ProducerBatch batch, long[] contents, int fences, long now) {
         Mark known = find(key);
         int epoch = known == null ? batch.epoch() : Math.max(known.epoch, batch.epoch());
-        put(key, new Mark(batch.producer(), epoch, 0, NONE, now, fences, contents));
+        put(key, new Mark(batch.producer(), epoch, 0, NONE, now, fences, contents, known == null ? 0 : known.latest));
         return fenced();
     }
 

@@ -127,6 +127,22 @@ class KafkaProducersTest {
         assertThat(valuesIn(0)).containsExactly("first", "second", "third");
     }
 
+    /** While one node owes the answers to the first two batches, five more have passed through another. */
+    @Test
+    void unansweredBatchIsNotSavedAgainThoughManyHaveFollowedIt() {
+        start(1, 6);
+        long producer = newProducer();
+        for (int number = 0; number < 7; number++) {
+            assertThat(produce(0, timedBatch(producer, 0, number, number))).isEmpty();
+        }
+        recoverFrom(followerOf(1), 1);
+
+        assertThat(produce(0, timedBatch(producer, 0, 0, 0))).contains(ErrorCode.WRITER_FORGOTTEN);
+        assertThat(produce(0, timedBatch(producer, 1, 0, 1))).contains(ErrorCode.WRITER_FORGOTTEN);
+        assertThat(produce(0, timedBatch(producer, 2, 0, 7))).isEmpty();
+        assertThat(valuesIn(0)).containsExactly("0", "1", "2", "3", "4", "5", "6", "7");
+    }
+
     @Test
     void newProducerWritesAfterTheIntakeLostItsLastRounds() {
         start(1, 6);
@@ -412,6 +428,14 @@ class KafkaProducersTest {
             ChangeFormat.write(changes, Bytes.utf8(keyIn(shard)), Bytes.utf8(value), List.of());
         }
         return new ProducerBatch(orders.id(), 0, producer, epoch, sequence, SHARDS, changes.view());
+    }
+
+    /** Returns a batch of one record, whose value is its timestamp. */
+    private ProducerBatch timedBatch(long producer, int epoch, int sequence, long timestamp) {
+        ByteWriter changes = new ByteWriter();
+        Bytes value = Bytes.utf8(Long.toString(timestamp));
+        ChangeFormat.writeRecord(changes, Bytes.utf8(keyIn(0)), 0, value, Bytes.EMPTY, Bytes.EMPTY, timestamp);
+        return new ProducerBatch(orders.id(), 0, producer, epoch, sequence, 1, changes.view());
     }
 
     private String keyIn(int shard) {
