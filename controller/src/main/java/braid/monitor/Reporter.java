@@ -10,11 +10,14 @@ import braid.protocol.MonitorProtocol.Diagnosis;
 import braid.protocol.MonitorProtocol.Finding;
 import braid.protocol.MonitorProtocol.GroupLag;
 import braid.protocol.MonitorProtocol.Overview;
+import braid.protocol.MonitorProtocol.Severity;
 import braid.protocol.MonitorProtocol.Summary;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -175,10 +178,21 @@ final class Reporter {
 
     private List<Finding> examine(ClusterStatus cluster, Sighting seen, List<GroupProgress> measured) {
         List<Finding> findings = new ArrayList<>(ClusterDoctor.examine(cluster, seen));
+        Set<Finding> ofAbandoned = new HashSet<>();
         long nowMillis = context.loop().wallMicros() / 1000;
-        measured.forEach(group -> findings.addAll(GroupDoctor.examine(group, nowMillis)));
+        for (GroupProgress group : measured) {
+            List<Finding> found = GroupDoctor.examine(group, nowMillis);
+            findings.addAll(found);
+            if (group.group().workers().isEmpty()) {
+                ofAbandoned.addAll(found);
+            }
+        }
         findings.addAll(TopicDoctor.examine(context.catalog().feeds()));
-        findings.sort(Comparator.comparing(Finding::severity).thenComparing(Finding::ailment));
+        // Groups that nobody runs grow ever graver, and would bury the one that a team is waiting for.
+        findings.sort(Comparator.<Finding, Boolean>comparing(finding -> finding.severity() == Severity.NOTE)
+                .thenComparing(ofAbandoned::contains)
+                .thenComparing(Finding::severity)
+                .thenComparing(Finding::ailment));
         return findings;
     }
 
