@@ -17,7 +17,6 @@ import braid.protocol.GroupProtocol.KafkaGroup;
 import braid.protocol.GroupProtocol.Kind;
 import braid.protocol.GroupProtocol.Member;
 import braid.protocol.GroupProtocol.Report;
-import braid.protocol.GroupProtocol.SeekGroup;
 import braid.protocol.GroupProtocol.Sync;
 import braid.protocol.ReadProtocol.Located;
 import java.util.List;
@@ -71,11 +70,7 @@ final class Edits {
         checkFeed(group, name, feed.identity());
         List<Seat> seats = group.seatsFor(feed);
         for (Cursor done : advance.done()) {
-            if (done.feedIdentity() != feed.identity() || done.stream() < 0 || done.stream() >= seats.size()) {
-                throw new BraidException(
-                        ErrorCode.CURSOR_FOREIGN, "A cursor is not from a stream of '" + feed.name() + "'.");
-            }
-            Seat seat = seats.get(done.stream());
+            Seat seat = seatOf(done, seats, feed);
             if (seat.holder() != NOBODY) {
                 throw new BraidException(
                         ErrorCode.CONFLICT,
@@ -87,6 +82,14 @@ final class Edits {
         return group.withSeats(seats);
     }
 
+    static Seat seatOf(Cursor cursor, List<Seat> seats, Feed feed) {
+        if (cursor.feedIdentity() != feed.identity() || cursor.stream() < 0 || cursor.stream() >= seats.size()) {
+            throw new BraidException(
+                    ErrorCode.CURSOR_FOREIGN, "A cursor is not from a stream of '" + feed.name() + "'.");
+        }
+        return seats.get(cursor.stream());
+    }
+
     static GroupRecord remove(GroupRecord group, long member) {
         return group.withMembers(group.members().stream()
                         .filter(each -> each.id() != member)
@@ -94,13 +97,6 @@ final class Edits {
                 .withSeats(group.seats().stream()
                         .map(seat -> seat.holder() == member ? seat.vacated() : seat)
                         .toList());
-    }
-
-    static GroupRecord seek(@Nullable GroupRecord present, SeekGroup seek) {
-        GroupRecord group = inactive(present, seek.group());
-        checkKind(group, seek.group(), Kind.CHECKPOINTS);
-        checkFeed(group, seek.group(), seek.feedIdentity());
-        return group.movedTo(checkStart(seek.to()));
     }
 
     static GroupRecord writeKafka(@Nullable GroupRecord present, String name, KafkaGroup value, String caller) {
@@ -202,7 +198,7 @@ final class Edits {
         return new GroupRecord(kind, owner, named, checkStart(start), List.of(), List.of(), KafkaGroup.NONE);
     }
 
-    private static Located checkStart(Located start) {
+    static Located checkStart(Located start) {
         require(
                 start.stamp() >= 0
                         && start.recoveries() >= 0
@@ -212,7 +208,7 @@ final class Edits {
         return start;
     }
 
-    private static void checkFeed(GroupRecord group, String name, long identity) {
+    static void checkFeed(GroupRecord group, String name, long identity) {
         if (group.feed().identity() != identity) {
             throw new BraidException(
                     ErrorCode.CONFLICT,

@@ -6,7 +6,6 @@ import braid.model.Cursor;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Layout;
-import braid.model.PartitionIds;
 import braid.model.PartitionSet;
 import braid.model.Position;
 import braid.model.Stamps;
@@ -218,12 +217,7 @@ final class LagMeter {
 
     private CompletableFuture<Long> countBetween(
             int shard, PartitionSet set, Position from, long through, long earliestAt) {
-        // Within its stamp, a position is past the lower partitions and has not reached the higher ones.
-        long partition = from.partition();
-        CompletableFuture<Long> before = sum(List.of(
-                count(shard, within(set, 0, partition), from.stamp(), earliestAt),
-                CompletableFuture.completedFuture(set.contains(partition) ? from.sequence() : 0),
-                count(shard, within(set, partition + 1, PartitionIds.END), from.stamp() - 1, earliestAt)));
+        CompletableFuture<Long> before = from.changesIn(set, (part, stamp) -> count(shard, part, stamp, earliestAt));
         return before.thenCompose(
                 done -> count(shard, set, through, earliestAt).thenApply(all -> Math.max(0, all - done)));
     }
@@ -238,13 +232,5 @@ final class LagMeter {
     private static CompletableFuture<Long> sum(List<CompletableFuture<Long>> parts) {
         return Futures.all(parts)
                 .thenApply(counts -> counts.stream().mapToLong(Long::longValue).sum());
-    }
-
-    private static PartitionSet within(PartitionSet set, long from, long to) {
-        List<PartitionSet> ranges = new ArrayList<>();
-        for (int i = 0; i < set.bounds().length; i += 2) {
-            ranges.add(PartitionSet.range(Math.max(from, set.bounds()[i]), Math.min(to, set.bounds()[i + 1])));
-        }
-        return PartitionSet.union(ranges);
     }
 }

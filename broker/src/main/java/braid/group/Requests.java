@@ -64,17 +64,22 @@ final class Requests {
                     .thenCompose(feed ->
                             advance(coordinators.of(shards.led(shard.id()), name), advance, feed, forward.caller()));
         }
+        if (request instanceof SeekGroup seek) {
+            // The order of keys is checked against every hand-off, so this node must know of them all.
+            CompletableFuture<?> current = seek.cursors().isEmpty()
+                    ? CompletableFuture.completedFuture(null)
+                    : context.catalog().refresh();
+            return current.thenCompose(fresh -> manage(
+                    coordinators.of(shards.led(shard.id()), name),
+                    forward.caller(),
+                    group -> Seek.apply(group, seek, context.catalog()),
+                    (before, after) -> seek.preview() ? before : after));
+        }
         Coordinator coordinator = coordinators.of(shard, name);
         String caller = forward.caller();
         Edits.checkOwner(coordinator.register.stored(), name, caller);
         if (request instanceof Sync sync) {
             return coordinator.sync(sync);
-        } else if (request instanceof SeekGroup seek) {
-            return manage(
-                    coordinator,
-                    caller,
-                    group -> Edits.seek(group, seek),
-                    (before, after) -> seek.preview() ? before : after);
         } else if (request instanceof DropGroup drop) {
             return manage(
                     coordinator,

@@ -9,6 +9,7 @@ import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.PartitionSet;
+import braid.model.Position;
 import braid.model.Stamps;
 import braid.peer.Leaders;
 import braid.peer.NodeContext;
@@ -71,6 +72,7 @@ final class Offsets {
             case RECENT -> recent();
             case TIME -> within((first, last) -> atTime(request.given(), first, last));
             case OFFSET -> within((first, last) -> near(request.given(), first, last));
+            case POSITION -> within((first, last) -> after(request.position(), first, last));
         };
         List<CompletableFuture<Long>> eras = recoveries.stream()
                 .filter(recovery -> partitions.keySet().stream().anyMatch(recovery::concerns))
@@ -117,6 +119,22 @@ final class Offsets {
         }
         long stamp = Math.min(before, last.stamp());
         return at(stamp).thenApply(found -> found.changes() < last.changes() ? found : new Point(Offset.NONE, stamp));
+    }
+
+    private CompletableFuture<Point> after(Position position, Point first, Point last) {
+        if (position.completeStamp() < first.stamp()) {
+            return Futures.refused(
+                    ErrorCode.CURSOR_EXPIRED,
+                    "Cannot resume at %s: retention has removed changes up to %s. Seek to earliest, or to a later point."
+                            .formatted(Stamps.toInstant(position.stamp()), Stamps.toInstant(first.stamp())));
+        }
+        // Counting closes a stamp, and one in the future would carry the shards' clocks there.
+        if (position.stamp() > last.stamp()) {
+            return completedFuture(last);
+        }
+        return each((shard, set) -> position.changesIn(set, (part, stamp) -> count(new Count(shard, part, stamp))))
+                .thenApply(counts -> new Point(counts.sum(), position.stamp()))
+                .exceptionallyCompose(Offsets::retryIfTrimmed);
     }
 
     private CompletableFuture<Point> near(long offset, Point first, Point last) {

@@ -16,7 +16,6 @@ import braid.protocol.GroupProtocol.GroupStatus;
 import braid.protocol.GroupProtocol.GroupSummary;
 import braid.protocol.GroupProtocol.Kind;
 import braid.protocol.GroupProtocol.ListGroups;
-import braid.protocol.GroupProtocol.SeekGroup;
 import braid.protocol.GroupProtocol.ShowGroup;
 import braid.protocol.ReadProtocol.Describe;
 import braid.protocol.ReadProtocol.Described;
@@ -46,13 +45,22 @@ public final class Groups {
         return client.call(new ShowGroup(group));
     }
 
-    /** Moves all of a group's streams to one point, and returns the group as it is then. */
+    /** Moves a group as {@link SeekOptions#to} says, and returns the group as it is then. */
     public CompletableFuture<GroupStatus> seek(String group, Start to) {
-        return seek(group, to.forAllStreams(), false);
+        return seek(group, SeekOptions.to(to));
+    }
+
+    /** Refuses to move some streams across a hand-off if changes of a key would then come out of order. */
+    public CompletableFuture<GroupStatus> seek(String group, SeekOptions options) {
+        return seek(group, options, false);
     }
 
     public CompletableFuture<GroupStatus> previewSeek(String group, Start to) {
-        return seek(group, to.forAllStreams(), true);
+        return previewSeek(group, SeekOptions.to(to));
+    }
+
+    public CompletableFuture<GroupStatus> previewSeek(String group, SeekOptions options) {
+        return seek(group, options, true);
     }
 
     /** Forgets a group, and returns it as it was. */
@@ -105,13 +113,10 @@ public final class Groups {
         });
     }
 
-    private CompletableFuture<GroupStatus> seek(String group, Start to, boolean preview) {
-        return showNative(group)
-                .thenCompose(status ->
-                        client.call(new Describe(status.group().feeds().get(0))))
-                .thenCompose(described -> locate(to, described)
-                        .thenCompose(at -> client.call(
-                                new SeekGroup(group, described.feed().identity(), at, preview))));
+    private CompletableFuture<GroupStatus> seek(String group, SeekOptions options, boolean preview) {
+        return show(group)
+                .thenCompose(status -> new SeekPlanner(client, status.group(), options, preview).plan())
+                .thenCompose(client::call);
     }
 
     private CompletableFuture<Located> locate(Start start, Described described) {

@@ -73,6 +73,20 @@ public final class Start {
         return edge == Edge.EARLIEST;
     }
 
+    boolean isEdge() {
+        return edge != null;
+    }
+
+    /** Returns whether this says where a stream without a cursor starts. */
+    boolean hasFallback() {
+        return edge != null || stamp != NO_STAMP;
+    }
+
+    /** Returns the position of a start by time. */
+    Position position() {
+        return Position.passed(stamp);
+    }
+
     Start forAllStreams() {
         require(cursors.isEmpty(), "A group starts at one point for all its streams: earliest, latest or a time.");
         return this;

@@ -1,7 +1,9 @@
 package braid.model;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +43,15 @@ public record PartitionSet(long[] bounds) {
             }
         }
         return new PartitionSet(Arrays.copyOf(bounds, size));
+    }
+
+    /** Returns the part of this set from one id up to, but without, another. */
+    public PartitionSet within(long from, long to) {
+        List<PartitionSet> ranges = new ArrayList<>();
+        for (int i = 0; i < bounds.length; i += 2) {
+            ranges.add(range(Math.max(from, bounds[i]), Math.min(to, bounds[i + 1])));
+        }
+        return union(ranges);
     }
 
     public boolean contains(long id) {

@@ -2,6 +2,8 @@ package braid.model;
 
 import braid.wire.ByteReader;
 import braid.wire.ByteWriter;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 
 /**
  * A point in the one order that all streams follow: (stamp, partition, sequence). A reader at a position has had every
@@ -33,6 +35,20 @@ public record Position(long stamp, long partition, long sequence) implements Com
     /** Returns the highest stamp of which nothing is left to read. */
     public long completeStamp() {
         return partition == PartitionIds.END ? stamp : stamp - 1;
+    }
+
+    /** Counts some partitions' changes up to this point, given a way to count them up to the end of a stamp. */
+    public CompletableFuture<Long> changesIn(
+            PartitionSet set, BiFunction<PartitionSet, Long, CompletableFuture<Long>> counter) {
+        // Within its stamp, a position is past the lower partitions and has not reached the higher ones.
+        PartitionSet lower = set.within(0, partition);
+        PartitionSet higher = set.within(partition + 1, PartitionIds.END);
+        long own = set.contains(partition) ? sequence : 0;
+        CompletableFuture<Long> none = CompletableFuture.completedFuture(0L);
+        return (lower.isEmpty() ? none : counter.apply(lower, stamp))
+                .thenCombine(
+                        higher.isEmpty() ? none : counter.apply(higher, stamp - 1),
+                        (below, above) -> below + own + above);
     }
 
     /** Returns whether the given change comes after this point. */

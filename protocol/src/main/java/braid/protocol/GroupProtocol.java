@@ -142,9 +142,20 @@ public final class GroupProtocol implements Vocabulary.Protocol {
     @Tag(185)
     public record ShowGroup(String group) implements Request<GroupStatus>, ToGroup {}
 
-    /** Moves all streams of a group without workers to one stamp. Answers with the group as it is, or would be, then. */
+    /**
+     * Moves a group without workers. Answers with the group as it is, or would be, then.
+     *
+     * @param all if not null, where every stream goes that has no cursor here
+     * @param offsets for a Kafka group, which takes nothing else
+     */
     @Tag(186)
-    public record SeekGroup(String group, long feedIdentity, Located to, boolean preview)
+    public record SeekGroup(
+            String group,
+            long feedIdentity,
+            @Nullable Located all,
+            List<Cursor> cursors,
+            List<KafkaOffset> offsets,
+            boolean preview)
             implements Request<GroupStatus>, ToGroup {}
 
     /** Forgets a group without workers. Answers with the group as it was. */

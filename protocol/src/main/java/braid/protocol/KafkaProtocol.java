@@ -2,6 +2,7 @@ package braid.protocol;
 
 import braid.link.LinkProtocol.Failure;
 import braid.link.Request;
+import braid.model.Position;
 import braid.wire.Bytes;
 import braid.wire.Message;
 import braid.wire.Tag;
@@ -61,12 +62,23 @@ public final class KafkaProtocol implements Vocabulary.Protocol {
         /** The first change that is kept from the given millisecond on, or {@link Offset#NONE}. */
         TIME,
         /** After the given number of changes, or shortly before; {@code CURSOR_EXPIRED} if the next was trimmed. */
-        OFFSET
+        OFFSET,
+        /** Exactly at the given position, or at the latest if that is before it. */
+        POSITION
     }
 
     /** Looks for a point in a stream of a feed's first layout. */
     @Tag(213)
-    public record FindOffset(int feed, int stream, Goal goal, long given) implements Request<Offset> {}
+    public record FindOffset(int feed, int stream, Goal goal, long given, Position position)
+            implements Request<Offset> {
+        public FindOffset(int feed, int stream, Goal goal, long given) {
+            this(feed, stream, goal, given, Position.START);
+        }
+
+        public static FindOffset after(int feed, int stream, Position position) {
+            return new FindOffset(feed, stream, Goal.POSITION, 0, position);
+        }
+    }
 
     /**
      * The stream has had {@code changes} changes up to the end of {@code stamp}.

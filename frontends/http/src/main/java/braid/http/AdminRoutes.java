@@ -7,8 +7,10 @@ import static io.netty.handler.codec.http.HttpResponseStatus.CREATED;
 import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 
 import braid.client.Admin;
+import braid.client.SeekOptions;
 import braid.json.FeedView;
 import braid.json.ReshapedView;
+import braid.json.SeekView;
 import braid.json.StatusView;
 import braid.json.TableView;
 import braid.model.BraidException;
@@ -20,7 +22,7 @@ import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
-/** Managing tables and feeds, with the JSON that the command line prints. */
+/** Managing tables, feeds and groups, with the JSON that the command line prints. */
 final class AdminRoutes {
     private AdminRoutes() {}
 
@@ -36,6 +38,7 @@ final class AdminRoutes {
         routes.add(POST, "/v1/feeds/{feed}/move", AdminRoutes::move);
         routes.add(POST, "/v1/feeds/{feed}/resize", AdminRoutes::resize);
         routes.add(POST, "/v1/feeds/{feed}/rebalance", AdminRoutes::rebalance);
+        routes.add(POST, "/v1/groups/{group}/seek", AdminRoutes::seek);
     }
 
     private static void showStatus(Exchange exchange) {
@@ -125,6 +128,16 @@ final class AdminRoutes {
                 ? admin(exchange).previewReshape(exchange.name(), shape)
                 : admin(exchange).reshape(exchange.name(), shape);
         exchange.reply(OK, reshaped.thenApply(ReshapedView::of));
+    }
+
+    private static void seek(Exchange exchange) throws IOException {
+        Body body = new Body(exchange, "to", "offset", "stream", "feed", "preview");
+        SeekOptions options = SeekView.options(
+                body.optionalText("to").orElse(null),
+                body.optionalLong("offset").orElse(null),
+                body.optionalNumber("stream").orElse(null),
+                body.optionalText("feed").orElse(null));
+        exchange.reply(OK, SeekView.run(exchange.client().groups(), exchange.name(), options, !body.flag("preview")));
     }
 
     private static int streams(Body body) {

@@ -47,6 +47,11 @@ final class Body {
         return field(name, JsonNode::isInt, "a whole number").map(JsonNode::asInt);
     }
 
+    Optional<Long> optionalLong(String name) {
+        return field(name, node -> node.isInt() || node.isLong(), "a whole number")
+                .map(JsonNode::asLong);
+    }
+
     boolean flag(String name) {
         return field(name, JsonNode::isBoolean, "true or false")
                 .map(JsonNode::asBoolean)

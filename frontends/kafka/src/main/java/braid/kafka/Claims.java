@@ -5,6 +5,7 @@ import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.protocol.KafkaProtocol.Goal;
+import braid.protocol.Numbering;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;

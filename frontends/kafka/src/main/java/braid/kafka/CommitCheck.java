@@ -8,6 +8,7 @@ import braid.link.Futures;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.protocol.KafkaProtocol.Goal;
+import braid.protocol.Numbering;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

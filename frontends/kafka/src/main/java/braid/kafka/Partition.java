@@ -6,6 +6,7 @@ import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.protocol.KafkaProtocol.Goal;
+import braid.protocol.Numbering;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;

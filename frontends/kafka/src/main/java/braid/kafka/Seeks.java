@@ -7,6 +7,7 @@ import static org.apache.kafka.common.requests.ListOffsetsRequest.LATEST_TIMESTA
 import braid.link.Futures;
 import braid.model.Feed;
 import braid.protocol.KafkaProtocol.Goal;
+import braid.protocol.Numbering;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

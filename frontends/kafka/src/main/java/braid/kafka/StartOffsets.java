@@ -8,6 +8,7 @@ import braid.model.Feed;
 import braid.protocol.GroupProtocol.KafkaOffset;
 import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.KafkaProtocol.Offset;
+import braid.protocol.Numbering;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;

@@ -11,6 +11,7 @@ import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.KafkaProtocol.Offset;
+import braid.protocol.Numbering;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 

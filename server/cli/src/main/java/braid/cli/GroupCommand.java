@@ -2,8 +2,8 @@ package braid.cli;
 
 import braid.client.BraidClient;
 import braid.client.Groups;
-import braid.client.Start;
 import braid.json.GroupView;
+import braid.json.SeekView;
 import braid.json.Starts;
 import braid.model.Words;
 import java.util.ArrayList;
@@ -82,46 +82,63 @@ final class GroupCommand {
     @Command(
             name = "seek",
             description = {
-                "Move all of a group's streams to one point, to read again or to skip. Its workers must be stopped.",
+                "Move a group, or one of its streams, to read again or to skip. Its workers must be stopped.",
+                "A stream's cursor moves only that stream, to just after the cursor's change.",
                 "Without --force it only shows what would change."
             },
-            footer = {"  braid group seek search --to 2h", "  braid group seek search --to latest --force"})
+            footer = {
+                "  braid group seek search --to 2h",
+                "  braid group seek search --to latest --stream 3 --force",
+                "  braid group seek search --to CURSOR --force",
+                "  braid group seek billing --stream 3 --offset 1042 --force"
+            })
     static final class Seek extends ClientCommand {
-        record Moved(boolean applied, GroupView before, GroupView after) {}
-
         @Parameters(paramLabel = "GROUP", description = "The group's name.")
         String name = "";
 
+        @Option(names = "--to", paramLabel = "START", description = "One of " + Starts.CHOICES + ".")
+        @Nullable
+        String to;
+
         @Option(
-                names = "--to",
-                required = true,
-                paramLabel = "START",
-                description = "earliest, latest, a time such as 2027-01-05T09:30:00Z, or an age such as 15m.")
-        String to = "";
+                names = "--offset",
+                paramLabel = "N",
+                description = "Instead of --to, the next offset that a Kafka group reads.")
+        @Nullable
+        Long offset;
+
+        @Option(names = "--stream", paramLabel = "N", description = "Move only this stream, or Kafka partition.")
+        @Nullable
+        Integer stream;
+
+        @Option(names = "--feed", paramLabel = "FEED", description = "Move a Kafka group only in this topic.")
+        @Nullable
+        String feed;
 
         @Option(names = "--force", description = "Do it.")
         boolean force;
 
         @Override
         void run(BraidClient client) {
-            Start start = Starts.parse(to);
-            Groups groups = client.groups();
-            GroupView before = GroupView.of(client.await(groups.show(name)));
-            GroupView after =
-                    GroupView.of(client.await(force ? groups.seek(name, start) : groups.previewSeek(name, start)));
+            SeekView seek = client.await(
+                    SeekView.run(client.groups(), name, SeekView.options(to, offset, stream, feed), force));
+            GroupView before = seek.before();
+            GroupView after = seek.after();
             List<List<?>> rows = new ArrayList<>();
-            int streams = Math.min(before.streams().size(), after.streams().size());
-            for (int i = 0; i < streams; i++) {
-                GroupView.Stream moved = after.streams().get(i);
-                rows.add(List.of(
-                        i, count(before.streams().get(i).lagChanges()), count(moved.lagChanges()), note(moved)));
+            for (GroupView.Stream moved : after.streams()) {
+                // A Kafka group has only the streams in which it has committed.
+                String was = before.streams().stream()
+                        .filter(old ->
+                                old.stream() == moved.stream() && old.feed().equals(moved.feed()))
+                        .map(old -> count(old.lagChanges()))
+                        .findFirst()
+                        .orElse("-");
+                rows.add(List.of(label(after, moved), was, count(moved.lagChanges()), note(moved)));
             }
             rows.add(List.of("all", count(before.lagChanges()), count(after.lagChanges()), ""));
             String verdict =
                     force ? "Moved group '" + name + "'." : "Nothing has changed. Add --force to move the group.";
-            output().print(
-                            new Moved(force, before, after),
-                            Output.table(List.of("STREAM", "LAG BEFORE", "LAG AFTER", ""), rows) + "\n" + verdict);
+            output().print(seek, Output.table(List.of("STREAM", "LAG BEFORE", "LAG AFTER", ""), rows) + "\n" + verdict);
         }
     }
 

@@ -1,4 +1,4 @@
-package braid.kafka;
+package braid.protocol;
 
 import static braid.protocol.KafkaProtocol.ERA_OFFSETS;
 
@@ -8,7 +8,7 @@ import braid.protocol.KafkaProtocol.Offset;
 import java.util.List;
 
 /**
- * Translates between a partition's offsets and positions, a position being a number of changes.
+ * Translates between a Kafka partition's offsets and positions, a position being a number of changes.
  *
  * <p>The two are equal until a forced recovery gives up changes. Others then take their positions, so those get offsets
  * of a new era, far above. An offset of an old era beyond what was kept thus names nothing, and is refused wherever its
@@ -17,13 +17,13 @@ import java.util.List;
  * @param recoveries how many forced recoveries the cluster had had
  * @param eras the position at which each era but the first begins
  */
-record Numbering(int recoveries, List<Long> eras) {
-    static Numbering of(Offset answer) {
+public record Numbering(int recoveries, List<Long> eras) {
+    public static Numbering of(Offset answer) {
         return new Numbering(answer.recoveries(), answer.eras());
     }
 
     /** Returns the offset of the change that follows a position. */
-    long offsetAfter(long position) {
+    public long offsetAfter(long position) {
         int era = eras.size();
         while (era > 0 && eras.get(era - 1) > position) {
             era--;
@@ -32,12 +32,12 @@ record Numbering(int recoveries, List<Long> eras) {
     }
 
     /** Returns the offset of a consumer that has read up to a position. Clients wait for an end that is higher. */
-    long offsetAt(long position) {
+    public long offsetAt(long position) {
         return position == 0 ? 0 : offsetAfter(position - 1) + 1;
     }
 
     /** Returns the position of an offset, which is beyond every end if its era is unknown. Throws if it is unsafe. */
-    long positionOf(long offset) {
+    public long positionOf(long offset) {
         long era = Math.max(0, offset / ERA_OFFSETS);
         if (era > eras.size()) {
             return Long.MAX_VALUE;
@@ -55,7 +55,7 @@ record Numbering(int recoveries, List<Long> eras) {
     }
 
     /** A record batch cannot span the gap before an era. */
-    boolean beginsEra(long position) {
+    public boolean beginsEra(long position) {
         return !eras.isEmpty() && eras.contains(position);
     }
 }

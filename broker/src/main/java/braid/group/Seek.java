@@ -1,0 +1,88 @@
+package braid.group;
+
+import braid.catalog.Catalog;
+import braid.group.GroupRecord.Seat;
+import braid.model.BraidException;
+import braid.model.Cursor;
+import braid.model.ErrorCode;
+import braid.model.Feed;
+import braid.model.HandOff;
+import braid.model.Position;
+import braid.model.Stamps;
+import braid.protocol.GroupProtocol.KafkaGroup;
+import braid.protocol.GroupProtocol.KafkaOffset;
+import braid.protocol.GroupProtocol.KafkaPartition;
+import braid.protocol.GroupProtocol.Kind;
+import braid.protocol.GroupProtocol.SeekGroup;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Moves some or all streams of a group that has no workers. */
+final class Seek {
+    private Seek() {}
+
+    static GroupRecord apply(@Nullable GroupRecord present, SeekGroup seek, Catalog catalog) {
+        GroupRecord group = Edits.inactive(present, seek.group());
+        if (!seek.offsets().isEmpty()) {
+            Edits.checkKind(group, seek.group(), Kind.KAFKA);
+            return GroupRecord.ofKafka(group.owner(), withOffsets(group.kafka(), seek.offsets()));
+        }
+        Edits.checkKind(group, seek.group(), Kind.CHECKPOINTS);
+        Edits.checkFeed(group, seek.group(), seek.feedIdentity());
+        GroupRecord moved = seek.all() == null ? group : group.movedTo(Edits.checkStart(seek.all()));
+        if (seek.cursors().isEmpty()) {
+            return moved;
+        }
+        Feed feed = catalog.feed(group.feed().id());
+        if (feed == null) {
+            throw new BraidException(ErrorCode.NOT_FOUND, "The group's feed was dropped.");
+        }
+        List<Seat> seats = moved.seatsFor(feed);
+        for (Cursor cursor : seek.cursors()) {
+            seats.set(cursor.stream(), Edits.seatOf(cursor, seats, feed).advancedTo(cursor));
+        }
+        requireKeysInOrder(seats, seek.cursors().stream().map(Cursor::stream).toList(), feed);
+        return moved.withSeats(seats);
+    }
+
+    /** The new revision makes a frontend that remembers the group read it again. */
+    private static KafkaGroup withOffsets(KafkaGroup group, List<KafkaOffset> moved) {
+        Map<KafkaPartition, KafkaOffset> offsets = new LinkedHashMap<>();
+        Stream.concat(group.offsets().stream(), moved.stream())
+                .forEach(offset -> offsets.put(new KafkaPartition(offset.feed(), offset.stream()), offset));
+        return new KafkaGroup(group.revision() + 1, group.members(), List.copyOf(offsets.values()), group.state());
+    }
+
+    /**
+     * A stream that is past a hand-off no longer waits for the streams that gave it partitions. If one of those stood
+     * before the hand-off, the group would get old changes of a key after newer ones.
+     */
+    private static void requireKeysInOrder(List<Seat> seats, List<Integer> moved, Feed feed) {
+        long hindmost =
+                seats.stream().mapToLong(seat -> seat.position().stamp()).min().orElseThrow();
+        for (int taker = 0; taker < seats.size(); taker++) {
+            for (HandOff handOff : feed.handOffsAfter(taker, Position.endOf(hindmost))) {
+                if (seats.get(taker).position().isBefore(Position.passed(handOff.stamp()))) {
+                    break;
+                }
+                for (int giver : handOff.givers()) {
+                    if ((moved.contains(giver) || moved.contains(taker))
+                            && seats.get(giver).position().isBefore(Position.endOf(handOff.stamp()))) {
+                        throw outOfOrder(giver, taker, handOff);
+                    }
+                }
+            }
+        }
+    }
+
+    private static BraidException outOfOrder(int giver, int taker, HandOff handOff) {
+        return new BraidException(
+                ErrorCode.CONFLICT,
+                ("Stream %d gave partitions to stream %d at %s. With the first before that point and the second past it,"
+                                + " their keys' changes would come out of order. Stay on this side of it, or move all streams.")
+                        .formatted(giver, taker, Stamps.toInstant(handOff.stamp())));
+    }
+}

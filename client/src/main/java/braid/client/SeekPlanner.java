@@ -1,0 +1,217 @@
+package braid.client;
+
+import static braid.protocol.Arguments.require;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import braid.link.Futures;
+import braid.model.BraidException;
+import braid.model.Cursor;
+import braid.model.ErrorCode;
+import braid.model.Feed;
+import braid.model.Lineage;
+import braid.model.Stamps;
+import braid.protocol.GroupProtocol.GroupSummary;
+import braid.protocol.GroupProtocol.KafkaOffset;
+import braid.protocol.GroupProtocol.Kind;
+import braid.protocol.GroupProtocol.SeekGroup;
+import braid.protocol.KafkaProtocol.FindOffset;
+import braid.protocol.KafkaProtocol.Goal;
+import braid.protocol.KafkaProtocol.Offset;
+import braid.protocol.Numbering;
+import braid.protocol.ReadProtocol.Describe;
+import braid.protocol.ReadProtocol.Described;
+import braid.protocol.ReadProtocol.Locate;
+import braid.protocol.ReadProtocol.Located;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Turns what an operator asks of one seek into the checkpoints or Kafka offsets that the group is to have. */
+final class SeekPlanner {
+    private final BraidClient client;
+    private final GroupSummary group;
+    private final @Nullable Start start;
+    private final long offset;
+    private final @Nullable Integer stream;
+    private final @Nullable String feedName;
+    private final List<Cursor> cursors;
+    private final boolean preview;
+
+    SeekPlanner(BraidClient client, GroupSummary group, SeekOptions options, boolean preview) {
+        this.client = client;
+        this.group = group;
+        this.start = options.start;
+        this.offset = options.offset;
+        this.stream = options.stream;
+        this.feedName = options.feed;
+        this.cursors = start == null ? List.of() : start.cursors;
+        this.preview = preview;
+    }
+
+    CompletableFuture<SeekGroup> plan() {
+        require(start == null || cursors.isEmpty() == start.hasFallback(), "Give either cursors or one other start.");
+        require(
+                cursors.size() <= 1 || (stream == null && cursors.stream().allMatch(cursor -> cursor.stream() >= 0)),
+                "With several cursors, each must be of its own stream, and no stream may be named.");
+        return group.kind() == Kind.KAFKA ? planOffsets() : planCheckpoints();
+    }
+
+    private CompletableFuture<SeekGroup> planCheckpoints() {
+        String name = group.feeds().get(0);
+        require(
+                feedName == null || feedName.equals(name),
+                "Group '%s' reads '%s', not '%s'.",
+                group.name(),
+                name,
+                feedName);
+        Start to = start;
+        if (to == null) {
+            return Futures.refused(ErrorCode.INVALID_ARGUMENT, "Only a Kafka group has offsets. Give a cursor.");
+        }
+        return client.call(new Describe(name)).thenCompose(described -> {
+            Feed feed = described.feed();
+            List<Integer> all = streamsAmong(feed, feed.homes().size());
+            if (!cursors.isEmpty()) {
+                List<Cursor> moved = cursorsFor(feed, all);
+                Cursor first = cursors.get(0);
+                boolean everyStream = stream == null && first.stream() < 0;
+                Located origin = new Located(first.position().completeStamp(), first.recoveries());
+                return completedFuture(request(feed, everyStream ? origin : null, moved));
+            }
+            return to.locate(described, edge -> client.call(new Locate(feed.id(), List.of(), edge)))
+                    .thenApply(at -> stream == null
+                            ? request(feed, at, List.of())
+                            : request(feed, null, List.of(Start.cursorAt(at, feed, stream, 0))));
+        });
+    }
+
+    private SeekGroup request(Feed feed, @Nullable Located all, List<Cursor> moved) {
+        return new SeekGroup(group.name(), feed.identity(), all, moved, List.of(), preview);
+    }
+
+    private CompletableFuture<SeekGroup> planOffsets() {
+        List<String> topics = feedName != null ? List.of(feedName) : group.feeds();
+        require(!topics.isEmpty(), "Group '%s' has committed no offset yet, so name its feed.", group.name());
+        require(start != null || stream != null, "An offset belongs to one stream. Name it.");
+        require(
+                topics.size() == 1 || (stream == null && cursors.isEmpty()),
+                "Group '%s' reads %s. Name one of these feeds.",
+                group.name(),
+                String.join(", ", topics));
+        return Futures.all(topics.stream()
+                        .map(topic -> client.call(new Describe(topic)).thenCompose(this::offsetsIn))
+                        .toList())
+                .thenApply(byTopic -> new SeekGroup(
+                        group.name(),
+                        0,
+                        null,
+                        List.of(),
+                        byTopic.stream().flatMap(List::stream).toList(),
+                        preview));
+    }
+
+    private CompletableFuture<List<KafkaOffset>> offsetsIn(Described described) {
+        Feed feed = described.feed();
+        List<Integer> partitions = streamsAmong(feed, feed.layouts().get(0).streams());
+        if (cursors.isEmpty()) {
+            return Futures.all(partitions.stream()
+                    .map(partition -> offsetIn(feed, partition).thenApply(found -> offset(feed, partition, found)))
+                    .toList());
+        }
+        for (Cursor cursor : cursors) {
+            require(
+                    cursor.stream() < 0
+                            || feed.layoutAt(cursor.position().stamp())
+                                    .equals(feed.layouts().get(0)),
+                    "The streams of '%s' have moved, and its Kafka partitions have not. Give an offset, or a cursor of the whole feed.",
+                    feed.name());
+        }
+        return Futures.all(cursorsFor(feed, partitions).stream()
+                .map(cursor -> offsetAfter(feed, cursor).thenApply(found -> offset(feed, cursor.stream(), found)))
+                .toList());
+    }
+
+    private CompletableFuture<Long> offsetIn(Feed feed, int partition) {
+        if (start == null) {
+            return find(feed, partition, Goal.EARLIEST, 0)
+                    .thenCombine(find(feed, partition, Goal.LATEST, offset), this::checkedOffset);
+        }
+        CompletableFuture<Offset> found = start.isEdge()
+                ? find(feed, partition, start.isEarliest() ? Goal.EARLIEST : Goal.LATEST, 0)
+                : client.call(FindOffset.after(feed.id(), partition, start.position()));
+        return found.thenApply(SeekPlanner::offsetAt);
+    }
+
+    private long checkedOffset(Offset first, Offset last) {
+        long position = Numbering.of(last).positionOf(offset);
+        require(
+                position >= first.changes() && position <= last.changes(),
+                "Stream %d has offsets from %d to %d, and not %d.",
+                stream,
+                offsetAt(first),
+                offsetAt(last),
+                offset);
+        return offset;
+    }
+
+    /** An offset cannot carry what a cursor knows of its history, so nothing could refuse it later. */
+    private CompletableFuture<Long> offsetAfter(Feed feed, Cursor cursor) {
+        return client.call(FindOffset.after(feed.id(), cursor.stream(), cursor.position()))
+                .thenApply(found -> {
+                    if (found.recoveries() != cursor.recoveries()) {
+                        throw new BraidException(
+                                ErrorCode.CURSOR_UNSAFE,
+                                "There has been a forced recovery since this cursor of %s was made. Read the change again for a new one."
+                                        .formatted(Stamps.toInstant(
+                                                cursor.position().stamp())));
+                    }
+                    return offsetAt(found);
+                });
+    }
+
+    /** Returns the streams that may move, of the {@code count} that the feed has for this group. */
+    private List<Integer> streamsAmong(Feed feed, int count) {
+        if (stream == null) {
+            return IntStream.range(0, count).boxed().toList();
+        } else if (stream >= count) {
+            throw new BraidException(
+                    ErrorCode.NOT_FOUND, "The streams of '%s' are 0 to %d.".formatted(feed.name(), count - 1));
+        }
+        return List.of(stream);
+    }
+
+    /** All streams follow one order, so a cursor of the whole feed is a point in each. Only its epoch is not theirs. */
+    private List<Cursor> cursorsFor(Feed feed, List<Integer> streams) {
+        List<Cursor> moved = new ArrayList<>();
+        for (Cursor cursor : cursors) {
+            if (cursor.feedIdentity() != feed.identity()) {
+                throw new BraidException(ErrorCode.CURSOR_FOREIGN, "The cursor is not from '" + feed.name() + "'.");
+            } else if (cursor.stream() >= 0) {
+                require(
+                        stream == null || stream == cursor.stream(),
+                        "The cursor is of stream %d, not %d.",
+                        cursor.stream(),
+                        stream);
+                moved.add(cursor);
+            } else {
+                Lineage lineage = cursor.lineage().withEpoch(Lineage.UNKNOWN_EPOCH);
+                streams.forEach(each -> moved.add(new Cursor(feed.identity(), each, cursor.position(), lineage)));
+            }
+        }
+        return moved;
+    }
+
+    private CompletableFuture<Offset> find(Feed feed, int partition, Goal goal, long given) {
+        return client.call(new FindOffset(feed.id(), partition, goal, given));
+    }
+
+    private static long offsetAt(Offset found) {
+        return Numbering.of(found).offsetAt(found.changes());
+    }
+
+    private static KafkaOffset offset(Feed feed, int partition, long offset) {
+        return new KafkaOffset(feed.name(), partition, offset, "", feed.identity());
+    }
+}
