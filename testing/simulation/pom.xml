@@ -13,12 +13,12 @@
     <dependencies>
         <dependency>
             <groupId>braid</groupId>
-            <artifactId>braid-controller</artifactId>
+            <artifactId>braid-http</artifactId>
             <version>${project.version}</version>
         </dependency>
         <dependency>
             <groupId>braid</groupId>
-            <artifactId>braid-client</artifactId>
+            <artifactId>braid-kafka</artifactId>
             <version>${project.version}</version>
         </dependency>
         <dependency>

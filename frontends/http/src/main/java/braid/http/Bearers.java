@@ -1,12 +1,12 @@
 package braid.http;
 
 import braid.client.BraidClient;
-import braid.host.real.NettyLoop;
+import braid.host.Loop;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.server.Callers;
 import braid.server.Callers.Visit;
-import braid.server.Frontend;
+import braid.server.FrontendContext;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import java.util.concurrent.CompletableFuture;
@@ -34,16 +34,16 @@ final class Bearers {
         }
     }
 
-    private final Frontend.Context context;
-    private final NettyLoop loop;
+    private final FrontendContext context;
+    private final Loop loop;
     private final Callers<Bearer> callers;
     private final @Nullable Bearer anyone;
 
-    Bearers(Frontend.Context context, NettyLoop loop) {
+    Bearers(FrontendContext context) {
         this.context = context;
-        this.loop = loop;
-        this.callers = new Callers<>(context, loop, (token, owner) -> open(token));
-        this.anyone = context.protection().isOn() ? null : open("");
+        this.loop = context.loop();
+        this.callers = new Callers<>(context, (token, owner) -> open(token));
+        this.anyone = context.isSecured() ? null : open("");
     }
 
     static BraidException noToken() {
@@ -53,7 +53,7 @@ final class Bearers {
 
     /** Returns whether a request needs a token for anything of the cluster's, and names none. */
     boolean isAnonymous(HttpRequest request) {
-        return context.protection().isOn() && !header(request).regionMatches(true, 0, SCHEME, 0, SCHEME.length());
+        return context.isSecured() && !header(request).regionMatches(true, 0, SCHEME, 0, SCHEME.length());
     }
 
     Visit<Bearer> admit(HttpRequest request, Consumer<BraidException> onRevoked) {
@@ -70,20 +70,13 @@ final class Bearers {
         if (isAnonymous(request)) {
             throw noToken();
         }
-        return context.protection().isOn()
-                ? header(request).substring(SCHEME.length()).strip()
-                : "";
+        return context.isSecured() ? header(request).substring(SCHEME.length()).strip() : "";
     }
 
     private Bearer open(String token) {
-        BraidClient client = BraidClient.builder()
-                .servers(context.nodeAddress())
-                .token(token)
-                .timeout(Site.PATIENCE)
-                .failOnFullDisk()
-                .loop(loop, loop.network())
-                .build();
-        return new Bearer(client, new BatchSender(loop, loop.network(), context.nodeAddress(), token));
+        BraidClient client =
+                context.client(token).timeout(Site.PATIENCE).failOnFullDisk().build();
+        return new Bearer(client, new BatchSender(loop, context.network(), context.nodeAddress(), token));
     }
 
     private static String header(HttpRequest request) {

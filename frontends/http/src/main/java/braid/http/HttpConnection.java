@@ -13,7 +13,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
@@ -44,7 +44,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     /** How long a connection beyond the limit may take to ask, so that it is refused in the form that it asks for. */
     private static final long UNWELCOME_MICROS = 1_000_000;
 
-    private final SocketChannel channel;
+    private final DuplexChannel channel;
     private final Site site;
     private final Queue<Exchange> exchanges = new ArrayDeque<>();
     private final MemoryBudget.Share unfinished;
@@ -61,7 +61,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private boolean refused;
     private Loop.Timer deadline = () -> {};
 
-    private HttpConnection(SocketChannel channel, Site site) {
+    private HttpConnection(DuplexChannel channel, Site site) {
         this.channel = channel;
         this.site = site;
         this.unfinished = site.budget.newShare(channel.eventLoop(), this::onBodyEvicted);
@@ -69,7 +69,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         this.body = new InputBuffer(unfinished);
     }
 
-    static void serve(SocketChannel channel, Site site) {
+    static void serve(DuplexChannel channel, Site site) {
         HttpConnection connection = new HttpConnection(channel, site);
         channel.pipeline().addLast(connection.new HeadMeter(), RequestHead.newCodec(), connection);
     }

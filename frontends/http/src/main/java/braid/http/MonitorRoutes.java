@@ -46,7 +46,7 @@ final class MonitorRoutes {
 
     private void metrics(Exchange exchange) {
         exchange.when(
-                inTime(site.context.metrics().apply(exchange.secret())),
+                inTime(site.context.metrics(exchange.secret())),
                 metrics -> exchange.reply(OK, Exposition.TYPE, Exposition.of(metrics)),
                 exchange::fail);
     }
@@ -66,7 +66,7 @@ final class MonitorRoutes {
     }
 
     private CompletableFuture<Readiness> readiness() {
-        return inTime(site.context.readiness().get());
+        return inTime(site.context.readiness());
     }
 
     private static <T> CompletableFuture<T> inTime(CompletableFuture<T> answer) {

@@ -6,7 +6,7 @@ import static io.netty.handler.codec.http.HttpHeaderNames.ORIGIN;
 
 import braid.model.BraidException;
 import braid.model.ErrorCode;
-import braid.server.Frontend;
+import braid.server.FrontendContext;
 import braid.server.Settings;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
@@ -24,9 +24,14 @@ final class OriginGuard {
     private final List<String> hosts = new ArrayList<>();
     private final List<String> origins;
 
-    OriginGuard(Frontend.Context context) {
+    OriginGuard(FrontendContext context) {
         hosts.addAll(List.of(
-                "localhost", context.listen().host(), context.advertised().host()));
+                "localhost",
+                Settings.HTTP.listenIn(context.configuration()).orElseThrow().host(),
+                Settings.HTTP
+                        .advertisedIn(context.configuration())
+                        .orElseThrow()
+                        .host()));
         hosts.addAll(context.configuration().get(Settings.HTTP_HOSTS).orElse(List.of()));
         origins = context.configuration().get(Settings.HTTP_ORIGINS).orElse(List.of());
     }

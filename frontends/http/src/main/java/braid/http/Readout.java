@@ -66,7 +66,7 @@ final class Readout {
         this.answer = Answer.in(query, exchange);
         this.budget = site.budget;
         // In a later task, since the eviction may come from inside a write of this same answer.
-        this.held = budget.newShare(site.loop.eventLoop(), () -> loop.execute(() -> exchange.attempt(this::onEvicted)));
+        this.held = site.context.newShare(() -> exchange.attempt(this::onEvicted));
         site.readers.take(1);
         exchange.onEnd(held::close);
         exchange.onGone(() -> site.readers.giveBack(1));

@@ -1,8 +1,8 @@
 package braid.http;
 
+import braid.host.Loop;
 import braid.host.real.MemoryBudget;
-import braid.host.real.NettyLoop;
-import braid.server.Frontend;
+import braid.server.FrontendContext;
 import braid.server.Settings;
 import java.time.Duration;
 
@@ -13,8 +13,8 @@ final class Site {
 
     static final int READERS = 512;
 
-    final Frontend.Context context;
-    final NettyLoop loop;
+    final FrontendContext context;
+    final Loop loop;
     final Bearers bearers;
     final Routes routes = new Routes();
     final Reception reception = new Reception(this);
@@ -23,13 +23,13 @@ final class Site {
     final MemoryBudget budget;
     final Quota readers = new Quota(READERS, "HTTP readers");
 
-    Site(Frontend.Context context, NettyLoop loop) {
+    Site(FrontendContext context) {
         this.context = context;
-        this.loop = loop;
+        this.loop = context.loop();
         this.budget = context.budget();
         this.origins = new OriginGuard(context);
         this.connections = new Quota(Settings.maxConnectionsIn(context.configuration()), "HTTP connections");
-        this.bearers = new Bearers(context, loop);
+        this.bearers = new Bearers(context);
         routes.addResource("/v1/openapi.json", "openapi.json", Exchange.JSON);
         new WriteRoutes(this).addTo(routes);
         new ReadRoutes(this).addTo(routes);

@@ -1,14 +1,14 @@
 package braid.kafka;
 
 import braid.client.BraidClient;
+import braid.host.Loop;
 import braid.host.real.MemoryBudget;
-import braid.host.real.NettyLoop;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.server.Callers;
-import braid.server.Frontend;
+import braid.server.FrontendContext;
 import braid.server.Settings;
-import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.Channel;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -22,7 +22,8 @@ final class Broker {
     /** Longer than a failover, and shorter than a Kafka client waits for an answer. */
     static final Duration CALL_TIMEOUT = Duration.ofSeconds(8);
 
-    final NettyLoop loop;
+    final FrontendContext context;
+    final Loop loop;
     final long startedAt;
     final Apis apis;
     final Decoder decoder = new Decoder();
@@ -40,11 +41,12 @@ final class Broker {
     private final int maxConnections;
     private final Set<Connection> connections = new LinkedHashSet<>();
 
-    Broker(Frontend.Context context, NettyLoop loop) {
-        BraidClient own = connect(context, loop, context.protection().frontendsToken());
-        boolean secured = context.protection().isOn();
+    Broker(FrontendContext context) {
+        BraidClient own = connect(context, context.ownToken());
+        boolean secured = context.isSecured();
         this.apis = new Apis(secured);
-        this.loop = loop;
+        this.context = context;
+        this.loop = context.loop();
         this.budget = context.budget();
         this.lookups = new Lookups(budget);
         this.startedAt = loop.nowMicros();
@@ -52,14 +54,13 @@ final class Broker {
         this.directory = new Directory(loop, own, context.nodeId());
         this.cache = new Cache(loop, own, context.nodeAddress());
         this.coordinator = new Coordinator(loop, directory);
-        this.callers =
-                new Callers<>(context, loop, (token, owner) -> new Caller(loop, connect(context, loop, token), owner));
+        this.callers = new Callers<>(context, (token, owner) -> new Caller(loop, connect(context, token), owner));
         this.anyone = secured ? null : new Caller(loop, own, "");
         this.maxConnections = Settings.maxConnectionsIn(context.configuration());
         loop.every(SWEEP_MICROS, this::sweep);
     }
 
-    void accept(SocketChannel channel, String host) {
+    void accept(Channel channel, String host) {
         Connection connection = new Connection(this, channel, host, new Login(anyone));
         connections.add(connection);
         if (connections.size() > maxConnections) {
@@ -67,23 +68,12 @@ final class Broker {
         }
     }
 
-    /** Returns a share of the budget for state that the loop owns. Its eviction is a task of its own. */
-    MemoryBudget.Share newShare(Runnable onEvicted) {
-        return budget.newShare(loop.eventLoop(), () -> loop.execute(onEvicted));
-    }
-
     void forget(Connection connection) {
         connections.remove(connection);
     }
 
-    private static BraidClient connect(Frontend.Context context, NettyLoop loop, String token) {
-        return BraidClient.builder()
-                .servers(context.nodeAddress())
-                .token(token)
-                .timeout(CALL_TIMEOUT)
-                .refuseWhenFull()
-                .loop(loop, loop.network())
-                .build();
+    private static BraidClient connect(FrontendContext context, String token) {
+        return context.client(token).timeout(CALL_TIMEOUT).refuseWhenFull().build();
     }
 
     private void sweep() {

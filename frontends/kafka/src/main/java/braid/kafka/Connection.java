@@ -7,10 +7,10 @@ import braid.host.real.Sockets;
 import braid.link.Futures;
 import braid.wire.MalformedException;
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
@@ -70,7 +70,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     String software = "";
 
     private final Broker broker;
-    private final SocketChannel channel;
+    private final Channel channel;
     private final String host;
     private final MemoryBudget budget;
     private final Queue<ByteBuffer> waiting = new ConcurrentLinkedQueue<>();
@@ -95,7 +95,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     private final FrameReader frames;
     private boolean recheckScheduled;
 
-    Connection(Broker broker, SocketChannel channel, String host, Login login) {
+    Connection(Broker broker, Channel channel, String host, Login login) {
         this.login = login;
         this.broker = broker;
         this.channel = channel;

@@ -53,7 +53,7 @@ final class Coordinator {
                     if (present != null) {
                         present.close();
                     }
-                    return new StoredGroup(loop, broker::newShare, caller.client, name, record);
+                    return new StoredGroup(loop, broker.context::newShare, caller.client, name, record);
                 }));
     }
 

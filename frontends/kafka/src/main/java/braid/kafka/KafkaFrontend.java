@@ -1,39 +1,29 @@
 package braid.kafka;
 
-import braid.host.real.NettyLoop;
-import braid.host.real.NetworkOptions;
-import braid.host.real.Sockets;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.server.Frontend;
+import braid.server.FrontendContext;
 import braid.server.FrontendSettings;
 import braid.server.Settings;
-import io.netty.bootstrap.ServerBootstrap;
-import io.netty.channel.ChannelFactory;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.ServerChannel;
 import io.netty.channel.WriteBufferWaterMark;
-import io.netty.channel.socket.SocketChannel;
-import io.netty.util.concurrent.DefaultThreadFactory;
-import java.io.Closeable;
+import io.netty.channel.socket.DuplexChannel;
 import java.net.InetSocketAddress;
-import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.jspecify.annotations.Nullable;
 
-/** Listens for Kafka clients. Until the first one comes, it costs a sleeping thread. */
+/** Serves Kafka clients. */
 public final class KafkaFrontend implements Frontend {
     /** Copying each batch to every consumer's socket is most of the work, and more than one thread can do. */
-    private static final int SOCKET_THREADS = Math.min(4, Runtime.getRuntime().availableProcessors());
+    private static final int LOOPS = 4;
 
     private static final WriteBufferWaterMark UNSENT_BYTES = new WriteBufferWaterMark(1 << 20, 2 << 20);
+
+    private @Nullable Broker broker;
 
     @Override
     public FrontendSettings settings() {
@@ -49,44 +39,19 @@ public final class KafkaFrontend implements Frontend {
     }
 
     @Override
-    public Closeable open(Context context) {
-        InetSocketAddress address = context.listen().resolve();
-        NettyLoop loop =
-                new NettyLoop("braid-kafka", context.protection().secure(NetworkOptions.DEFAULT), context::fail);
-        EventLoopGroup sockets = new MultiThreadIoEventLoopGroup(
-                SOCKET_THREADS, new DefaultThreadFactory("braid-kafka-sockets", true), Sockets.ioHandlers());
-        Runnable close = () -> {
-            loop.close();
-            var unused = sockets.shutdownGracefully(0, 1, TimeUnit.SECONDS);
-        };
-        ChannelFactory<ServerChannel> channels = Sockets::newServerChannel;
-        ChannelFuture bound = new ServerBootstrap()
-                .group(loop.eventLoop(), sockets)
-                .channelFactory(channels)
-                .option(ChannelOption.SO_REUSEADDR, true)
-                .childOption(ChannelOption.TCP_NODELAY, true)
-                .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, UNSENT_BYTES)
-                .childOption(ChannelOption.AUTO_READ, false)
-                .childHandler(new ChannelInitializer<SocketChannel>() {
-                    private @Nullable Broker broker;
+    public int mostLoops() {
+        return LOOPS;
+    }
 
-                    @Override
-                    protected void initChannel(SocketChannel channel) {
-                        String host = channel.remoteAddress().getHostString();
-                        Sockets.keepAlive(channel);
-                        context.protection().accept(channel, ""); // Kafka's protocol has no way to say why.
-                        loop.execute(() -> {
-                            broker = broker != null ? broker : new Broker(context, loop);
-                            broker.accept(channel, host);
-                        });
-                    }
-                })
-                .bind(address)
-                .awaitUninterruptibly();
-        if (!bound.isSuccess()) {
-            close.run();
-            throw Sockets.cannotListen(context.listen(), bound.cause());
-        }
-        return close::run;
+    /** The first loop owns the broker. The others only have sockets. */
+    @Override
+    public synchronized Consumer<DuplexChannel> open(FrontendContext context) {
+        Broker owner = broker != null ? broker : new Broker(context);
+        broker = owner;
+        return channel -> {
+            channel.config().setAutoRead(false).setWriteBufferWaterMark(UNSENT_BYTES);
+            String host = ((InetSocketAddress) channel.remoteAddress()).getHostString();
+            owner.loop.execute(() -> owner.accept(channel, host));
+        };
     }
 }

@@ -129,7 +129,7 @@ public final class MemoryBudget {
 
     private record Ranked(Share share, double cost) {}
 
-    MemoryBudget(long limit, LongSupplier nanoClock) {
+    public MemoryBudget(long limit, LongSupplier nanoClock) {
         this.limit = limit;
         this.nanoClock = nanoClock;
         this.warnedAt = nanoClock.getAsLong() - WARNINGS_APART_NANOS;

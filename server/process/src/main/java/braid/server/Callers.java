@@ -1,6 +1,6 @@
 package braid.server;
 
-import braid.host.real.NettyLoop;
+import braid.host.Loop;
 import braid.host.tls.Secrets;
 import braid.link.Dispatcher;
 import braid.link.Futures;
@@ -39,16 +39,16 @@ public final class Callers<C extends Callers.Caller> {
     /** One use of a token, by a connection or a request. */
     public record Visit<C>(CompletableFuture<C> caller, Runnable leave) {}
 
-    private final Frontend.Context context;
-    private final NettyLoop loop;
+    private final FrontendContext context;
+    private final Loop loop;
     private final BiFunction<String, String, C> opener;
     private final Map<String, Holder> byHash = new HashMap<>();
     private int unchecked;
 
     /** {@code opener} takes a token's secret and its owner, which are both empty in a cluster without security. */
-    public Callers(Frontend.Context context, NettyLoop loop, BiFunction<String, String, C> opener) {
+    public Callers(FrontendContext context, BiFunction<String, String, C> opener) {
         this.context = context;
-        this.loop = loop;
+        this.loop = context.loop();
         this.opener = opener;
         loop.every(UNUSED_MICROS / 2, () -> List.copyOf(byHash.values()).forEach(Holder::endIfUnused));
     }
@@ -88,8 +88,8 @@ public final class Callers<C extends Callers.Caller> {
         Holder(String hash, String secret) {
             this.hash = hash;
             this.secret = secret;
-            this.links =
-                    new Links(loop, loop.network(), new Dispatcher(), () -> Hello.of(0, LinkProtocol.CLIENT, secret));
+            this.links = new Links(
+                    loop, context.network(), new Dispatcher(), () -> Hello.of(0, LinkProtocol.CLIENT, secret));
         }
 
         void start() {

@@ -40,8 +40,12 @@ public final class Configuration {
 
     /** Reads a file, or throws a {@link BraidException} that names the line and the cause. */
     public static Configuration read(Path file) {
+        return parse(file, linesOf(file));
+    }
+
+    /** Like {@link #read}, for a file that has these lines. */
+    public static Configuration parse(Path file, List<String> text) {
         Configuration configuration = new Configuration(file);
-        List<String> text = linesOf(file);
         for (int i = 0; i < text.size(); i++) {
             try {
                 configuration.add(i + 1, text.get(i));

@@ -1,21 +1,26 @@
 package braid.server;
 
-import braid.host.real.Address;
-import braid.host.real.MemoryBudget;
-import braid.protocol.MonitorProtocol.Metrics;
-import braid.protocol.MonitorProtocol.Readiness;
-import java.io.Closeable;
-import java.util.concurrent.CompletableFuture;
+import io.netty.channel.socket.DuplexChannel;
+import java.util.List;
+import java.util.ServiceLoader;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.function.Supplier;
 
 /**
- * Another protocol that a node's process serves, on its own threads, as a user of the client library. A module lists
- * its frontend in {@code META-INF/services}. Every node opens every frontend, so one that nobody uses should cost
- * little.
+ * Another protocol that a node serves: a codec between its clients' bytes and the node's own services. It is handed its
+ * loops and connections, so it also runs in the simulation. A module lists its frontend in {@code META-INF/services}.
+ *
+ * <p>A node has one instance of each, which holds what its loops share. Every node opens every frontend, so one that
+ * nobody uses should cost little.
  */
 public interface Frontend {
+    /** Returns a new instance of each frontend that a configuration leaves on. */
+    static List<Frontend> allIn(Configuration file) {
+        return ServiceLoader.load(Frontend.class, Frontend.class.getClassLoader()).stream()
+                .map(ServiceLoader.Provider::get)
+                .filter(frontend -> frontend.settings().listenIn(file).isPresent())
+                .toList();
+    }
+
     /** Returns the settings that say where it listens. */
     FrontendSettings settings();
 
@@ -25,33 +30,17 @@ public interface Frontend {
      */
     void rehearse();
 
-    /** Starts to listen, or throws a {@code BraidException} such as {@code PORT_IN_USE}. */
-    Closeable open(Context context);
+    /** Returns the answer to a caller that comes without TLS, if the protocol has a way to give one. */
+    default String needsTls() {
+        return "";
+    }
+
+    /** Returns over how many loops its connections may be spread, on a machine with the cores for them. */
+    int mostLoops();
 
     /**
-     * What a frontend is handed.
-     *
-     * @param advertised the address that clients are told for this frontend
-     * @param nodeAddress where the client library finds this node
-     * @param budget what the connections of all frontends, and of the node, draw on
-     * @param readiness asks this node, from any thread and with no token, whether it has caught up
-     * @param metrics asks this node for its metrics, from any thread, with the secret of the asker's token
-     * @param onFailure stops the process
+     * Called once on each loop, before that loop's first connection. The result takes each of them, on that loop, before
+     * any of its bytes are read.
      */
-    record Context(
-            int nodeId,
-            Address listen,
-            Address advertised,
-            String nodeAddress,
-            Configuration configuration,
-            Protection protection,
-            MemoryBudget budget,
-            Supplier<CompletableFuture<Readiness>> readiness,
-            Function<String, CompletableFuture<Metrics>> metrics,
-            Consumer<Throwable> onFailure) {
-        /** Reports a bug. */
-        public void fail(Throwable cause) {
-            onFailure.accept(cause);
-        }
-    }
+    Consumer<DuplexChannel> open(FrontendContext context);
 }

@@ -9,17 +9,13 @@ import braid.host.real.RealHost;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.node.Node;
-import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.ServiceLoader;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,7 +31,7 @@ public final class Server implements AutoCloseable {
 
     private final MemoryBudget budget = MemoryBudget.ofHeap();
     private final CompletableFuture<Void> failure = new CompletableFuture<>();
-    private final List<Closeable> frontends = new ArrayList<>();
+    private final List<FrontendPort> frontends = new ArrayList<>();
     private final Configuration file;
     private final NodeConfig config;
     private final Protection protection;
@@ -75,7 +71,7 @@ public final class Server implements AutoCloseable {
     public static Server start(Configuration file) {
         Server server = new Server(file);
         try {
-            List<Frontend> wanted = server.wantedFrontends();
+            List<Frontend> wanted = Frontend.allIn(file);
             wanted.forEach(Frontend::rehearse);
             Node node = server.startNode();
             wanted.forEach(frontend -> server.open(frontend, node));
@@ -96,11 +92,7 @@ public final class Server implements AutoCloseable {
     public void close() {
         failure.cancel(false);
         try (host) {
-            for (Closeable frontend : frontends) {
-                frontend.close();
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+            frontends.forEach(FrontendPort::close);
         }
     }
 
@@ -122,33 +114,9 @@ public final class Server implements AutoCloseable {
         return started.join();
     }
 
-    private List<Frontend> wantedFrontends() {
-        return ServiceLoader.load(Frontend.class, Frontend.class.getClassLoader()).stream()
-                .map(ServiceLoader.Provider::get)
-                .filter(frontend -> frontend.settings().listenIn(file).isPresent())
-                .toList();
-    }
-
     private void open(Frontend frontend, Node node) {
-        Address listen = Settings.listenIn(file);
-        String own = (listen.isWildcard() ? new Address("127.0.0.1", listen.port()) : listen).toString();
-        frontends.add(frontend.open(new Frontend.Context(
-                config.id(),
-                frontend.settings().listenIn(file).orElseThrow(),
-                frontend.settings().advertisedIn(file).orElseThrow(),
-                own,
-                file,
-                protection,
-                budget,
-                () -> onLoop(node.monitor()::readiness),
-                secret -> onLoop(() -> node.access()
-                        .admitWatcher(secret)
-                        .thenCompose(admitted -> node.monitor().metrics())),
-                failure::completeExceptionally)));
-    }
-
-    private <T> CompletableFuture<T> onLoop(Supplier<CompletableFuture<T>> question) {
-        return CompletableFuture.completedFuture(question).thenComposeAsync(Supplier::get, host.loop());
+        var shared = new FrontendContext.Shared(node, file, protection.frontendsToken(), budget);
+        frontends.add(new FrontendPort(frontend, shared, protection, failure::completeExceptionally));
     }
 
     private static void haltAtEndOfInput() {

@@ -106,8 +106,8 @@ final class SimCluster {
                         founders,
                         plan.nodes,
                         plan.shards,
-                        "",
-                        "",
+                        SimNode.httpAddressOf(id),
+                        SimNode.kafkaAddressOf(id),
                         plan.policy,
                         plan.tuning),
                 this::watchCatalog);

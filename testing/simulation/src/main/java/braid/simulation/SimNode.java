@@ -45,6 +45,14 @@ final class SimNode {
         return "node" + id + ":7400";
     }
 
+    static String httpAddressOf(int id) {
+        return "node" + id + ":7401";
+    }
+
+    static String kafkaAddressOf(int id) {
+        return "node" + id + ":7402";
+    }
+
     int id() {
         return config.id();
     }
@@ -64,6 +72,7 @@ final class SimNode {
         host.loop().execute(() -> {
             try {
                 node = Node.start(host, config);
+                SimFrontends.open(host, node);
                 onStarted.accept(node);
             } catch (IOException e) {
                 throw new UncheckedIOException(e);

@@ -1,0 +1,100 @@
+package braid.server;
+
+import braid.client.BraidClient;
+import braid.host.Loop;
+import braid.host.Network;
+import braid.host.real.Address;
+import braid.host.real.MemoryBudget;
+import braid.node.Node;
+import braid.protocol.MonitorProtocol.Metrics;
+import braid.protocol.MonitorProtocol.Readiness;
+import io.netty.util.concurrent.EventExecutor;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** What one loop of a {@link Frontend} is handed. */
+public final class FrontendContext {
+    /**
+     * What all frontends of a node have in common.
+     *
+     * @param ownToken with which a frontend reads on behalf of several callers; empty in a cluster without security
+     * @param budget what the connections of every protocol draw on
+     */
+    public record Shared(Node node, Configuration configuration, String ownToken, MemoryBudget budget) {}
+
+    private final Shared shared;
+    private final Loop loop;
+    private final Network network;
+    private final EventExecutor thread;
+
+    /** {@code thread} is the loop as Netty sees it. */
+    public FrontendContext(Shared shared, Loop loop, Network network, EventExecutor thread) {
+        this.shared = shared;
+        this.loop = loop;
+        this.network = network;
+        this.thread = thread;
+    }
+
+    public Loop loop() {
+        return loop;
+    }
+
+    /** Returns the loop's way to the cluster's nodes. */
+    public Network network() {
+        return network;
+    }
+
+    public Configuration configuration() {
+        return shared.configuration;
+    }
+
+    public MemoryBudget budget() {
+        return shared.budget;
+    }
+
+    public boolean isSecured() {
+        return !shared.ownToken.isEmpty();
+    }
+
+    public String ownToken() {
+        return shared.ownToken;
+    }
+
+    public int nodeId() {
+        return shared.node.context().self();
+    }
+
+    /** Returns where this node's own services are, on {@link #network()}. */
+    public String nodeAddress() {
+        Address listen = Settings.listenIn(shared.configuration);
+        return (listen.isWildcard() ? new Address("127.0.0.1", listen.port()) : listen).toString();
+    }
+
+    /** Begins a client of this node that runs on the loop. */
+    public BraidClient.Builder client(String token) {
+        return BraidClient.builder().servers(nodeAddress()).token(token).loop(loop, network);
+    }
+
+    /** Returns a share of the budget for state that the loop owns. Its eviction is a task of its own. */
+    public MemoryBudget.Share newShare(Runnable onEvicted) {
+        return shared.budget.newShare(thread, () -> loop.execute(onEvicted));
+    }
+
+    /** Asks the node, with no token, whether it has caught up. The answer may come on another thread. */
+    public CompletableFuture<Readiness> readiness() {
+        return atNode(shared.node.monitor()::readiness);
+    }
+
+    /** Asks the node for its metrics, with the secret of the asker's token. The answer may come on another thread. */
+    public CompletableFuture<Metrics> metrics(String secret) {
+        Node node = shared.node;
+        return atNode(() -> node.access()
+                .admitWatcher(secret)
+                .thenCompose(admitted -> node.monitor().metrics()));
+    }
+
+    private <T> CompletableFuture<T> atNode(Supplier<CompletableFuture<T>> question) {
+        return CompletableFuture.completedFuture(question)
+                .thenComposeAsync(Supplier::get, shared.node.context().loop());
+    }
+}
