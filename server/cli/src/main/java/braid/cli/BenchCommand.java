@@ -1,6 +1,7 @@
 package braid.cli;
 
 import braid.bench.cluster.BraidTarget;
+import braid.bench.cluster.HttpReader;
 import braid.bench.cluster.LocalNodes;
 import braid.bench.crew.Crew;
 import braid.bench.crew.Share;
@@ -61,6 +62,9 @@ final class BenchCommand extends BraidCommand {
     @Option(names = "--groups", description = "Read as groups even if no event moves partitions.")
     boolean groups;
 
+    @Option(names = "--http", paramLabel = "lines|gzip|pages", description = "Read over HTTP, in this form.")
+    HttpReader.@Nullable Form http;
+
     @Option(names = "--threads", paramLabel = "N", description = "Threads for live teams. Default: by the rate.")
     int threads;
 
@@ -84,6 +88,9 @@ final class BenchCommand extends BraidCommand {
         Workload workload = run.workload();
         Share share = share();
         Run.validate(workload, share, givenServers().isEmpty());
+        if (http != null && (secure || groups || workload.reshuffles())) {
+            throw invalid("--http reads without TLS and without groups, so not with --secure, --groups or moves.");
+        }
         Report report = givenServers().isPresent() ? runOnRunningCluster(workload, share) : runLocally(workload);
         run.save(report);
         output().print(report.json(), report.summary());
@@ -137,6 +144,9 @@ final class BenchCommand extends BraidCommand {
         Credentials credentials = nodes == null ? credentials() : nodes.credentials();
         var access = new BraidTarget.Access(servers, credentials.token(), prefix, generators, threads, groups);
         try (BraidTarget target = new BraidTarget(workload, access, credentials.network(), nodes)) {
+            if (http != null) {
+                target.readOverHttp(http);
+            }
             return Run.conduct(workload, target, crew, run.observer(terminal().err()));
         }
     }

@@ -17,6 +17,7 @@ import braid.client.BraidClient;
 import braid.client.Saved;
 import braid.client.Writer;
 import braid.host.faults.FaultProtocol;
+import braid.host.real.Address;
 import braid.host.real.NettyLoop;
 import braid.host.real.NetworkOptions;
 import braid.link.Futures;
@@ -31,6 +32,7 @@ import braid.protocol.StatsProtocol.Stats;
 import braid.wire.Bytes;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -68,6 +70,8 @@ public final class BraidTarget implements Target {
     private final Feed mainFeed;
     private final Map<String, Feed> ownFeeds = new ConcurrentHashMap<>();
     private final CompletableFuture<Throwable> bug = new CompletableFuture<>();
+    private HttpReader.@Nullable Form httpForm;
+    private List<Address> httpServers = List.of();
 
     /** Makes the tables and the main feed. The caller keeps {@code local}, and closes it after this. */
     public BraidTarget(Workload workload, Access access, @Nullable LocalNodes local) {
@@ -100,9 +104,20 @@ public final class BraidTarget implements Target {
         }
     }
 
+    /** Makes the teams read over HTTP. To be called before any of them starts. */
+    public void readOverHttp(HttpReader.Form form) {
+        httpForm = form;
+        httpServers = client.await(admin.status()).nodes().stream()
+                .map(node -> Address.parse(node.http()))
+                .toList();
+    }
+
     @Override
     public String description() {
-        return local == null ? "Braid at " + access.servers : "Braid on this machine";
+        return (local == null ? "Braid at " + access.servers : "Braid on this machine")
+                + (httpForm == null
+                        ? ""
+                        : ", read over HTTP as " + httpForm.name().toLowerCase(Locale.ROOT));
     }
 
     @Override
@@ -133,6 +148,9 @@ public final class BraidTarget implements Target {
     public Reading read(Assignment assignment, Receiver receiver) {
         NettyLoop loop = loops.of(assignment);
         Feed feed = ownFeeds.getOrDefault(assignment.set().name(), mainFeed);
+        if (httpForm != null) {
+            return readOverHttp(httpForm, loop, feed, assignment, receiver);
+        }
         WorkerClient worker = new WorkerClient(connect(loop), loop, feed, logs, assignment, receiver);
         if (access.groups || (workload.reshuffles() && assignment.set().feed().isMain())) {
             worker.join(access.namePrefix + "team-" + assignment.team());
@@ -212,6 +230,24 @@ public final class BraidTarget implements Target {
     public void close() {
         client.abort();
         loops.close();
+    }
+
+    /** A team's only worker reads the whole feed. Others have a connection for each of their streams. */
+    private Reading readOverHttp(
+            HttpReader.Form form, NettyLoop loop, Feed feed, Assignment assignment, Receiver receiver) {
+        boolean whole = assignment.set().workers() == 1;
+        List<HttpReader> readers = IntStream.range(0, whole ? 1 : feed.streams())
+                .filter(assignment::includes)
+                .mapToObj(stream -> new HttpReader(
+                        loop,
+                        form,
+                        httpServers.get((assignment.team() + assignment.worker()) % httpServers.size()),
+                        "/v1/feeds/" + feed.name() + "/changes?" + (whole ? "" : "stream=" + stream + "&"),
+                        assignment.cursors().get(stream),
+                        new JsonChanges(stream, logs),
+                        receiver))
+                .toList();
+        return () -> readers.forEach(HttpReader::close);
     }
 
     private BraidClient connect(NettyLoop loop) {

@@ -49,6 +49,14 @@ final class PartitionNumbers implements Logs {
         return tables.get(table).name();
     }
 
+    int tableNamed(String name) {
+        int table = 0;
+        while (!tableName(table).equals(name)) {
+            table++;
+        }
+        return table;
+    }
+
     int ofPartitionId(long id) {
         return firstById[PartitionIds.table(id)] + PartitionIds.partition(id);
     }

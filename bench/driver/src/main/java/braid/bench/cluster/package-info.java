@@ -1,5 +1,5 @@
 /**
- * Braid as the system under test, reached only through its public client library and, for faults, a local cluster.
+ * Braid as the system under test, reached only through its public client library or HTTP and, for faults, a local cluster.
  *
  * <p>May use: protocol, bench.load, bench.system, bench.workload, client, host.faults, host.real, host.tls, local, server.
  */

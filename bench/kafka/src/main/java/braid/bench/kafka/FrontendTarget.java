@@ -13,8 +13,6 @@ import braid.bench.system.Sender;
 import braid.bench.system.Target;
 import braid.bench.workload.Workload;
 import braid.client.BraidClient;
-import braid.model.BraidException;
-import braid.model.ErrorCode;
 import braid.protocol.AdminProtocol.NodeStatus;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -34,9 +32,7 @@ final class FrontendTarget implements Target {
     enum Use {
         READ,
         WRITE,
-        BOTH,
-        /** Nothing; each team reads through the HTTP frontend instead, with one worker. */
-        HTTP
+        BOTH
     }
 
     private static final String FEED = "all-tables";
@@ -66,10 +62,8 @@ final class FrontendTarget implements Target {
 
     @Override
     public String description() {
-        return use == Use.HTTP
-                ? "Braid's HTTP frontend"
-                : "Braid's Kafka frontend (%s), with clients set to producer %s and consumer %s"
-                        .formatted(use, tuning.of("producer"), tuning.of("consumer"));
+        return "Braid's Kafka frontend (%s), with clients set to producer %s and consumer %s"
+                .formatted(use, tuning.of("producer"), tuning.of("consumer"));
     }
 
     @Override
@@ -114,9 +108,6 @@ final class FrontendTarget implements Target {
         if (use == Use.WRITE) {
             return braid.read(assignment, receiver);
         }
-        if (use == Use.HTTP) {
-            return readOverHttp(assignment, receiver);
-        }
         List<TopicPartition> partitions = ConsumerThread.partitionsOf(assignment, FEED, workload.streams());
         if (partitions.isEmpty()) {
             return () -> {};
@@ -146,20 +137,6 @@ final class FrontendTarget implements Target {
         producers.close();
         client.abort();
         braid.close();
-    }
-
-    private Reading readOverHttp(Assignment assignment, Receiver receiver) {
-        if (assignment.set().workers() != 1) {
-            throw new BraidException(ErrorCode.INVALID_ARGUMENT, "A team that reads over HTTP must have one worker.");
-        }
-        HttpReaderThread worker = new HttpReaderThread(
-                members.get(assignment.team() % members.size()).http(),
-                FEED,
-                assignment,
-                receiver,
-                (table, partition) -> logs().of(tableNames.indexOf(table), partition));
-        worker.start();
-        return worker;
     }
 
     /** The last three headers are the table, the partition and the sequence number. */

@@ -46,9 +46,8 @@ public final class KafkaBench implements Callable<Integer> {
 
     @Option(
             names = "--braid-door",
-            paramLabel = "read|write|both|http",
-            description =
-                    "Start Braid instead, and use the same Kafka clients for this part of the work, or read over HTTP.")
+            paramLabel = "read|write|both",
+            description = "Start Braid instead, and use the same Kafka clients for this part of the work.")
     FrontendTarget.@Nullable Use frontend;
 
     @Option(names = "--node-set", paramLabel = "NAME=VALUE", description = "A setting for every Braid node.")
