@@ -42,9 +42,12 @@ final class Offsets {
     private record Point(long changes, long stamp) {}
 
     private final Leaders leaders;
+    private final EraStarts eraStarts;
+    private final Feed feed;
+    private final int stream;
     private final SortedMap<Integer, PartitionSet> partitions;
 
-    private Offsets(Leaders leaders, Feed feed, int stream) {
+    private Offsets(Leaders leaders, EraStarts eraStarts, Feed feed, int stream) {
         if (!feed.prefixes().isEmpty()
                 || stream < 0
                 || stream >= feed.layouts().get(0).streams()) {
@@ -52,15 +55,18 @@ final class Offsets {
                     ErrorCode.NOT_FOUND, "'%s' has no Kafka partition %d.".formatted(feed.name(), stream));
         }
         this.leaders = leaders;
+        this.eraStarts = eraStarts;
+        this.feed = feed;
+        this.stream = stream;
         this.partitions = feed.partitionsOf(stream, feed.layouts().get(0));
     }
 
-    static CompletableFuture<Offset> find(NodeContext context, FindOffset request) {
+    static CompletableFuture<Offset> find(NodeContext context, EraStarts eraStarts, FindOffset request) {
         Catalog catalog = context.catalog();
         boolean namesEra = request.goal() == Goal.LATEST && request.given() >= KafkaProtocol.ERA_OFFSETS;
         CompletableFuture<?> current = namesEra ? catalog.refresh().exceptionally(down -> null) : completedFuture(null);
         return current.thenCompose(known -> catalog.requireFeed(request.feed()))
-                .thenCompose(feed -> new Offsets(context.leaders(), feed, request.stream())
+                .thenCompose(feed -> new Offsets(context.leaders(), eraStarts, feed, request.stream())
                         .find(request, List.copyOf(catalog.recoveries())));
     }
 
@@ -76,18 +82,19 @@ final class Offsets {
         };
         List<CompletableFuture<Long>> eras = recoveries.stream()
                 .filter(recovery -> partitions.keySet().stream().anyMatch(recovery::concerns))
-                .map(this::keptBy)
+                .map(recovery -> keptBy(recovery, recoveries))
                 .toList();
         return found.thenCombine(
                 Futures.all(eras), (point, kept) -> new Offset(point.changes, point.stamp, recoveries.size(), kept));
     }
 
-    private CompletableFuture<Long> keptBy(Recovery recovery) {
+    private CompletableFuture<Long> keptBy(Recovery recovery, List<Recovery> all) {
         long kept =
                 partitions.keySet().stream().mapToLong(recovery::keptIn).min().orElseThrow();
         return earliest(false)
-                .thenCompose(first ->
-                        kept < first.stamp() ? completedFuture(Offset.NONE) : at(kept).thenApply(Point::changes));
+                .thenCompose(first -> kept < first.stamp()
+                        ? completedFuture(Offset.NONE)
+                        : eraStarts.get(feed, stream, kept, all, () -> at(kept).thenApply(Point::changes)));
     }
 
     private CompletableFuture<Point> earliest(boolean lasting) {

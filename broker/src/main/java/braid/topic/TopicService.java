@@ -48,9 +48,10 @@ public final class TopicService implements Shards.Observer {
         Broker self = new Broker(context.self(), context.config().kafka());
         context.dispatcher().serve(GetBroker.class, (link, get) -> CompletableFuture.completedFuture(self));
         context.dispatcher().serve(FindBrokers.class, (link, find) -> new BrokerSearch(context, self).run());
+        EraStarts eraStarts = new EraStarts(context.catalog());
         context.dispatcher().serve(FindOffset.class, (link, find) -> {
             context.leaders().requireRoom();
-            return Offsets.find(context, find);
+            return Offsets.find(context, eraStarts, find);
         });
         context.dispatcher().serve(NewProducer.class, (link, request) -> topics.newProducer());
         context.dispatcher().serve(Produce.class, (link, produce) -> topics.produce(produce));
