@@ -9,6 +9,7 @@ import braid.model.Table;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +69,9 @@ public interface Catalog {
 
     /** Returns every table and feed, by name. */
     List<Feed> feeds();
+
+    /** Returns every table by its id, as of now. The map never changes, so any thread may read it. */
+    Map<Integer, Table> tables();
 
     /** Returns a count that rises whenever this copy learns that a feed may have been dropped. */
     long drops();

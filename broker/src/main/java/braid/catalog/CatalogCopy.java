@@ -1,5 +1,7 @@
 package braid.catalog;
 
+import static java.util.stream.Collectors.toUnmodifiableMap;
+
 import braid.catalog.Schema.Charter;
 import braid.catalog.Schema.Committed;
 import braid.catalog.Schema.Definition;
@@ -17,6 +19,7 @@ import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Layout;
 import braid.model.Stamps;
+import braid.model.Table;
 import braid.wire.Bytes;
 import braid.wire.Records;
 import java.io.IOException;
@@ -52,6 +55,7 @@ public final class CatalogCopy implements Catalog {
     private final Map<Integer, Holding> holdings = new TreeMap<>();
     private final Map<Integer, Feed> feedsById = new HashMap<>();
     private final Map<String, Feed> feedsByName = new TreeMap<>();
+    private @Nullable Map<Integer, Table> tables;
     private List<Recovery> recoveries = List.of();
     private Charter charter = Charter.NONE;
 
@@ -105,6 +109,16 @@ public final class CatalogCopy implements Catalog {
     @Override
     public @Nullable Feed feed(int id) {
         return feedsById.get(id);
+    }
+
+    @Override
+    public Map<Integer, Table> tables() {
+        if (tables == null) {
+            tables = feedsById.values().stream()
+                    .filter(Feed::isTable)
+                    .collect(toUnmodifiableMap(Feed::id, feed -> feed.tables().get(0)));
+        }
+        return tables;
     }
 
     @Override
@@ -295,6 +309,7 @@ public final class CatalogCopy implements Catalog {
 
     private void clear() {
         List.of(facts, members, holdings, feedsById, feedsByName).forEach(Map::clear);
+        tables = null;
         recoveries = List.of();
         bytes = 0;
         drops++;
@@ -339,6 +354,7 @@ public final class CatalogCopy implements Catalog {
     }
 
     private void indexFeed(int id) {
+        tables = null;
         Feed old = feedsById.remove(id);
         if (old != null) {
             feedsByName.remove(old.name(), old); // The same delta may already have given the name to a new feed.

@@ -1,6 +1,5 @@
 package braid.shard;
 
-import braid.catalog.Catalog;
 import braid.model.BraidException;
 import braid.model.ChangeFormat;
 import braid.model.ErrorCode;
@@ -10,24 +9,31 @@ import braid.model.Table;
 import braid.protocol.WriteProtocol.Batch;
 import braid.wire.ByteReader;
 import braid.wire.MalformedException;
+import java.util.Map;
 
-/** Checks a batch before it enters the log, because whatever enters must be deliverable to every reader. */
+/** Checks a batch before it enters the log, because whatever enters must be deliverable to every reader.
+ * An instance is for one thread, which need not be the loop.
+ */
 final class Admission {
-    private final Catalog catalog;
+    private final Map<Integer, Table> tables;
     private final ChangeFormat change = new ChangeFormat();
 
-    Admission(Catalog catalog) {
-        this.catalog = catalog;
+    Admission(Map<Integer, Table> tables) {
+        this.tables = tables;
     }
 
-    /** Throws unless the batch is well formed, within the limits, and has each key in its own partition. */
-    void admit(Batch batch) {
+    /** Throws unless the batch is within the limits. It reads none of the changes. */
+    static void requireSize(Batch batch) {
         if (batch.changes().length() > Limits.BATCH_BYTES) {
             throw new BraidException(ErrorCode.TOO_LARGE, "A batch may have " + Limits.BATCH_BYTES + " bytes.");
         }
         if (batch.changes().length() == 0 || batch.number() < 1) {
             throw invalid("A batch needs a change, and a number from 1.");
         }
+    }
+
+    /** Throws unless each change is well formed, and has its key in its own partition. */
+    void admit(Batch batch) {
         try {
             Table table = null;
             for (ByteReader in = batch.changes().reader(); in.hasRemaining(); ) {
@@ -48,7 +54,7 @@ final class Admission {
     }
 
     private Table tableOf(long partitionId) {
-        Table table = catalog.table(PartitionIds.table(partitionId));
+        Table table = tables.get(PartitionIds.table(partitionId));
         if (table == null) {
             throw new BraidException(
                     ErrorCode.UNAVAILABLE,

@@ -11,6 +11,7 @@ import braid.wire.Bytes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Sorts batches' changes by partition, and cuts them into pieces. It shares nothing, so any thread can do the work. */
 final class BlockEncoder {
@@ -44,24 +45,29 @@ final class BlockEncoder {
     }
 
     /**
-     * Makes the block of some admitted batches.
+     * Makes the block of some batches.
      *
+     * @param admits asked of each batch in turn, before it is parsed; the others are left out
      * @param cuts rising partition ids that no piece should span, because readers' shares begin or end there
      * @param compressFrom the size from which a piece is compressed
      */
-    static Block encode(List<Batch> batches, long[] cuts, int compressFrom) {
+    static Block encode(List<Batch> batches, Predicate<Batch> admits, long[] cuts, int compressFrom) {
         BlockEncoder encoder = new BlockEncoder(batches);
+        int admitted = 0;
         for (int i = 0; i < batches.size(); i++) {
-            encoder.collect(i);
+            // First, since one straight pass brings the bytes into the cache far sooner than hops between changes.
+            int checksum = batches.get(i).changes().checksum();
+            if (admits.test(batches.get(i))) {
+                encoder.collect(i, checksum);
+                admitted++;
+            }
         }
         encoder.sort();
-        return new Block(batches.size(), encoder.receipts.view(), encoder.cut(cuts, compressFrom));
+        return new Block(admitted, encoder.receipts.view(), encoder.cut(cuts, compressFrom));
     }
 
-    private void collect(int batchIndex) {
+    private void collect(int batchIndex, int checksum) {
         Batch batch = batches.get(batchIndex);
-        // First, since one straight pass brings the bytes into the cache far sooner than hops between changes.
-        int checksum = batch.changes().checksum();
         ChangeFormat change = new ChangeFormat();
         int before = count;
         for (ByteReader in = batch.changes().reader(); in.hasRemaining(); count++) {

@@ -10,7 +10,6 @@ import braid.model.Stamps;
 import braid.peer.NodeContext;
 import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Written;
-import braid.shard.Proposer.Draft;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -66,6 +65,10 @@ final class Leading {
         gather.flushSoon();
     }
 
+    Admission admission() {
+        return new Admission(context.catalog().tables());
+    }
+
     /** Returns the size from which a piece compresses well alone. Less is compressed with its neighbours, in a page or a window. */
     int compressFrom() {
         return context.config().tuning().windowBytes() / 256;
@@ -115,7 +118,7 @@ final class Leading {
                 continue;
             }
             drafts.put(proposer, draft);
-            if (draft.bytes() < context.config().tuning().windowBytes() / OFF_LOOP_DIVISOR) {
+            if (draft.bytes < context.config().tuning().windowBytes() / OFF_LOOP_DIVISOR) {
                 draft.encode();
             } else {
                 jobs.add(context.host().calculator().submit(draft::encode));

@@ -75,21 +75,27 @@ final class ProducerStates {
         }
     }
 
-    /** Returns the state for a checkpoint. Called at the same entries on every replica, as it may drop receipts. */
-    Saved toCheckpoint() {
-        List<ProducerSession> sessions = new ArrayList<>(byId.values());
-        sessions.sort(Comparator.comparingLong(session -> session.lastUse));
-        long numbers = sessions.stream()
-                .mapToLong(session -> session.receipts.numbers())
-                .sum();
-        List<SavedSession> saved = new ArrayList<>(sessions.size());
-        for (ProducerSession session : sessions) {
+    /** Drops receipts if there are too many. Called at the same entries on every replica. */
+    void limitReceipts() {
+        long numbers = 0;
+        for (ProducerSession session : byId.values()) {
+            numbers += session.receipts.numbers();
+        }
+        if (numbers <= MAX_NUMBERS) {
+            return;
+        }
+        for (ProducerSession session : leastUsedFirst()) {
             if (numbers > MAX_NUMBERS) {
                 numbers -= session.receipts.numbers();
                 session.receipts.strip();
             }
-            saved.add(new SavedSession(session.id, session.receipts.all()));
         }
+    }
+
+    Saved toCheckpoint() {
+        List<SavedSession> saved = leastUsedFirst().stream()
+                .map(session -> new SavedSession(session.id, session.receipts.all()))
+                .toList();
         return new Saved(forgottenThrough, saved, byCountOnly);
     }
 
@@ -152,6 +158,12 @@ final class ProducerStates {
         session.receipts.dropThrough(acknowledged);
         session.receipts.add(number, stamp, checksum, changes);
         return session.receipts;
+    }
+
+    private List<ProducerSession> leastUsedFirst() {
+        List<ProducerSession> sessions = new ArrayList<>(byId.values());
+        sessions.sort(Comparator.comparingLong(session -> session.lastUse));
+        return sessions;
     }
 
     private static boolean hasTooManyInFlight(Batch batch, Receipts receipts) {

@@ -3,15 +3,12 @@ package braid.shard;
 import braid.link.Link;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
-import braid.model.Piece;
 import braid.model.Stamps;
 import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;
 import braid.raft.Entry;
 import braid.replication.Replica;
-import braid.shard.Command.Block;
-import braid.wire.ByteWriter;
-import braid.wire.Bytes;
+import braid.shard.Draft.Write;
 import braid.wire.Records;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -33,56 +30,8 @@ final class Proposer {
     private static final int BATCH_OVERHEAD_BYTES = 48;
     private static final long NO_NUMBER = Long.MIN_VALUE;
 
-    /** A batch, and whether it is in its entry's block, being neither a repeat nor out of turn. */
-    private static final class Write {
-        final Link sender;
-        final Batch batch;
-        boolean fresh;
-
-        Write(Link sender, Batch batch) {
-            this.sender = sender;
-            this.batch = batch;
-        }
-    }
-
     /** What waits for one entry: the senders of its batches, in order, and whoever wants its stamp. */
     private record Proposal(long index, long term, List<Write> writes, CompletableFuture<Long> applied) {}
-
-    /** The next entry while its block is made. A shard has one at most, so that it knows all that comes before it. */
-    static final class Draft {
-        private final List<Write> writes = new ArrayList<>();
-        private final List<Batch> fresh = new ArrayList<>();
-        private final long term;
-        private final long stamp;
-        private final long[] cuts;
-        private final int compressFrom;
-        private int bytes;
-        private Bytes payload = Bytes.EMPTY;
-
-        private Draft(long term, long stamp, long[] cuts, int compressFrom) {
-            this.term = term;
-            this.stamp = stamp;
-            this.cuts = cuts;
-            this.compressFrom = compressFrom;
-        }
-
-        int bytes() {
-            return bytes;
-        }
-
-        /** Does the work, on any thread. */
-        Draft encode() {
-            if (!fresh.isEmpty()) {
-                Block block = BlockEncoder.encode(fresh, cuts, compressFrom);
-                int size = block.receipts().length();
-                for (Piece piece : block.pieces()) {
-                    size += piece.storedBytes() + 32;
-                }
-                payload = Proposer.encode(block, size);
-            }
-            return this;
-        }
-    }
 
     private final Shard shard;
     private final Replica replica;
@@ -140,25 +89,32 @@ final class Proposer {
             pendingTerm = replica.term();
             pending.clear();
         }
-        Draft draft = new Draft(pendingTerm, leading.tickStamp(), shard.logs().watchedBounds(), leading.compressFrom());
-        while (!gathered.isEmpty() && draft.bytes < ENTRY_BYTES) {
+        List<Write> writes = new ArrayList<>(gathered.size());
+        int bytes = 0;
+        while (!gathered.isEmpty() && bytes < ENTRY_BYTES) {
             Write write = gathered.remove();
-            draft.bytes += weightOf(write.batch);
-            draft.writes.add(write);
+            bytes += weightOf(write.batch);
+            writes.add(write);
             write.fresh = isNext(write.batch);
             if (write.fresh) {
-                draft.fresh.add(write.batch);
                 drafted.put(write.batch.session(), write.batch.number());
             }
         }
         if (!drafted.isEmpty()) {
             drafted.clear();
         }
-        gatheredBytes -= draft.bytes;
+        gatheredBytes -= bytes;
         if (!gathered.isEmpty()) {
             leading.flushNow(this);
         }
-        return draft;
+        return new Draft(
+                writes,
+                bytes,
+                pendingTerm,
+                leading.tickStamp(),
+                leading.admission(),
+                shard.logs().watchedBounds(),
+                leading.compressFrom());
     }
 
     void propose(Draft draft) {
@@ -169,15 +125,19 @@ final class Proposer {
         // An empty entry takes the least stamp that will do, or closing one shard would mean closing all again.
         boolean onlyCloses = draft.writes.isEmpty() && lowestStamp > replica.lastStamp();
         long stamp = onlyCloses ? lowestStamp : Math.max(lowestStamp, Math.max(replica.lastStamp() + 1, draft.stamp));
-        draft.fresh.forEach(batch -> pending.put(batch.session(), batch.number()));
-        proposed.add(new Proposal(replica.propose(stamp, draft.payload), draft.term, draft.writes, nextEntry));
+        for (Write write : draft.writes) {
+            if (write.fresh) {
+                pending.put(write.batch.session(), write.batch.number());
+            }
+        }
+        proposed.add(new Proposal(replica.propose(stamp, draft.payload()), draft.term, draft.writes, nextEntry));
         nextEntry = new CompletableFuture<>();
         entryWanted = false;
     }
 
     CompletableFuture<Long> propose(Command command) {
         CompletableFuture<Long> applied = new CompletableFuture<>();
-        long index = replica.propose(nextStamp(), encode(command, 0));
+        long index = replica.propose(nextStamp(), Records.encode(Command.class, command));
         proposed.add(new Proposal(index, replica.term(), List.of(), applied));
         return applied;
     }
@@ -206,7 +166,7 @@ final class Proposer {
                                     entry.stamp(),
                                     sequencer.sequencesOf(saved++),
                                     null)
-                            : answerToUnsaved(batch));
+                            : answerToUnsaved(write));
             if (write.fresh && pending.get(batch.session()) == batch.number()) {
                 pending.remove(batch.session());
             }
@@ -237,8 +197,11 @@ final class Proposer {
                 : shard.sessions().answerWithoutSaving(batch) == null;
     }
 
-    private Ack answerToUnsaved(Batch batch) {
-        Ack answer = shard.sessions().answerWithoutSaving(batch);
+    private Ack answerToUnsaved(Write write) {
+        Batch batch = write.batch;
+        Ack answer = write.refusal != null
+                ? Ack.refusing(batch, write.refusal)
+                : shard.sessions().answerWithoutSaving(batch);
         return answer != null
                 ? answer
                 : Ack.refusing(
@@ -268,11 +231,5 @@ final class Proposer {
 
     private long nextStamp() {
         return Math.max(replica.lastStamp() + 1, leading.tickStamp());
-    }
-
-    private static Bytes encode(Command command, int expectedBytes) {
-        ByteWriter out = new ByteWriter(expectedBytes + 64);
-        Records.write(out, Command.class, command);
-        return out.view();
     }
 }

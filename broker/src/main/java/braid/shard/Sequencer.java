@@ -12,14 +12,13 @@ import java.util.List;
 
 /**
  * Applies a block on any replica, from its index alone: the partition logs number its runs, and the sessions get their
- * receipts. One instance serves all shards of a node, to reuse its scratch space.
+ * receipts. An instance serves one entry.
  */
 final class Sequencer {
-    private long[] byRank = new long[256];
-    private long[] sequences = new long[256];
+    private long[] sequences = new long[0];
 
     /** Where each batch's sequence numbers begin. */
-    private int[] starts = new int[64];
+    private int[] starts = new int[0];
 
     void apply(long stamp, Block block, ProducerStates sessions, PartitionLogs logs) {
         apply(
@@ -37,9 +36,12 @@ final class Sequencer {
         for (Batch batch : batches) {
             sessions.touch(batch.session());
             if (sessions.answerWithoutSaving(batch) == null) {
-                int changes = BlockEncoder.encode(List.of(batch), new long[0], Integer.MAX_VALUE).pieces().stream()
-                        .mapToInt(Piece::changes)
-                        .sum();
+                int changes =
+                        BlockEncoder.encode(List.of(batch), admitted -> true, new long[0], Integer.MAX_VALUE)
+                                .pieces()
+                                .stream()
+                                .mapToInt(Piece::changes)
+                                .sum();
                 fresh.add(batch);
                 receipts.add(sessions.save(
                         batch.session(),
@@ -50,7 +52,7 @@ final class Sequencer {
                         changes));
             }
         }
-        Block block = BlockEncoder.encode(fresh, new long[0], Integer.MAX_VALUE);
+        Block block = BlockEncoder.encode(fresh, admitted -> true, new long[0], Integer.MAX_VALUE);
         apply(stamp, block, logs, (i, session, number, acknowledged, checksum, changes) -> receipts.get(i));
     }
 
@@ -60,9 +62,7 @@ final class Sequencer {
 
     private void apply(long stamp, Block block, PartitionLogs logs, Saver saver) {
         ByteReader in = block.receipts().reader();
-        if (starts.length <= block.batches()) {
-            starts = new int[2 * block.batches()];
-        }
+        starts = new int[block.batches() + 1];
         Receipts[] receipts = new Receipts[block.batches()];
         long[] numbers = new long[block.batches()];
         for (int i = 0; i < receipts.length; i++) {
@@ -74,7 +74,8 @@ final class Sequencer {
             starts[i + 1] = starts[i] + changes;
             receipts[i] = saver.save(i, session, numbers[i], acknowledged, checksum, changes);
         }
-        number(stamp, block.pieces(), starts[receipts.length], logs);
+        long[] byRank = number(stamp, block.pieces(), starts[receipts.length], logs);
+        sequences = new long[byRank.length];
         for (int change = 0; change < starts[receipts.length]; change++) {
             sequences[change] = byRank[(int) in.readVarint()];
         }
@@ -83,16 +84,13 @@ final class Sequencer {
         }
     }
 
-    /** Returns the sequence numbers of a batch of the last block, by its place there. */
+    /** Returns the sequence numbers of a batch of the block, by its place there. */
     long[] sequencesOf(int batch) {
         return Arrays.copyOfRange(sequences, starts[batch], starts[batch + 1]);
     }
 
-    private void number(long stamp, List<Piece> pieces, int changes, PartitionLogs logs) {
-        if (byRank.length < changes) {
-            byRank = new long[2 * changes];
-            sequences = new long[2 * changes];
-        }
+    private static long[] number(long stamp, List<Piece> pieces, int changes, PartitionLogs logs) {
+        long[] byRank = new long[changes];
         int rank = 0;
         for (Piece piece : pieces) {
             for (RunIndex run = logs.append(stamp, piece).runIndex(); run.next(); ) {
@@ -101,5 +99,6 @@ final class Sequencer {
                 }
             }
         }
+        return byRank;
     }
 }

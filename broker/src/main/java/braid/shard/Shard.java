@@ -1,6 +1,7 @@
 package braid.shard;
 
 import static braid.model.Invariants.check;
+import static java.util.Objects.requireNonNull;
 
 import braid.history.Manifest;
 import braid.link.Futures;
@@ -45,6 +46,9 @@ public final class Shard implements StateMachine {
             List<Registers.Register> registers,
             LogMarks.@Nullable Saved marks) {}
 
+    /** The next entry, whose changes are in the logs and whose other effects are still to come. */
+    private record Prepared(@Nullable Command command, Sequencer sequencer) {}
+
     private final Shards shards;
     private final NodeContext context;
     private final Replica replica;
@@ -54,6 +58,7 @@ public final class Shard implements StateMachine {
     private ProducerStates sessions = new ProducerStates(ProducerStates.Saved.NONE);
     private Registers registers = new Registers(List.of());
     private LogMarks marks = new LogMarks(null);
+    private @Nullable Prepared prepared;
     private long closedStamp = Stamps.NONE;
     private long windowBytes;
     private long checkpointBytes;
@@ -178,23 +183,31 @@ public final class Shard implements StateMachine {
         return watches;
     }
 
+    /** Only changes are costly. Any other command takes effect in one step with its stamp. */
+    @Override
+    public void prepare(Entry entry) {
+        Command command = entry.payload().length() == 0 ? null : Records.decode(Command.class, entry.payload());
+        Sequencer sequencer = new Sequencer();
+        prepared = new Prepared(command, sequencer);
+        if (command instanceof Block block) {
+            advanceTo(entry);
+            sequencer.apply(entry.stamp(), block, sessions, logs);
+        } else if (command instanceof Append append) {
+            advanceTo(entry);
+            sequencer.apply(entry.stamp(), append.batches(), sessions, logs);
+        }
+    }
+
     @Override
     public void apply(Entry entry) {
-        check(entry.stamp() > closedStamp, "A stamp went back", id(), closedStamp, entry.stamp());
-        if (entry.termStart() != null) {
-            marks.onTermStart(closedStamp, entry.termStart());
-            sessions.forgetByCountOnly();
+        Command command = requireNonNull(prepared).command;
+        Sequencer sequencer = prepared.sequencer;
+        prepared = null;
+        if (!(command instanceof Block || command instanceof Append)) {
+            advanceTo(entry);
         }
-        closedStamp = entry.stamp();
-        windowBytes += entry.payload().length() + ENTRY_OVERHEAD_BYTES;
-        Command command = entry.payload().length() == 0 ? null : Records.decode(Command.class, entry.payload());
-
         BraidException refusal = null;
-        if (command instanceof Block block) {
-            shards.sequencer.apply(entry.stamp(), block, sessions, logs);
-        } else if (command instanceof Append append) {
-            shards.sequencer.apply(entry.stamp(), append.batches(), sessions, logs);
-        } else if (command instanceof Update update) {
+        if (command instanceof Update update) {
             refusal = applyUpdate(update);
         } else if (command instanceof Trim trim) {
             logs.trim(trim.throughStamp());
@@ -209,7 +222,7 @@ public final class Shard implements StateMachine {
         if (sealAsked || windowBytes >= context.config().tuning().windowBytes()) {
             seal(entry, command instanceof Seal seal && seal.endFile(), sealAsked);
         }
-        proposer.onApplied(entry, shards.sequencer, refusal);
+        proposer.onApplied(entry, sequencer, refusal);
     }
 
     @Override
@@ -260,6 +273,16 @@ public final class Shard implements StateMachine {
         logs.delete();
     }
 
+    private void advanceTo(Entry entry) {
+        check(entry.stamp() > closedStamp, "A stamp went back", id(), closedStamp, entry.stamp());
+        if (entry.termStart() != null) {
+            marks.onTermStart(closedStamp, entry.termStart());
+            sessions.forgetByCountOnly();
+        }
+        closedStamp = entry.stamp();
+        windowBytes += entry.payload().length() + ENTRY_OVERHEAD_BYTES;
+    }
+
     private BraidException awaitingIntakes() {
         return new BraidException(
                 ErrorCode.UNAVAILABLE,
@@ -284,12 +307,13 @@ public final class Shard implements StateMachine {
     private void seal(Entry last, boolean endFile, boolean checkpointAsked) {
         bytesSinceCheckpoint += windowBytes;
         windowBytes = 0;
-        ProducerStates.Saved savedSessions = sessions.toCheckpoint();
+        sessions.limitReceipts();
         CompletableFuture<Manifest> sealed = logs.seal(last.stamp(), endFile);
         if (!checkpointAsked && bytesSinceCheckpoint < Replica.LOG_BYTES_PER_CHECKPOINT_BYTE * checkpointBytes) {
             return;
         }
         bytesSinceCheckpoint = 0;
+        ProducerStates.Saved savedSessions = sessions.toCheckpoint();
         List<Registers.Register> savedRegisters = registers.under("");
         LogMarks.Saved savedMarks = marks.toCheckpoint();
         Function<Manifest, Saved> toSave =

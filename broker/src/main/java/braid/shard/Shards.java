@@ -68,8 +68,7 @@ public final class Shards {
     final Storage storage;
     final Fetcher fetcher;
     final Leading leading;
-    final Sequencer sequencer = new Sequencer();
-    private final Admission admission;
+
     private final OutgoingSubscriptions outgoingSubscriptions;
     private final HistoryPace historyPace;
     private final Map<Integer, Shard> byId = new TreeMap<>();
@@ -87,7 +86,7 @@ public final class Shards {
         this.historyPace =
                 new HistoryPace(context.loop(), context.config().tuning().historyBytesPerSecond());
         this.leading = new Leading(context);
-        this.admission = new Admission(context.catalog());
+
         SoleCopies soleCopies = new SoleCopies(context, this);
         soleCopies.requireWhole();
         this.replicas = Replicas.open(
@@ -158,7 +157,7 @@ public final class Shards {
                 requireDiskSpace(shard, batch);
                 shard.requireRoom();
                 Lineages.requireCurrent(batch, context.catalog());
-                admission.admit(batch);
+                Admission.requireSize(batch);
                 shard.write(proxy, batch);
             } catch (BraidException refusal) {
                 leading.answer(proxy, Ack.refusing(batch, refusal));

@@ -97,6 +97,7 @@ class ProducerStatesTest {
         for (int session = 1; session <= 100; session++) {
             save(batch(session, 0, 1), session, new long[100_000]);
         }
+        sessions.limitReceipts();
         assertThat(Records.encode(ProducerStates.Saved.class, sessions.toCheckpoint())
                         .length())
                 .isLessThan(2 << 20);

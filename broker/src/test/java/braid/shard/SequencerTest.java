@@ -24,7 +24,8 @@ class SequencerTest {
 
     @Test
     void changesAreNumberedInEachPartitionInTheOrderOfTheEntry() {
-        Block block = BlockEncoder.encode(List.of(batch(1, 1, 7, 5, 7), batch(2, 1, 5, 7)), new long[0], 1);
+        Block block =
+                BlockEncoder.encode(List.of(batch(1, 1, 7, 5, 7), batch(2, 1, 5, 7)), batch -> true, new long[0], 1);
         sequencer.apply(
                 10, (Block) Records.decode(Command.class, Records.encode(Command.class, block)), sessions, logs);
 
@@ -36,7 +37,7 @@ class SequencerTest {
     @Test
     void aBlockIsCutWhereATableOrAReadersShareEnds() {
         long other = PartitionIds.of(1, 0);
-        Block block = BlockEncoder.encode(List.of(batch(1, 1, other, 9, 7, 5, 8)), new long[] {0, 8}, 1);
+        Block block = BlockEncoder.encode(List.of(batch(1, 1, other, 9, 7, 5, 8)), batch -> true, new long[] {0, 8}, 1);
 
         assertThat(block.pieces()).extracting(Piece::partition).containsExactly(5L, 8L, other);
         assertThat(block.pieces()).extracting(Piece::changes).containsExactly(2, 2, 1);

@@ -24,6 +24,5 @@ public interface Host {
     /** Returns the worker of this name, starting it on first use. */
     Worker worker(String name);
 
-    /** Returns a worker for jobs that only compute, and so go on while the disk is stuck. */
-    Worker calculator();
+    Calculator calculator();
 }

@@ -22,9 +22,6 @@ import org.slf4j.LoggerFactory;
 /** Joins a {@link Raft} to its {@link StateMachine}. */
 final class HostedReplica implements Replica {
     private static final Logger LOG = LoggerFactory.getLogger(HostedReplica.class);
-    /** A long backlog is applied over several turns of the loop, so that the node's other work goes on. */
-    private static final long APPLY_BYTES = 2 << 20;
-
     /** What the state machine was last told. */
     private record Standing(
             long term, int leader, boolean isLeader, boolean trusted, boolean inTouch, Members members) {
@@ -119,7 +116,39 @@ final class HostedReplica implements Replica {
         }
     }
 
-    /** Brings the state machine up to date. Whatever it does in turn waits for the next flush. */
+    boolean isDueToApply() {
+        return flushed && !isInstalling() && hasUnapplied() && !mayApplyLater();
+    }
+
+    boolean hasUnapplied() {
+        return !removed && applied < raft.commitIndex();
+    }
+
+    Entry nextEntry() {
+        return raft.log().entry(applied + 1);
+    }
+
+    /** Safe on another thread while the loop waits. */
+    void prepareNext() {
+        machine.prepare(nextEntry());
+    }
+
+    /** Another replica's entry may have removed this one since it was prepared. */
+    void applyNext() {
+        if (!removed) {
+            machine.apply(nextEntry());
+            applied++;
+        }
+    }
+
+    void endApplying() {
+        machine.onApplied();
+        if (hasUnapplied()) {
+            touch();
+        }
+    }
+
+    /** Tells the state machine of all else that has happened. Whatever it does in turn waits for the next flush. */
     void flushMachine() {
         if (!flushed || removed) {
             return;
@@ -127,8 +156,6 @@ final class HostedReplica implements Replica {
         flushed = false;
         if (fetchDue != null && !installing) {
             startFetch(fetchDue);
-        } else if (!installing && applied < raft.commitIndex() && !mayApplyLater()) {
-            apply();
         }
         if (!standing.holdsFor(this) && !removed) {
             Standing now = standing();
@@ -280,20 +307,6 @@ final class HostedReplica implements Replica {
                         raft.commitIndex(), unappliedBytes(), node.loop().nowMicros())
                 && standing.inTouch
                 && standing.holdsFor(this);
-    }
-
-    private void apply() {
-        long bytes = 0;
-        while (applied < raft.commitIndex() && bytes < APPLY_BYTES && !removed) {
-            Entry entry = raft.log().entry(applied + 1);
-            machine.apply(entry);
-            applied++;
-            bytes += entry.payload().length();
-        }
-        machine.onApplied();
-        if (applied < raft.commitIndex()) {
-            touch();
-        }
     }
 
     private void startFetch(Fetch fetch) {

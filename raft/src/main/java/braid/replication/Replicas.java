@@ -45,6 +45,7 @@ public final class Replicas {
     private final GroupCommit commits;
     private final Surroundings surroundings;
     private final Absences absences;
+    private final Applier applier;
     private final Runnable flush = this::flush;
     private final Map<Integer, HostedReplica> byShard = new TreeMap<>();
     /** A copy to go through, since a state machine may add or remove replicas. */
@@ -55,8 +56,9 @@ public final class Replicas {
     private Loop.@Nullable Timer hedge;
 
     private Replicas(
-            Loop loop, int self, Transport transport, StateMachine.Factory factory, Journal journal, Budgets budgets) {
-        this.loop = loop;
+            Host host, int self, Transport transport, StateMachine.Factory factory, Journal journal, Budgets budgets) {
+        this.loop = host.loop();
+        applier = new Applier(host.calculator(), Math.max(1, budgets.appendBytes() / 4));
         this.factory = factory;
         contacts = new Contacts(self, loop.random().nextLong() | 1, transport, new ContactEvents());
         commits = new GroupCommit(loop, journal, 4 * budgets.appendBytes(), new SyncEvents());
@@ -84,7 +86,7 @@ public final class Replicas {
             Stored record = Records.decode(Stored.class, bytes);
             stored.computeIfAbsent(record.shard(), shard -> new Replay()).add(record, segment);
         });
-        Replicas replicas = new Replicas(host.loop(), self, transport, factory, journal, budgets);
+        Replicas replicas = new Replicas(host, self, transport, factory, journal, budgets);
         stored.forEach(replicas::resume);
         host.loop().every(Raft.TICK_MICROS, replicas::tick);
         return replicas;
@@ -308,6 +310,7 @@ public final class Replicas {
         all.forEach(HostedReplica::flushLog);
         contacts.flush(isDiskFull());
         commits.flush();
+        applier.applyAll(all);
         all.forEach(HostedReplica::flushMachine);
         boolean hedged = contacts.isHolding() && awaitsCommit();
         if (hedged && hedge == null) {

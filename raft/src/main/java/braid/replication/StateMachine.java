@@ -12,6 +12,12 @@ public interface StateMachine {
         StateMachine create(Replica replica, @Nullable Checkpoint checkpoint);
     }
 
+    /**
+     * Does the costly part of applying the next committed entry, and touches nothing but this machine's own state. It is
+     * called on any thread, beside other machines, while the loop waits. {@link #apply} follows unless the replica is removed.
+     */
+    default void prepare(Entry entry) {}
+
     /** Applies the next committed entry. Every entry comes, also those with no payload. */
     void apply(Entry entry);
 

@@ -2,6 +2,7 @@ package braid.host.faults;
 
 import static java.util.Objects.requireNonNull;
 
+import braid.host.Calculator;
 import braid.host.Connection;
 import braid.host.Disk;
 import braid.host.Host;
@@ -43,7 +44,7 @@ public final class FaultSwitch implements Network {
         }
 
         @Override
-        public Worker calculator() {
+        public Calculator calculator() {
             return host.calculator();
         }
 

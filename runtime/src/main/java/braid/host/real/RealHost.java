@@ -1,5 +1,6 @@
 package braid.host.real;
 
+import braid.host.Calculator;
 import braid.host.Disk;
 import braid.host.Host;
 import braid.host.Network;
@@ -17,7 +18,6 @@ import java.util.function.Consumer;
 
 /** A node's surroundings on a real machine. */
 public final class RealHost implements Host, AutoCloseable {
-    private static final int MOST_CALCULATORS = 8;
 
     private final String name;
     private final FileDisk disk;
@@ -79,9 +79,8 @@ public final class RealHost implements Host, AutoCloseable {
     }
 
     @Override
-    public Worker calculator() {
-        int threads =
-                Math.max(2, Math.min(MOST_CALCULATORS, Runtime.getRuntime().availableProcessors() / 2));
+    public Calculator calculator() {
+        int threads = Math.max(2, Runtime.getRuntime().availableProcessors() - 1);
         return workers.computeIfAbsent("calculator", key -> new ThreadWorker(loop, name + "-" + key, threads));
     }
 

@@ -1,5 +1,6 @@
 package braid.testing;
 
+import braid.host.Calculator;
 import braid.host.Host;
 import braid.host.Loop;
 import braid.host.Network;
@@ -58,7 +59,7 @@ public final class SimHost implements Host {
     }
 
     @Override
-    public Worker calculator() {
+    public Calculator calculator() {
         return process.calculator();
     }
 

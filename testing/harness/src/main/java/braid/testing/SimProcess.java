@@ -1,5 +1,6 @@
 package braid.testing;
 
+import braid.host.Calculator;
 import braid.host.Connection;
 import braid.host.Loop;
 import braid.host.Network;
@@ -90,7 +91,7 @@ final class SimProcess implements Loop, Network {
         return workers.computeIfAbsent(name, unused -> new SimWorker(this, random.split(), true));
     }
 
-    Worker calculator() {
+    Calculator calculator() {
         return workers.computeIfAbsent("calculator", unused -> new SimWorker(this, random.split(), false));
     }
 

@@ -1,7 +1,9 @@
 package braid.testing;
 
-import braid.host.Worker;
+import braid.host.Calculator;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
@@ -10,7 +12,7 @@ import java.util.random.RandomGenerator;
  * Runs each job in one instant, with a wait before it and another, as long as its disk work takes, before the loop
  * hears the result. So a crash can find a job not begun, or done but not reported.
  */
-final class SimWorker implements Worker {
+final class SimWorker implements Calculator {
     private static final long STALL_CHECK_MICROS = 20_000;
 
     private final SimProcess process;
@@ -44,6 +46,15 @@ final class SimWorker implements Worker {
             wake();
         }
         return job.result;
+    }
+
+    /** With helpers, the jobs run in a random order. */
+    @Override
+    public void runAll(List<? extends Runnable> all, int helpers) {
+        List<Runnable> left = new ArrayList<>(all);
+        while (!left.isEmpty()) {
+            left.remove(helpers == 0 ? 0 : random.nextInt(left.size())).run();
+        }
     }
 
     private void wake() {
