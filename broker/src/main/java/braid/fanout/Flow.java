@@ -4,11 +4,11 @@ import braid.merge.PageSource;
 import braid.model.BraidException;
 import braid.model.Page;
 import braid.model.Position;
-import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One source of pages, its ring, and the subscribers within that ring. Live and historical reading differ only in where
@@ -33,6 +33,9 @@ final class Flow implements PageSource.Sink {
     private final Flows flows;
     private final PageSource source;
     private final Set<Subscriber> subscribers = new LinkedHashSet<>(2);
+    /** A copy to go through, since serving one may remove it. Null once it is out of date. */
+    private @Nullable List<Subscriber> snapshot;
+
     /** The end of the last page that any subscriber has been sent. */
     private Position taken;
 
@@ -89,14 +92,19 @@ final class Flow implements PageSource.Sink {
     }
 
     List<Subscriber> subscribers() {
-        return new ArrayList<>(subscribers);
+        if (snapshot == null) {
+            snapshot = List.copyOf(subscribers);
+        }
+        return snapshot;
     }
 
     void add(Subscriber subscriber) {
         subscribers.add(subscriber);
+        snapshot = null;
     }
 
     void remove(Subscriber subscriber) {
+        snapshot = null;
         if (subscribers.remove(subscriber) && subscribers.isEmpty()) {
             leftAt = flows.now();
             boolean mayComeBack = !subscriber.isOpen(); // An open one has found a better flow, or has stalled.

@@ -18,6 +18,9 @@ final class PageDispatcher {
     private long deliveredChanges;
     private long deliveredBytes;
 
+    /** The time of the flush in progress, or 0. Reading the clock costs as much as the rest of a delivery. */
+    private long flushedAt;
+
     PageDispatcher(NodeContext context) {
         this.context = context;
         this.gather = new Gather(context.loop(), context::tickMicros, this::flush);
@@ -43,7 +46,7 @@ final class PageDispatcher {
 
     void onDelivered(Subscriber subscriber, Page page) {
         if (subscriber.topic.relayed()) {
-            context.counters().waits().record(page, subscriber.subscribedAt, wallMicros());
+            context.counters().waits().record(page, subscriber.subscribedAt, flushedAt != 0 ? flushedAt : wallMicros());
             deliveredChanges += page.changes();
             deliveredBytes += page.weight();
         }
@@ -56,6 +59,8 @@ final class PageDispatcher {
     private void flush() {
         List<Flow> flows = List.copyOf(due);
         due.clear();
+        flushedAt = wallMicros();
         flows.forEach(Flow::pump);
+        flushedAt = 0;
     }
 }

@@ -1,21 +1,74 @@
 package braid.model;
 
+import braid.wire.ByteReader;
+import braid.wire.ByteWriter;
+import braid.wire.Bytes;
+import braid.wire.Fields;
+import braid.wire.Records;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Everything in a stream after {@code from}, up to and including {@code to}: encoded and compressed once, whatever the
  * number of subscribers. It may start before a subscriber's position; {@link PageReader} skips that part.
- *
- * @param handOff set on a page that holds nothing else
- * @param lineage for the cursors of this page, which therefore ends where a leader epoch does
- * @param pieces in stream order
  */
-public record Page(Position from, Position to, @Nullable HandOff handOff, Lineage lineage, List<Piece> pieces) {
-
+public final class Page {
     private static final int OVERHEAD_BYTES = 128;
+
+    public static final Fields<Page> FIELDS = new Fields<>() {
+        @Override
+        public void write(ByteWriter out, Page page) {
+            List<Bytes> parts = page.encoded();
+            for (int i = 0; i < parts.size(); i++) {
+                out.writeShared(parts.get(i));
+            }
+        }
+
+        /** Keeps the bytes, for a relay to pass on. */
+        @Override
+        public Page read(ByteReader in) {
+            int start = in.position();
+            Page page = new Page(
+                    Position.readFrom(in),
+                    Position.readFrom(in),
+                    Records.readNullable(in, HandOff.class),
+                    new Lineage((int) in.readSigned(), (int) in.readSigned(), in.readSigned()),
+                    Records.readList(in, Piece.class));
+            page.encoded = List.of(new Bytes(in.array(), start, in.position() - start));
+            return page;
+        }
+    };
+
+    private final Position from;
+    private final Position to;
+    private final @Nullable HandOff handOff;
+    private final Lineage lineage;
+    private final List<Piece> pieces;
+    private final int weight;
+    private final int changes;
+
+    /** The bytes on the wire, which share the pieces' arrays. Threads that send at the same time may each make them. */
+    private volatile @Nullable List<Bytes> encoded;
+
+    /**
+     * Makes a page.
+     *
+     * @param handOff set on a page that holds nothing else
+     * @param lineage for the cursors of this page, which therefore ends where a leader epoch does
+     * @param pieces in stream order
+     */
+    public Page(Position from, Position to, @Nullable HandOff handOff, Lineage lineage, List<Piece> pieces) {
+        this.from = from;
+        this.to = to;
+        this.handOff = handOff;
+        this.lineage = lineage;
+        this.pieces = pieces;
+        this.weight = sum(Piece::storedBytes) + OVERHEAD_BYTES;
+        this.changes = sum(Piece::changes);
+    }
 
     /** Makes a page that only confirms a position. */
     public static Page at(Position position, Lineage lineage) {
@@ -43,6 +96,26 @@ public record Page(Position from, Position to, @Nullable HandOff handOff, Lineag
         return new Page(Position.endOf(stamp), Position.passed(stamp), handOff, lineage, List.of());
     }
 
+    public Position from() {
+        return from;
+    }
+
+    public Position to() {
+        return to;
+    }
+
+    public @Nullable HandOff handOff() {
+        return handOff;
+    }
+
+    public Lineage lineage() {
+        return lineage;
+    }
+
+    public List<Piece> pieces() {
+        return pieces;
+    }
+
     /** Returns the lineage at the page's end for a reader. One that stays within its stamp keeps its own epoch. */
     public Lineage lineageFor(Position position, Lineage own) {
         boolean keepsEpoch = own.hasEpoch() && to.stamp() <= position.stamp();
@@ -55,11 +128,11 @@ public record Page(Position from, Position to, @Nullable HandOff handOff, Lineag
 
     /** Returns what the page costs in credit and in buffers. */
     public int weight() {
-        return sum(Piece::storedBytes) + OVERHEAD_BYTES;
+        return weight;
     }
 
     public int changes() {
-        return sum(Piece::changes);
+        return changes;
     }
 
     /** Returns the size of the changes when expanded. */
@@ -70,6 +143,48 @@ public record Page(Position from, Position to, @Nullable HandOff handOff, Lineag
     /** Returns the stamp of the oldest change, or {@link Stamps#NONE}. */
     public long firstStamp() {
         return pieces.isEmpty() ? Stamps.NONE : pieces.get(0).stamp();
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Page page
+                && from.equals(page.from)
+                && to.equals(page.to)
+                && Objects.equals(handOff, page.handOff)
+                && lineage.equals(page.lineage)
+                && pieces.equals(page.pieces);
+    }
+
+    @Override
+    public int hashCode() {
+        return Objects.hash(from, to);
+    }
+
+    @Override
+    public String toString() {
+        return "Page[from=%s, to=%s, handOff=%s, lineage=%s, changes=%d]"
+                .formatted(from, to, handOff, lineage, changes);
+    }
+
+    private List<Bytes> encoded() {
+        List<Bytes> known = encoded;
+        if (known == null) {
+            known = encode();
+            encoded = known;
+        }
+        return known;
+    }
+
+    private List<Bytes> encode() {
+        ByteWriter out = ByteWriter.gathering();
+        from.writeTo(out);
+        to.writeTo(out);
+        Records.writeNullable(out, HandOff.class, handOff);
+        out.writeSigned(lineage.recoveries());
+        out.writeSigned(lineage.leaderEpoch());
+        out.writeSigned(lineage.earliestAt());
+        Records.writeList(out, Piece.class, pieces);
+        return out.parts();
     }
 
     private int sum(ToIntFunction<Piece> figure) {

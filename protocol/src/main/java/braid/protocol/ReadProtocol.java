@@ -3,10 +3,8 @@ package braid.protocol;
 import braid.link.LinkProtocol.Failure;
 import braid.link.Request;
 import braid.model.Feed;
-import braid.model.HandOff;
 import braid.model.Lineage;
 import braid.model.Page;
-import braid.model.Piece;
 import braid.model.Position;
 import braid.model.Stamps;
 import braid.model.View;
@@ -14,7 +12,6 @@ import braid.wire.ByteReader;
 import braid.wire.ByteWriter;
 import braid.wire.Fields;
 import braid.wire.Message;
-import braid.wire.Records;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;
 import java.util.List;
@@ -109,29 +106,13 @@ public final class ReadProtocol implements Vocabulary.Protocol {
         static final Fields<Deliver> FIELDS = new Fields<>() {
             @Override
             public void write(ByteWriter out, Deliver deliver) {
-                Page page = deliver.page;
                 out.writeSigned(deliver.id);
-                page.from().writeTo(out);
-                page.to().writeTo(out);
-                Records.writeNullable(out, HandOff.class, page.handOff());
-                out.writeSigned(page.lineage().recoveries());
-                out.writeSigned(page.lineage().leaderEpoch());
-                out.writeSigned(page.lineage().earliestAt());
-
-                Records.writeList(out, Piece.class, page.pieces());
+                Page.FIELDS.write(out, deliver.page);
             }
 
             @Override
             public Deliver read(ByteReader in) {
-
-                return new Deliver(
-                        (int) in.readSigned(),
-                        new Page(
-                                Position.readFrom(in),
-                                Position.readFrom(in),
-                                Records.readNullable(in, HandOff.class),
-                                new Lineage((int) in.readSigned(), (int) in.readSigned(), in.readSigned()),
-                                Records.readList(in, Piece.class)));
+                return new Deliver((int) in.readSigned(), Page.FIELDS.read(in));
             }
         };
 

@@ -133,6 +133,11 @@ public final class ByteWriter {
     /** Writes bytes after their length. */
     public void writeSized(Bytes bytes) {
         writeVarint(bytes.length());
+        writeShared(bytes);
+    }
+
+    /** Writes bytes that will not change, which a {@linkplain #gathering() gathering} writer need not copy. */
+    public void writeShared(Bytes bytes) {
         if (shared != null && bytes.length() >= SHARED_FROM_BYTES) {
             shared.add(new Shared(size, bytes));
         } else {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The format of each type that {@link Records} supports. */
 final class Formats {
@@ -49,23 +50,27 @@ final class Formats {
                     in -> Arrays.stream(in.readLongs()).mapToInt(n -> (int) n).toArray());
         } else if (type.isEnum()) {
             return enumOf(type.getEnumConstants());
-        } else if (type.isRecord()) {
-            return recordFormat(type);
         } else if (type.isSealed()) {
             return new TaggedFormat(List.of(type.getPermittedSubclasses()));
+        }
+        Format declared = type.isRecord() ? new RecordFormat(type) : null;
+        Fields<Object> own = fieldsOf(type);
+        if (own != null) {
+            return new HandFormat(own, declared == null ? RecordFormat.WIDE_LENGTH_BYTES : declared.lengthWidth());
+        } else if (declared != null) {
+            return declared;
         }
         throw new IllegalArgumentException("No format for " + type);
     }
 
-    @SuppressWarnings("unchecked") // A record's own fields are only ever given that record.
-    private static Format recordFormat(Class<?> type) {
-        RecordFormat declared = new RecordFormat(type);
+    @SuppressWarnings("unchecked") // A type's own fields are only ever given that type.
+    private static @Nullable Fields<Object> fieldsOf(Class<?> type) {
         try {
             Field own = type.getDeclaredField("FIELDS");
             own.setAccessible(true);
-            return new HandFormat((Fields<Object>) own.get(null), declared.lengthWidth());
+            return (Fields<Object>) own.get(null);
         } catch (NoSuchFieldException none) {
-            return declared;
+            return null;
         } catch (IllegalAccessException e) {
             throw new IllegalStateException(e);
         }

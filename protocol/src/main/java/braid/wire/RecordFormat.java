@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A record: its length, then its fields. */
 final class RecordFormat implements Format {
+    static final int WIDE_LENGTH_BYTES = 3;
+
     private final Constructor<?> constructor;
     private final Field[] fields;
     private final Format[] formats;
@@ -36,7 +38,7 @@ final class RecordFormat implements Format {
         } catch (ReflectiveOperationException e) {
             throw new IllegalArgumentException("Cannot encode " + type, e);
         }
-        lengthWidth = large ? 3 : 1;
+        lengthWidth = large ? WIDE_LENGTH_BYTES : 1;
     }
 
     @Override

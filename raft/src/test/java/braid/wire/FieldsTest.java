@@ -3,7 +3,11 @@ package braid.wire;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import braid.model.HandOff;
+import braid.model.Lineage;
+import braid.model.Page;
 import braid.model.Piece;
+import braid.model.Position;
 import braid.protocol.ReadProtocol.Deliver;
 import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;
@@ -54,6 +58,7 @@ class FieldsTest {
             assertThat(Records.decode(type, Records.encode(type, sample)))
                     .usingRecursiveComparison()
                     .withEqualsForType(Bytes::equals, Bytes.class)
+                    .withEqualsForType(Page::equals, Page.class)
                     .isEqualTo(sample);
         }
     }
@@ -109,6 +114,14 @@ class FieldsTest {
             return Bytes.utf8("bytes " + random.nextInt());
         }
         Class<?> named = (Class<?>) type;
+        if (named == Page.class) {
+            return new Page(
+                    (Position) sampleOf(Position.class),
+                    (Position) sampleOf(Position.class),
+                    random.nextBoolean() ? null : (HandOff) sampleOf(HandOff.class),
+                    (Lineage) sampleOf(Lineage.class),
+                    List.of((Piece) sampleOf(Piece.class), (Piece) sampleOf(Piece.class)));
+        }
         if (named.isInterface()) {
             return sampleOf(named.getPermittedSubclasses()[random.nextInt(named.getPermittedSubclasses().length)]);
         }

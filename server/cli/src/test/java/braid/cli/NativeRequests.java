@@ -2,7 +2,12 @@ package braid.cli;
 
 import braid.model.ChangeFormat;
 import braid.model.Feed;
+import braid.model.HandOff;
+import braid.model.Lineage;
+import braid.model.Page;
 import braid.model.PartitionIds;
+import braid.model.Piece;
+import braid.model.Position;
 import braid.model.Table;
 import braid.protocol.KafkaProtocol.ProducerBatch;
 import braid.protocol.WriteProtocol.Batch;
@@ -73,6 +78,8 @@ final class NativeRequests {
     void learnFrom(@Nullable Object part) throws ReflectiveOperationException {
         if (part instanceof List<?> list && !list.isEmpty()) {
             learnFrom(list.get(0));
+        } else if (part instanceof Page page) {
+            learnFrom(new PageParts(page.from(), page.to(), page.handOff(), page.lineage(), page.pieces()));
         } else if (part instanceof Record) {
             lastSeen.put(part.getClass(), part);
             for (RecordComponent field : part.getClass().getRecordComponents()) {
@@ -82,7 +89,14 @@ final class NativeRequests {
         }
     }
 
+    private record PageParts(
+            Position from, Position to, @Nullable HandOff handOff, Lineage lineage, List<Piece> pieces) {}
+
     private Object recordOf(Class<?> type, int depth) throws ReflectiveOperationException {
+        if (type == Page.class) {
+            PageParts parts = (PageParts) recordOf(PageParts.class, depth);
+            return new Page(parts.from, parts.to, parts.handOff, parts.lineage, parts.pieces);
+        }
         RecordComponent[] fields = type.getRecordComponents();
         Object[] values = new Object[fields.length];
         for (int i = 0; i < fields.length; i++) {

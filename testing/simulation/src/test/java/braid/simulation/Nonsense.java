@@ -1,5 +1,10 @@
 package braid.simulation;
 
+import braid.model.HandOff;
+import braid.model.Lineage;
+import braid.model.Page;
+import braid.model.Piece;
+import braid.model.Position;
 import braid.wire.Bytes;
 import braid.wire.Message;
 import braid.wire.Vocabulary;
@@ -109,11 +114,17 @@ final class Nonsense {
             byte[] bytes = new byte[random.nextInt(40)];
             random.nextBytes(bytes);
             return Bytes.of(bytes);
+        } else if (type == Page.class) {
+            PageParts parts = (PageParts) record(PageParts.class);
+            return new Page(parts.from, parts.to, parts.handOff, parts.lineage, parts.pieces);
         } else if (type.isEnum()) {
             return pick(List.of(type.getEnumConstants()));
         }
         return type.isSealed() ? make(pick(List.of(type.getPermittedSubclasses()))) : record(type);
     }
+
+    private record PageParts(
+            Position from, Position to, @Nullable HandOff handOff, Lineage lineage, List<Piece> pieces) {}
 
     private Object record(Class<?> type) throws ReflectiveOperationException {
         RecordComponent[] components = type.getRecordComponents();
