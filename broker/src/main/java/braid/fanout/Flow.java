@@ -1,5 +1,6 @@
 package braid.fanout;
 
+import braid.merge.Openings;
 import braid.merge.PageSource;
 import braid.model.BraidException;
 import braid.model.Page;
@@ -44,6 +45,7 @@ final class Flow implements PageSource.Sink {
     private long leftAt;
     private boolean advanced;
     private boolean failed;
+    private boolean closed;
     /** The weight of taken pages for which the source has not been released. */
     private int withheld;
 
@@ -64,8 +66,19 @@ final class Flow implements PageSource.Sink {
         this.source = sources.apply(this);
     }
 
+    /** Opens the source. A merger waits for its turn by itself, as it must again after each hand-off. */
     void open() {
-        source.open();
+        if (!topic.relayed()) {
+            source.open();
+            return;
+        }
+        flows.openings.addFlow(() -> {
+            if (closed) {
+                return 0;
+            }
+            source.open();
+            return Openings.SUBSCRIPTION_MICROS;
+        });
     }
 
     /** Returns whether the source has accepted the start, so that an empty page would be a true answer. */
@@ -120,6 +133,7 @@ final class Flow implements PageSource.Sink {
     }
 
     void close() {
+        closed = true;
         source.close();
         flows.forget(this);
     }

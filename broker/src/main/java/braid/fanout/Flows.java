@@ -1,6 +1,7 @@
 package braid.fanout;
 
 import braid.host.Loop;
+import braid.merge.Openings;
 import braid.merge.PageSource;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -31,12 +32,6 @@ final class Flows {
     private static final long TURN_MICROS = 1_000_000;
     private static final long SWEEP_MICROS = 250_000;
 
-    /**
-     * Between two sweeps clients may add this many flows, and the rest wait. Tens of thousands that open at once keep
-     * the nodes busy for so long that they lose touch with each other.
-     */
-    private static final int MAX_GROWTH = 2_048;
-
     /** Makes the source of a new flow. */
     interface Sources {
         PageSource create(Feed feed, Topic topic, Position after, PageSource.Sink sink);
@@ -44,6 +39,7 @@ final class Flows {
 
     final PageDispatcher dispatcher;
     final CursorCheck check;
+    final Openings openings;
 
     private final NodeContext context;
     private final Sources sources;
@@ -55,14 +51,14 @@ final class Flows {
     /** The flows that trail another of their topic. Each sweep finds them anew. */
     private final Set<Flow> trailing = new LinkedHashSet<>();
 
-    private int flowsAtSweep;
     private int topicsWithFlows;
     /** How many subscribers are behind and want to read. Each sweep counts them anew. */
     private int laggards;
 
     private boolean placingSoon;
 
-    Flows(NodeContext context, Sources sources) {
+    Flows(NodeContext context, Openings openings, Sources sources) {
+        this.openings = openings;
         this.context = context;
         this.sources = sources;
         this.dispatcher = new PageDispatcher(context);
@@ -83,9 +79,7 @@ final class Flows {
         if (covering != null) {
             board(subscriber, covering);
         } else if (!sharedRead.isPast(position)) {
-            if (!subscriber.topic.relayed() || all.size() < flowsAtSweep + MAX_GROWTH) {
-                start(subscriber, sharedRead);
-            }
+            start(subscriber, sharedRead);
         } else if (hasPlaceFor(subscriber.topic) && !waitsForSharedRead(subscriber)) {
             start(isCrowded(sharedRead) ? sharedRead.hindmostFrom(subscriber) : subscriber, sharedRead);
         }
@@ -259,7 +253,7 @@ final class Flows {
                 flow.subscribers().forEach(Subscriber::fallOff);
             }
         }
-        flowsAtSweep = all.size();
+
         placeQueuedSoon();
     }
 

@@ -39,6 +39,7 @@ public final class Subscriptions {
         this.incomingSubscriptions = incomingSubscriptions;
         this.flows = new Flows(
                 context,
+                mergers.openings(),
                 (feed, topic, after, sink) -> topic.relayed()
                         ? new Upstream(
                                 incomingSubscriptions,

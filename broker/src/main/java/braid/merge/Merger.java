@@ -48,6 +48,8 @@ public final class Merger implements PageSource {
     /** No more shards than a district has are asked without a rest. */
     private static final int MOST_ASKED_FREELY = 96;
 
+    private static final int TABLES_A_MICROSECOND = 2;
+
     static final long HEARTBEAT_MICROS = 1_000_000;
 
     private final Mergers mergers;
@@ -173,12 +175,14 @@ public final class Merger implements PageSource {
             return;
         }
         int stretch = stretches;
-        mergers.openings.submit(
-                feed.tables().size() * Math.max(1, feed.prefixes().size()), () -> {
-                    if (stretch == stretches) {
-                        openSubscriptions();
-                    }
-                });
+        mergers.openings.addMerger(() -> {
+            if (stretch != stretches) {
+                return 0;
+            }
+            openSubscriptions();
+            return Openings.SUBSCRIPTION_MICROS
+                    + feed.tables().size() * Math.max(1, feed.prefixes().size()) / TABLES_A_MICROSECOND;
+        });
     }
 
     private void openSubscriptions() {

@@ -13,11 +13,8 @@ import java.util.Set;
 
 /** The mergers that run on this node. */
 public final class Mergers {
-    /** A request may open thousands of streams of a thousand tables. This many tables take a few milliseconds. */
-    private static final int TABLES_IN_A_TURN = 2_000;
-
     final NodeContext context;
-    final WorkQueue openings;
+    final Openings openings;
     final IncomingSubscriptions incomingSubscriptions;
     private final Set<Merger> running = new LinkedHashSet<>();
     private long pages;
@@ -26,7 +23,7 @@ public final class Mergers {
     public Mergers(NodeContext context, IncomingSubscriptions incomingSubscriptions) {
         this.context = context;
         this.incomingSubscriptions = incomingSubscriptions;
-        this.openings = new WorkQueue(context.loop(), TABLES_IN_A_TURN);
+        this.openings = new Openings(context.loop());
         context.dispatcher()
                 .on(
                         News.class,
@@ -38,6 +35,10 @@ public final class Mergers {
         context.counters().add("mergers", running::size);
         context.counters().add("merged_pages_total", () -> pages);
         context.counters().add("merged_changes_total", () -> changes);
+    }
+
+    public Openings openings() {
+        return openings;
     }
 
     public PageSource create(Feed feed, View view, Position after, long earliestAt, PageSource.Sink sink) {
