@@ -107,6 +107,11 @@ public interface Catalog {
         return false;
     }
 
+    /** Returns whether a node is so slow that any other should do its work. {@link #onChange} tells of changes. */
+    default boolean isAvoided(int node) {
+        return get(Schema.SLOW, node) != null;
+    }
+
     default @Nullable Table table(int id) {
         Feed feed = feed(id);
         return feed != null && feed.isTable() ? feed.tables().get(0) : null;

@@ -40,7 +40,13 @@ public final class Schema {
     /** There is one, named by the empty string, once a tombstone has been erased. */
     public static final Kind<Purged> PURGED = new Kind<>("purged/", Purged.class);
 
+    /** By node, for as long as it is much slower than its neighbours. */
+    public static final Kind<Slow> SLOW = new Kind<>("slow/", Slow.class);
+
     private Schema() {}
+
+    /** A node that works, but slowly, with what it has measured in words. */
+    public record Slow(int node, String evidence) {}
 
     /** The ids of the removed nodes, which are never reused. */
     public record Retired(List<Integer> nodes) {}

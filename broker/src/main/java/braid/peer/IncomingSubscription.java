@@ -19,15 +19,12 @@ import org.jspecify.annotations.Nullable;
 public abstract class IncomingSubscription {
     private static final long RETRY_MICROS = 10_000;
     private static final long GIVE_UP_MICROS = 300_000;
-    private static final long GREETING_MICROS = 300_000;
-    private static final long SECOND_LOOK_MICROS = 600_000;
 
     private final IncomingSubscriptions incomingSubscriptions;
     private final int shard;
     private final int window;
     private Loop.@Nullable Timer retry;
     private Loop.@Nullable Timer giveUp;
-    private Loop.@Nullable Timer detour;
     private @Nullable Link link;
     private int node = Leaders.UNKNOWN;
     private int id;
@@ -57,10 +54,6 @@ public abstract class IncomingSubscription {
 
     public final void open() {
         attach();
-        Link first = link;
-        if (first != null && first.remote() == null) {
-            detour = incomingSubscriptions.context.loop().schedule(GREETING_MICROS, () -> passOverIfSilent(first));
-        }
     }
 
     public final void close() {
@@ -68,7 +61,6 @@ public abstract class IncomingSubscription {
         detach();
         retry = cancel(retry);
         giveUp = cancel(giveUp);
-        detour = cancel(detour);
     }
 
     /** Asks to hear of all progress up to a stamp. */
@@ -123,23 +115,10 @@ public abstract class IncomingSubscription {
         }
     }
 
-    /** A reader that flees a dead node must not sit out a second silence here. One that was only slow is gone back to. */
-    private void passOverIfSilent(Link first) {
-        if (link == first && first.remote() == null) {
-            moveOn();
-            detour = incomingSubscriptions.context.loop().schedule(SECOND_LOOK_MICROS, () -> {
-                if (link != null && link != first && first.isOpen() && first.remote() != null) {
-                    node = Leaders.UNKNOWN;
-                    moveOn();
-                }
-            });
-        }
-    }
-
-    private void moveOn() {
+    /** Leaves a replica that may still be sending. */
+    final void leave(BraidException reason) {
         send(new Unsubscribe(id));
-        detach();
-        attach();
+        refused(reason);
     }
 
     private void attach() {

@@ -57,7 +57,7 @@ public final class IncomingSubscriptions {
         for (int id : List.copyOf(byId.keySet())) {
             IncomingSubscription incoming = byId.get(id);
             if (incoming != null && incoming.node() == node) {
-                incoming.refused(new BraidException(ErrorCode.UNAVAILABLE, "Node " + node + " is unreachable."));
+                incoming.leave(new BraidException(ErrorCode.UNAVAILABLE, "Node " + node + " is unreachable."));
             }
         }
     }

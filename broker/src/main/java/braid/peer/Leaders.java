@@ -2,19 +2,29 @@ package braid.peer;
 
 import braid.catalog.Catalog;
 import braid.host.Loop;
+import braid.link.Dispatcher;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Words;
+import braid.peer.PeerProtocol.Guess;
+import braid.peer.PeerProtocol.PassRequest;
+import braid.peer.PeerProtocol.WhoLeads;
 import braid.wire.Message;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /**
  * Guesses which node leads each shard. A wrong guess is refused, and the next replica is tried, so finding a leader
  * needs neither announcements nor the catalog's leader.
+ *
+ * <p>A leader that is cut from this node keeps its place while its followers hear it. It is then reached by a
+ * <em>detour</em> through one of them. A detour has one stop, so nothing can circle.
  */
 public final class Leaders {
     public static final int UNKNOWN = -1;
@@ -23,16 +33,32 @@ public final class Leaders {
     /** Each takes about 1 KiB. Every worker of a group keeps one open. */
     private static final int MAX_OPEN_CALLS = 32_768;
 
+    /** A detour costs a hop, and a follower may have named a leader that has just died, so it is soon asked again. */
+    private static final long DETOUR_MICROS = 100_000;
+
+    private record Detour(int through, long askAgainAt) {}
+
     private final Loop loop;
     private final Catalog catalog;
     private final Peers peers;
     private final Map<Integer, Integer> guesses = new HashMap<>();
+    private final Map<Integer, Detour> detours = new HashMap<>();
+    private final Set<Integer> asking = new HashSet<>();
     private int openCalls;
 
     public Leaders(Loop loop, Catalog catalog, Peers peers) {
         this.loop = loop;
         this.catalog = catalog;
         this.peers = peers;
+    }
+
+    /** Lets other nodes make their detours through this one. */
+    public void serve(Dispatcher dispatcher) {
+        dispatcher.serve(WhoLeads.class, (link, who) -> CompletableFuture.completedFuture(new Guess(of(who.shard()))));
+        dispatcher.serve(PassRequest.class, (link, pass) -> {
+            PeerProtocol.requireNode(link);
+            return callDirectly(pass.open()).thenApply(Message.class::cast);
+        });
     }
 
     /** Returns the most likely leader among the reachable replicas, or {@link #UNKNOWN}. */
@@ -49,6 +75,21 @@ public final class Leaders {
         return UNKNOWN;
     }
 
+    /** Returns the replica that must pass on what is meant for a shard's leader, or if there is no need {@link #UNKNOWN}. */
+    public int detourTo(int shard) {
+        Detour detour = detours.isEmpty() ? null : detours.get(shard);
+        if (detour == null) {
+            return UNKNOWN;
+        } else if (!peers.isReachable(detour.through) || reachesAll(shard)) {
+            detours.remove(shard);
+            return UNKNOWN;
+        }
+        if (loop.nowMicros() >= detour.askAgainAt) {
+            askWhoLeads(shard, detour.through);
+        }
+        return detour.through;
+    }
+
     public void learn(int shard, int leader) {
         guesses.put(shard, leader);
     }
@@ -59,6 +100,15 @@ public final class Leaders {
         if (!replicas.isEmpty() && guesses.getOrDefault(shard, UNKNOWN) == node) {
             guesses.put(shard, replicas.get((replicas.indexOf(node) + 1) % replicas.size()));
         }
+        if (!reachesAll(shard)) {
+            askWhoLeads(shard, node);
+        }
+    }
+
+    /** Returns whether this node reaches most of a shard's replicas, so that waiting for their election makes sense. */
+    public boolean reachesMajority(int shard) {
+        List<Integer> replicas = catalog.replicasOf(shard);
+        return 2 * replicas.stream().filter(peers::isReachable).count() > replicas.size();
     }
 
     /** Throws while too many calls are open. A client's request that asks every shard checks this before it starts. */
@@ -81,6 +131,17 @@ public final class Leaders {
 
     /** Sends a request to the most likely leader. */
     public <R extends Message> CompletableFuture<R> callOnce(ToShard<R> request) {
+        int through = detourTo(request.shard());
+        return through == UNKNOWN ? callDirectly(request) : callThrough(through, request);
+    }
+
+    /** Has another node send a request to the leader. */
+    @SuppressWarnings("unchecked") // The leader's reply comes back as it is.
+    <R extends Message> CompletableFuture<R> callThrough(int node, ToShard<R> request) {
+        return (CompletableFuture<R>) peers.call(node, PassRequest.of(request));
+    }
+
+    private <R extends Message> CompletableFuture<R> callDirectly(ToShard<R> request) {
         int shard = request.shard();
         int node = of(shard);
         if (node == UNKNOWN) {
@@ -101,8 +162,30 @@ public final class Leaders {
                 "No replica of shard " + shard + " is reachable; it is on nodes " + catalog.replicasOf(shard) + ".");
     }
 
+    private boolean reachesAll(int shard) {
+        return catalog.replicasOf(shard).stream().allMatch(peers::isReachable);
+    }
+
+    private void askWhoLeads(int shard, int replica) {
+        if (asking.add(shard)) {
+            Consumer<Integer> follow = leader -> {
+                asking.remove(shard);
+                if (catalog.replicasOf(shard).contains(leader) && !peers.isReachable(leader)) {
+                    detours.put(shard, new Detour(replica, loop.nowMicros() + DETOUR_MICROS));
+                } else {
+                    detours.remove(shard);
+                }
+            };
+            Futures.whenDone(
+                    loop,
+                    peers.call(replica, new WhoLeads(shard)),
+                    guess -> follow.accept(guess.leader()),
+                    refusal -> follow.accept(UNKNOWN));
+        }
+    }
+
     /** The last replica's "not me" says nothing to a client, which never chose that node. */
-    private BraidException leaderless(int shard) {
+    public BraidException leaderless(int shard) {
         return new BraidException(
                 ErrorCode.UNAVAILABLE,
                 "There is no leader for %s, on nodes %s. Electing one takes a majority of them; see 'braid cluster status'."

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,6 +45,10 @@ public final class Peers {
         long warnAt = Long.MIN_VALUE;
         long redialAt = Long.MIN_VALUE;
         long usedAt;
+
+        boolean isLost() {
+            return failed && (link == null || !link.answers());
+        }
     }
 
     public Peers(Loop loop, Links links, Catalog catalog, int self) {
@@ -67,11 +72,11 @@ public final class Peers {
         return peer.link;
     }
 
-    /** Returns false from the moment a link to the node fails until it answers again. Asking keeps the attempts going. */
+    /** Returns false from the moment a link to the node fails or is doubted until it answers again. Asking keeps the attempts going. */
     public boolean isReachable(int node) {
         Link link = to(node);
         return link != null
-                && (link.remote() != null || node == self || !(requireNonNull(peers.get(node)).failed || isCutOff()));
+                && (link.answers() || node == self || !(requireNonNull(peers.get(node)).failed || isCutOff()));
     }
 
     /**
@@ -82,10 +87,10 @@ public final class Peers {
         boolean anyFailed = false;
         for (Map.Entry<Integer, Peer> each : peers.entrySet()) {
             Link link = each.getValue().link;
-            if (link != null && link.remote() != null && link.node() != self) {
+            if (link != null && link.answers() && link.node() != self) {
                 return false;
             }
-            anyFailed |= each.getValue().failed && (link == null || link.remote() == null);
+            anyFailed |= each.getValue().isLost();
         }
         return anyFailed;
     }
@@ -101,13 +106,31 @@ public final class Peers {
     public <R extends Message> CompletableFuture<R> call(int node, Request<R> request) {
         Link link = to(node);
         return link != null
-                ? link.call(request)
+                ? link.callUntilDoubted(request)
                 : Futures.refused(ErrorCode.UNAVAILABLE, "Node " + node + " is unreachable.");
     }
 
-    /** Calls back each time a link to a node breaks or falls silent. */
+    /** Returns the nodes in use that have been lost, and have not answered since. */
+    List<Integer> lost() {
+        return nodesWhere(Peer::isLost);
+    }
+
+    /** Returns the other nodes in use that answer. */
+    List<Integer> answering() {
+        return nodesWhere(peer -> peer.link != null && peer.link.answers());
+    }
+
+    /** Calls back each time a link to a node breaks or comes into doubt. */
     public void onLost(IntConsumer listener) {
         lostListeners.add(listener);
+    }
+
+    private List<Integer> nodesWhere(Predicate<Peer> test) {
+        return peers.entrySet().stream()
+                .filter(each ->
+                        each.getKey() != self && each.getKey() < CatalogCopy.FIRST_SEED && test.test(each.getValue()))
+                .map(Map.Entry::getKey)
+                .toList();
     }
 
     /** An address can pass from one node to another. A founder's address is dialled before its node is known. */
@@ -125,12 +148,17 @@ public final class Peers {
         link.onClosed(reason -> {
             if (peer.link == link) {
                 peer.link = null;
-                peer.failed = true;
                 peer.redialAt = loop.nowMicros() + REDIAL_MICROS;
                 warnIfRefused(peer, address, reason);
-                lostListeners.forEach(listener -> listener.accept(node));
+                lose(node, peer);
             }
         });
+        link.onDoubted(reason -> lose(node, peer));
+    }
+
+    private void lose(int node, Peer peer) {
+        peer.failed = true;
+        lostListeners.forEach(listener -> listener.accept(node));
     }
 
     /** Trying again does not mend a wrong setting, cluster or version, so the operator must hear of it. */

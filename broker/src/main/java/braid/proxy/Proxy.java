@@ -4,6 +4,7 @@ import braid.link.Dispatcher;
 import braid.link.Gather;
 import braid.link.Link;
 import braid.link.LinkProtocol;
+import braid.link.LinkProtocol.Failure;
 import braid.link.LinkProtocol.ReadBeat;
 import braid.link.LinkProtocol.Time;
 import braid.model.BraidException;
@@ -11,6 +12,8 @@ import braid.model.ErrorCode;
 import braid.model.Limits;
 import braid.peer.Leaders;
 import braid.peer.NodeContext;
+import braid.peer.PeerProtocol;
+import braid.peer.PeerProtocol.PassBatches;
 import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;
 import braid.protocol.WriteProtocol.GetRoutes;
@@ -27,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -42,7 +46,9 @@ public final class Proxy {
     private final Shards shards;
     private final Gather forwarding;
     private final Senders senders;
+    private final DetourStop detourStop;
     private final Onward toLeaders;
+    private final Onward aroundCuts;
     private final Onward toProxies;
     private final Onward toJunctions;
     /** Every writer opens a session to every shard, and any recent stamp of the shard will do for all of them. */
@@ -58,9 +64,17 @@ public final class Proxy {
         this.shards = shards;
         this.forwarding = new Gather(context.loop(), context::tickMicros, this::forward);
         this.senders = new Senders(context);
+        this.detourStop = new DetourStop(context.loop());
         this.toLeaders = new Onward(context, 1, context.leaders()::of, Write::new, this::refuse, this::answer);
+        this.aroundCuts =
+                new Onward(context, 1, context.leaders()::detourTo, PassBatches::new, toLeaders::add, this::answer);
         this.toProxies = new Onward(
-                context, Districts.SHARDS, ways::proxyTo, part -> new Pass(part, false), toLeaders::add, this::answer);
+                context,
+                Districts.SHARDS,
+                ways::proxyTo,
+                part -> new Pass(part, false),
+                this::sendToLeader,
+                this::answer);
         this.toJunctions = new Onward(
                 context,
                 Districts.SHARDS,
@@ -83,11 +97,9 @@ public final class Proxy {
             }
         });
         dispatcher.on(Pass.class, (link, pass) -> accept(link, sentTo(link, pass.toJunction()), pass.batches()));
+        dispatcher.on(PassBatches.class, (link, pass) -> passOn(link, pass.batches()));
         dispatcher.on(Written.class, (from, written) -> written.acks().forEach(ack -> onAnswer(from.node(), ack)));
-        dispatcher.on(
-                Resend.class,
-                (link, resend) -> senders.tell(
-                        resend.secondHand() ? Stop.ENTRANCE : Stop.JUNCTION, new Resend(resend.shards(), true)));
+        dispatcher.on(Resend.class, this::onResend);
         context.peers().onLost(this::onLost);
         context.counters().add("gateway_batches_total", () -> batchesForwarded);
     }
@@ -99,7 +111,7 @@ public final class Proxy {
 
     /** Passes a batch on with the next tick. A part of this node calls it for a permanent session. */
     public void submit(Batch batch) {
-        toLeaders.add(batch);
+        sendToLeader(batch);
         batchesForwarded++;
         forwarding.heard(this);
     }
@@ -151,7 +163,7 @@ public final class Proxy {
         }
         senders.heard(sender, sentTo, batches);
         for (Batch batch : batches) {
-            onwardFrom(ways.stopFor(batch.shard(), sentTo)).add(batch);
+            sendOn(ways.stopFor(batch.shard(), sentTo), batch);
         }
         batchesForwarded += batches.size();
         context.rounds().onBatches(batches.size());
@@ -162,17 +174,30 @@ public final class Proxy {
         return sender.node() == LinkProtocol.CLIENT ? Stop.ENTRANCE : toJunction ? Stop.JUNCTION : Stop.PROXY;
     }
 
-    private Onward onwardFrom(Stop stop) {
-        return switch (stop) {
-            case ENTRANCE -> toJunctions;
-            case JUNCTION -> toProxies;
-            case PROXY -> toLeaders;
-        };
+    private void sendOn(Stop from, Batch batch) {
+        switch (from) {
+            case ENTRANCE -> toJunctions.add(batch);
+            case JUNCTION -> toProxies.add(batch);
+            case PROXY -> sendToLeader(batch);
+        }
+    }
+
+    private void sendToLeader(Batch batch) {
+        (context.leaders().detourTo(batch.shard()) == Leaders.UNKNOWN ? toLeaders : aroundCuts).add(batch);
+    }
+
+    /** Is the one stop of another node's detour. */
+    private void passOn(Link sender, List<Batch> batches) {
+        PeerProtocol.requireNode(sender);
+        detourStop.heard(sender, batches);
+        batches.forEach(toLeaders::add);
+        forwarding.heard(sender);
     }
 
     private void forward() {
         toJunctions.flush(); // In this order, since each hands what it cannot send to the next.
         toProxies.flush();
+        aroundCuts.flush();
         toLeaders.flush();
     }
 
@@ -183,11 +208,19 @@ public final class Proxy {
     private void onAnswer(int from, Ack ack) {
         if (ack.failure() != null && ack.failure().code() == ErrorCode.NOT_LEADER) {
             context.leaders().refusedBy(ack.shard(), from);
+            if (!context.leaders().reachesMajority(ack.shard())) { // Tells the writer to try another proxy.
+                Failure cutOff = Failure.of(context.leaders().leaderless(ack.shard()));
+                answer(new Ack(ack.shard(), ack.session(), ack.number(), 0, new long[0], cutOff));
+                return;
+            }
         }
         answer(ack);
     }
 
     private void answer(Ack ack) {
+        if (detourStop.answer(ack)) {
+            return;
+        }
         if (Batch.isPermanent(ack.session())) {
             ownAnswers.accept(ack);
         } else {
@@ -195,12 +228,20 @@ public final class Proxy {
         }
     }
 
+    private void onResend(Link from, Resend resend) {
+        senders.tell(resend.secondHand() ? Stop.ENTRANCE : Stop.JUNCTION, new Resend(resend.shards(), true));
+        askToResend(aroundCuts.takeShardsSentTo(from.node()));
+    }
+
     private void onLost(int node) {
-        List<Integer> affected = Stream.of(toLeaders, toProxies, toJunctions)
-                .flatMapToInt(onward -> onward.takeShardsSentTo(node))
-                .boxed()
-                .toList();
+        askToResend(Stream.of(toLeaders, aroundCuts, toProxies, toJunctions)
+                .flatMapToInt(onward -> onward.takeShardsSentTo(node)));
+    }
+
+    private void askToResend(IntStream shards) {
+        List<Integer> affected = shards.boxed().toList();
         if (!affected.isEmpty()) {
+            detourStop.onLost(affected);
             senders.tell(Stop.PROXY, new Resend(affected, false));
         }
     }

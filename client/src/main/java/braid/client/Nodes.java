@@ -28,10 +28,6 @@ final class Nodes {
     private static final long LAST_UNUSED_MICROS = 60_000_000;
 
     private static final long SHUNNED_MICROS = 5_000_000;
-    /** A paused node accepts connections. Whoever is fleeing one fault should not sit out a second silence. */
-    private static final long GREETING_MICROS = 300_000;
-    /** If so many in a row are slow to greet, all may be, and a large cluster has no end of others to try. */
-    private static final int MOST_PASSED_OVER = 2;
 
     private static final class Contact {
         @Nullable
@@ -39,11 +35,10 @@ final class Nodes {
 
         long usedAt;
         long shunnedUntil = Long.MIN_VALUE;
-        boolean slowToGreet;
         boolean lost;
 
-        boolean hasGreeted() {
-            return link != null && link.remote() != null;
+        boolean answers() {
+            return link != null && link.answers();
         }
     }
 
@@ -60,7 +55,6 @@ final class Nodes {
     private @Nullable String lastUsed;
     private @Nullable BraidException closed;
     private long cluster;
-    private int passedOver;
 
     Nodes(Loop loop, Network network, List<String> seeds, String token, long timeoutMicros) {
         this.loop = loop;
@@ -78,7 +72,11 @@ final class Nodes {
         return List.copyOf(contacts.keySet());
     }
 
-    /** Calls back whenever a link closes. */
+    int count() {
+        return contacts.size();
+    }
+
+    /** Calls back whenever a link closes or comes into doubt. */
     void onLost(BiConsumer<Link, BraidException> listener) {
         lossListeners.add(listener);
     }
@@ -94,21 +92,21 @@ final class Nodes {
         return connect(contact(address), address);
     }
 
-    /** Returns whether a node has answered on its present link. If not, dials it for the next time. */
+    /** Returns whether a node answers. If not, dials it for the next time. */
     boolean probe(String address) {
-        return connect(contact(address), address).remote() != null;
+        return connect(contact(address), address).answers();
     }
 
     /** Returns whether a node was lost a moment ago, and has not been heard since. */
     boolean isShunned(String address) {
         Contact contact = contact(address);
-        return !contact.hasGreeted() && loop.nowMicros() < contact.shunnedUntil;
+        return !contact.answers() && loop.nowMicros() < contact.shunnedUntil;
     }
 
     /** Returns whether a node was lost, however long ago, and has not been heard since. */
     boolean isLost(String address) {
         Contact contact = contact(address);
-        return contact.lost && !contact.hasGreeted();
+        return contact.lost && !contact.answers();
     }
 
     /** Asks any node, and after a passing failure others, until the client's timeout. */
@@ -163,14 +161,18 @@ final class Nodes {
             return;
         }
         Link link = route.link();
-        Futures.whenDone(loop, link.call(request), result::complete, refusal -> {
-            BraidException answer = link.isOpen() || !refusal.isRetryable() ? refusal : lastAnswer;
-            if (refusal.isRetryable() && loop.nowMicros() < deadline) {
-                loop.schedule(route.moveOn(refusal), () -> attempt(request, route, deadline, answer, result));
-            } else {
-                result.completeExceptionally(answer != null ? answer : refusal);
-            }
-        });
+        Futures.whenDone(
+                loop,
+                route.hasAlternative() ? link.callUntilDoubted(request) : link.call(request),
+                result::complete,
+                refusal -> {
+                    BraidException answer = link.answers() || !refusal.isRetryable() ? refusal : lastAnswer;
+                    if (refusal.isRetryable() && loop.nowMicros() < deadline) {
+                        loop.schedule(route.moveOn(refusal), () -> attempt(request, route, deadline, answer, result));
+                    } else {
+                        result.completeExceptionally(answer != null ? answer : refusal);
+                    }
+                });
     }
 
     private Contact contact(String address) {
@@ -190,7 +192,7 @@ final class Nodes {
         contact.link = link;
         link.onClosed(reason -> onClosed(contact, link, reason));
         link.onWritable(() -> writableListeners.forEach(Runnable::run));
-        loop.schedule(GREETING_MICROS, () -> checkGreeting(contact, link));
+        link.onDoubted(reason -> lose(contact, link, reason));
         return link;
     }
 
@@ -207,28 +209,14 @@ final class Nodes {
         }
     }
 
-    /**
-     * Gives up early on a silent node if others answer or one has just been lost, but not twice running: it may just be
-     * far away.
-     */
-    private void checkGreeting(Contact contact, Link link) {
-        if (link.remote() != null) {
-            contact.slowToGreet = false;
-            passedOver = 0;
-        } else if (!contact.slowToGreet
-                && passedOver < MOST_PASSED_OVER
-                && contacts.values().stream()
-                        .anyMatch(other -> other.hasGreeted() || loop.nowMicros() < other.shunnedUntil)) {
-            passedOver++;
-            contact.slowToGreet = true;
-            link.close();
-        }
-    }
-
     private void onClosed(Contact contact, Link link, BraidException reason) {
         noteCluster(link);
         contact.link = null;
-        contact.lost = !isUnused(contact) || link.remote() == null;
+        lose(contact, link, reason);
+    }
+
+    private void lose(Contact contact, Link link, BraidException reason) {
+        contact.lost = !isUnused(contact) || link.remote() == null || link.isDoubted();
         if (contact.lost) {
             contact.shunnedUntil = loop.nowMicros() + SHUNNED_MICROS;
         }

@@ -327,8 +327,8 @@ final class ProducerSession {
     private void onRefused(BraidException why) {
         silentStalls = 0;
         if (outcomes.waitsOut(why)) {
-            // The session may have fled from a sound proxy to the very node that is cut off. That gets no second stall.
-            if (stalls > 0 && stalls <= QUICK_MOVES && !progress.isMade()) {
+            // The proxy may be cut from the shard. If the shard is down, trying them all would only cost links.
+            if (why.code() == ErrorCode.UNAVAILABLE && stalls <= QUICK_MOVES) {
                 leaveProxy();
             }
             startOver(Math.max(MIN_PAUSE_MICROS, why.retryAfterMillis() * 1000L));

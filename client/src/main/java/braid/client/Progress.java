@@ -32,8 +32,4 @@ final class Progress {
         Long at = savedAt.get(link);
         return at != null && loop.nowMicros() - at < LATELY_MICROS;
     }
-
-    boolean isMade() {
-        return savedAt.keySet().stream().anyMatch(this::isMadeThrough);
-    }
 }

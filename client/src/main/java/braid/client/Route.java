@@ -48,7 +48,7 @@ final class Route {
         return preferred.get(0);
     }
 
-    /** Moves on if others have found the node gone, however long ago: finding that out again takes a second. */
+    /** Moves on if others have found the node gone, however long ago: finding that out again takes another silence. */
     void avoidLostNode() {
         if (nodes.isLost(address)) {
             moveOn();
@@ -63,6 +63,10 @@ final class Route {
 
     Link link() {
         return nodes.link(address);
+    }
+
+    boolean hasAlternative() {
+        return (pinned ? preferred.size() : nodes.count()) > 1;
     }
 
     void onProgress() {

@@ -113,7 +113,7 @@ final class Subscription {
 
     void onEnded(BraidException why) {
         // What a node has answered says more than that the next one is down.
-        if ((link != null && link.isOpen()) || !intake.obstacles.containsKey(this)) {
+        if ((link != null && link.answers()) || !intake.obstacles.containsKey(this)) {
             intake.obstacles.put(this, why);
         }
         switchboard.remove(id);
@@ -125,8 +125,12 @@ final class Subscription {
         }
     }
 
-    boolean isOn(Link other) {
-        return link == other;
+    /** Leaves a link that has closed, or one that is doubted if there is another way. */
+    void onLost(Link lost, BraidException why) {
+        if (link == lost && (!lost.isOpen() || (route != null && route.hasAlternative()))) {
+            lost.send(new Unsubscribe(id));
+            onEnded(why);
+        }
     }
 
     void stop() {

@@ -62,10 +62,6 @@ final class Switchboard {
     }
 
     private void onLost(Link link, BraidException why) {
-        for (Subscription subscription : List.copyOf(byId.values())) {
-            if (subscription.isOn(link)) {
-                subscription.onEnded(why);
-            }
-        }
+        List.copyOf(byId.values()).forEach(subscription -> subscription.onLost(link, why));
     }
 }

@@ -127,7 +127,12 @@ final class Spreader {
         } else {
             int node = candidates.get(0);
             List<Integer> rest = candidates.subList(1, candidates.size());
-            poll(node, false, () -> tryParents(rest, false), () -> tryParents(rest, mayClimb));
+            if (context.peers().isReachable(node)) {
+                poll(node, false, () -> tryParents(rest, false), () -> tryParents(rest, mayClimb));
+            } else { // Meanwhile this node's children would take its copy for current, and their streams wait at
+                // fences.
+                tryParents(rest, mayClimb);
+            }
         }
     }
 

@@ -23,6 +23,7 @@ import braid.peer.Leaders;
 import braid.peer.NodeContext;
 import braid.peer.OutgoingSubscriptions;
 import braid.peer.Peers;
+import braid.peer.Reach;
 import braid.peer.RoundMeter;
 import braid.protocol.StatsProtocol.GetStats;
 import braid.protocol.StatsProtocol.Stats;
@@ -31,6 +32,7 @@ import braid.proxy.Proxy;
 import braid.proxy.RelayAssigner;
 import braid.shard.DropSweeper;
 import braid.shard.Fences;
+import braid.shard.ShardProtocol.ReadClosedStamp;
 import braid.shard.Shards;
 import braid.topic.TopicService;
 import braid.upkeep.Upkeep;
@@ -49,6 +51,7 @@ public final class Node {
     private final Access access;
     private final Control control;
     private final Monitor monitor;
+    private final Reach reach;
 
     private Node(Host host, NodeConfig config, @Nullable Security security) throws IOException {
         Loop loop = host.loop();
@@ -70,6 +73,8 @@ public final class Node {
                 rounds,
                 new Counters());
 
+        context.leaders().serve(dispatcher);
+        reach = new Reach(context, ReadClosedStamp::new);
         districts = new Districts(context);
         Storage storage = new Storage(host, config.tuning().windowsPerFile());
         Upkeep upkeep = new Upkeep(context);
@@ -134,6 +139,10 @@ public final class Node {
 
     public Monitor monitor() {
         return monitor;
+    }
+
+    public Reach reach() {
+        return reach;
     }
 
     public Shards shards() {

@@ -24,6 +24,11 @@ public interface Connection {
     /** Returns false while so much is queued that senders of bulk data should wait. */
     boolean isWritable();
 
+    /** Returns a count that rises while a large message is arriving, or 0 if messages arrive in one piece. */
+    default long bytesRead() {
+        return 0;
+    }
+
     /** Says that nothing more that arrives is wanted, so that none of it need be decoded or kept. */
     default void ignoreInput() {}
 

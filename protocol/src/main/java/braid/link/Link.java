@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import braid.host.Connection;
 import braid.link.LinkProtocol.Failure;
 import braid.link.LinkProtocol.Hello;
-import braid.link.LinkProtocol.Ping;
+import braid.link.LinkProtocol.Signal;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.wire.Envelope;
@@ -16,6 +16,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,28 +27,24 @@ import org.slf4j.LoggerFactory;
  * A conversation with one node or client. Messages arrive in order until it closes; then whoever used it must assume
  * that any of the last were lost.
  *
- * <p>Silence is counted in sweeps rather than by the clock, so a process that was itself paused blames nobody.
+ * <p>A dialled link comes into <em>doubt</em> well before it closes, when the other side is late to answer. It loses
+ * nothing by that, but whoever has another way should take it.
  */
 public final class Link {
     private static final Logger LOG = LoggerFactory.getLogger(Link.class);
     private static final long CALL_MICROS = 15_000_000;
     private static final int MAX_REQUESTS = 16_384;
-    /** The side that dialled must notice trouble fast, to go elsewhere. The other side only has to tidy up. */
-    private static final Patience DIALLER = new Patience(26, 5);
 
-    private static final Patience ACCEPTOR = new Patience(2, 133);
-
-    private record Patience(int pingAfterSweeps, int closeAfterSweeps) {}
-
-    private record Call(CompletableFuture<Message> reply, long deadline) {}
+    private record Call(long number, CompletableFuture<Message> reply, long deadline, boolean endsInDoubt) {}
 
     final Connection.Listener listener = new Events();
     private final Links links;
     private final String name;
-    private final Patience patience;
+    private final Liveness liveness;
     private final Consumer<Message> receiver;
     private final Map<Long, Call> calls = new LinkedHashMap<>();
     private final List<Consumer<BraidException>> closeListeners = new ArrayList<>();
+    private final List<Consumer<BraidException>> doubtListeners = new ArrayList<>();
     private final List<Runnable> writableListeners = new ArrayList<>();
     private @Nullable Connection connection;
     private @Nullable Hello remote;
@@ -54,22 +53,19 @@ public final class Link {
     private long lastCall;
     private long sent;
     private int requestsOpen;
-    private int sweepsSinceSent;
-    private int sweepsSinceHeard;
-    private boolean spokeSinceHeard;
-    private int timesMissed;
-    private int sweepsSinceMissed;
+    private boolean heard;
+    private long bytesRead;
 
-    Link(Links links, String name, boolean dialled) {
+    Link(Links links, String name, Function<Link, Liveness> liveness) {
         this.links = links;
         this.name = name;
-        this.patience = dialled ? DIALLER : ACCEPTOR;
+        this.liveness = liveness.apply(this);
         this.receiver = links.dispatcher.receiverFor(this);
     }
 
     void start(Connection started) {
         connection = started;
-        send(links.hello());
+        started.send(new Envelope(0, links.hello()));
     }
 
     /** Returns the other side's greeting, or null before it arrives. Handlers always find it set. */
@@ -86,6 +82,16 @@ public final class Link {
         return closed == null;
     }
 
+    /** Returns whether the other side's answer is overdue. */
+    public boolean isDoubted() {
+        return liveness.isDoubted();
+    }
+
+    /** Returns whether the other side has greeted, and the link is neither doubted nor closed. */
+    public boolean answers() {
+        return remote != null && closed == null && !liveness.isDoubted();
+    }
+
     public boolean isWritable() {
         return closed == null && requireNonNull(connection).isWritable();
     }
@@ -100,13 +106,25 @@ public final class Link {
     }
 
     /** Sends a request. The result fails with a {@link BraidException} on a refusal, a closed link or the timeout. */
-    @SuppressWarnings("unchecked") // A request's type says what answers it.
     public <R extends Message> CompletableFuture<R> call(Request<R> request, long timeoutMicros) {
+        return call(request, timeoutMicros, false);
+    }
+
+    /** Sends a request that another node could answer too, and so also fails if the link is or comes to be doubted. */
+    public <R extends Message> CompletableFuture<R> callUntilDoubted(Request<R> request) {
+        return isDoubted() && isOpen()
+                ? CompletableFuture.failedFuture(unavailable("no answer"))
+                : call(request, CALL_MICROS, true);
+    }
+
+    @SuppressWarnings("unchecked") // A request's type says what answers it.
+    private <R extends Message> CompletableFuture<R> call(Request<R> request, long timeoutMicros, boolean endsInDoubt) {
         if (closed != null) {
             return CompletableFuture.failedFuture(closed);
         }
         CompletableFuture<Message> reply = new CompletableFuture<>();
-        calls.put(++lastCall, new Call(reply, links.loop.nowMicros() + timeoutMicros));
+        lastCall++;
+        calls.put(lastCall, new Call(lastCall, reply, links.loop.nowMicros() + timeoutMicros, endsInDoubt));
         send(lastCall, request);
         return (CompletableFuture<R>) reply;
     }
@@ -124,6 +142,11 @@ public final class Link {
         } else {
             links.loop.execute(() -> callback.accept(reason));
         }
+    }
+
+    /** Calls back each time the link comes into doubt. */
+    public void onDoubted(Consumer<BraidException> callback) {
+        doubtListeners.add(callback);
     }
 
     /** Calls back each time the link becomes writable again. */
@@ -171,47 +194,54 @@ public final class Link {
     }
 
     void sweep() {
-        if (++sweepsSinceHeard > patience.closeAfterSweeps) {
-            close(unavailable("no answer"));
-            return;
+        long read = requireNonNull(connection).bytesRead();
+        boolean anyInput = heard || read > bytesRead;
+        heard = false;
+        bytesRead = read;
+        if (closed == null) {
+            liveness.sweep(anyInput);
         }
-        sweepsSinceMissed++;
-        if (missesDialler()) {
-            send(new Ping(++timesMissed));
-        } else if (++sweepsSinceSent >= patience.pingAfterSweeps) {
-            send(new Ping(0));
+    }
+
+    void expireCalls(long now) {
+        failCalls(
+                call -> call.deadline < now,
+                () -> new BraidException(ErrorCode.TIMED_OUT, "No reply from " + name + " in time."));
+    }
+
+    void check() {
+        liveness.check();
+    }
+
+    void doubt(String why) {
+        BraidException reason = unavailable(why);
+        LOG.debug("Link doubted: {}", reason.getMessage());
+        List.copyOf(doubtListeners).forEach(callback -> callback.accept(reason));
+        failCalls(Call::endsInDoubt, () -> reason);
+    }
+
+    void giveUp(String why) {
+        close(unavailable(why));
+    }
+
+    void signal(Signal signal) {
+        if (closed == null) {
+            requireNonNull(connection).send(new Envelope(0, signal));
         }
+    }
+
+    private void failCalls(Predicate<Call> which, Supplier<BraidException> reason) {
         if (!calls.isEmpty()) {
-            long now = links.loop.nowMicros();
-            List<Call> late =
-                    calls.values().stream().filter(call -> call.deadline < now).toList();
-            calls.values().removeIf(call -> call.deadline < now);
-            late.forEach(call -> call.reply.completeExceptionally(
-                    new BraidException(ErrorCode.TIMED_OUT, "No reply from " + name + " in time.")));
-        }
-    }
-
-    /** Returns whether the node that dialled should have been heard by now. It may just have nothing to say. */
-    private boolean missesDialler() {
-        int expectedSweeps = (spokeSinceHeard ? 0 : DIALLER.pingAfterSweeps) + DIALLER.closeAfterSweeps;
-        return patience.equals(ACCEPTOR) && node() != LinkProtocol.CLIENT && sweepsSinceHeard > expectedSweeps;
-    }
-
-    /** Answers a node that misses this one, and gives up if that has not helped: the link is dead in one direction. */
-    private void onMissed(int times) {
-        if (times == 1) {
-            sweepsSinceMissed = 0;
-            send(new Ping(0));
-        } else if (sweepsSinceMissed > DIALLER.closeAfterSweeps) {
-            close(unavailable("it does not hear this node"));
+            List<Call> failed = calls.values().stream().filter(which).toList();
+            failed.forEach(call -> calls.remove(call.number));
+            failed.forEach(call -> call.reply.completeExceptionally(reason.get()));
         }
     }
 
     private void send(long call, Message message) {
         if (closed == null) {
             sent++;
-            sweepsSinceSent = 0;
-            spokeSinceHeard |= !(message instanceof Ping);
+            liveness.beforeSend();
             requireNonNull(connection).send(new Envelope(call, message));
         }
     }
@@ -226,10 +256,8 @@ public final class Link {
             links.dispatcher.greet(this, remote);
         } else if (call > 0) {
             onRequest(call, message);
-        } else if (!(message instanceof Ping ping)) {
+        } else if (!(message instanceof Signal)) {
             receiver.accept(message);
-        } else if (ping.timesMissed() > 0) {
-            onMissed(ping.timesMissed());
         }
     }
 
@@ -285,11 +313,10 @@ public final class Link {
     private final class Events implements Connection.Listener {
         @Override
         public void onMessage(Envelope envelope) {
-            sweepsSinceHeard = 0;
-            timesMissed = 0;
-            spokeSinceHeard = false;
+            heard = true;
             try {
                 if (closed == null && !doomed) {
+                    liveness.onMessage(envelope.message());
                     receive(envelope.call(), envelope.message());
                 }
             } catch (BraidException refusal) {

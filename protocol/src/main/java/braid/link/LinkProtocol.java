@@ -32,13 +32,24 @@ public final class LinkProtocol implements Vocabulary.Protocol {
         }
     }
 
+    /** What the two ends say to learn whether the link works. No handler sees it. */
+    public interface Signal extends Message {}
+
     /**
-     * Sent when there was nothing else to send, so that silence means trouble.
+     * Sent by the accepting end when there was nothing else to send, so that silence means trouble.
      *
-     * @param timesMissed above 0, asks for a sign of life, and says how often in a row
+     * @param silentSweeps for how long it has heard nothing
      */
     @Tag(2)
-    public record Ping(int timesMissed) implements Message {}
+    public record Ping(int silentSweeps) implements Signal {}
+
+    /** Sent by the dialling end, one at a time. */
+    @Tag(8)
+    public record EchoRequest() implements Signal {}
+
+    /** The answer, which has waited {@code heldMicros} for a message to travel with. */
+    @Tag(9)
+    public record EchoReply(long heldMicros) implements Signal {}
 
     /** A refusal: of a request if it is a reply, otherwise of the whole link. */
     @Tag(3)

@@ -15,14 +15,19 @@ import java.util.function.Supplier;
 
 /** All the links of one node or client, and the one timer that watches over them while there are any. */
 public final class Links {
-    static final long SWEEP_MICROS = 150_000;
+    /** Going through every open call is too much for each sweep. */
+    private static final int EXPIRY_SWEEPS = 4;
 
     final Loop loop;
     final Dispatcher dispatcher;
+    final Patience patience = new Patience();
     private final Network network;
     private final Supplier<Hello> self;
     private final Set<Link> open = new LinkedHashSet<>();
     private Loop.Timer sweeper = () -> {};
+    private long sweeps;
+    private long sweptAt;
+    private long wrongDoubts;
 
     /** Makes links that greet with whatever {@code self} returns at the time. */
     public Links(Loop loop, Network network, Dispatcher dispatcher, Supplier<Hello> self) {
@@ -34,16 +39,20 @@ public final class Links {
 
     /** Returns a link that can be used at once. It closes within a second if the other side falls silent. */
     public Link dial(String address) {
-        return start(new Link(this, address, true), listener -> network.connect(address, listener));
+        return start(
+                new Link(this, address, link -> new Prober(link, this)),
+                listener -> network.connect(address, listener));
     }
 
     /** Returns a link to this same process, on which messages pass without being encoded. */
     public Link dialSelf() {
-        return start(new Link(this, "this node", true), listener -> Pipe.connect(loop, listener, this::accept));
+        return start(
+                new Link(this, "this node", link -> Liveness.NONE),
+                listener -> Pipe.connect(loop, listener, end -> accept(end, link -> Liveness.NONE)));
     }
 
     public void listen(String address) throws IOException {
-        network.listen(address, this::accept);
+        network.listen(address, connection -> accept(connection, link -> new Responder(link, loop)));
     }
 
     public int count() {
@@ -65,6 +74,11 @@ public final class Links {
                 / rounds);
     }
 
+    /** Returns how often a link has answered after all, when its users had been told to go elsewhere. */
+    public long wrongDoubts() {
+        return wrongDoubts;
+    }
+
     public void close() {
         List.copyOf(open).forEach(link -> link.close(new BraidException(ErrorCode.CLOSED, "The client was closed.")));
     }
@@ -80,13 +94,34 @@ public final class Links {
         }
     }
 
-    private Connection.Listener accept(Connection connection) {
-        return start(new Link(this, "a caller", false), listener -> connection).listener;
+    /** Tests every link now. If this process is the one that is cut off, it need not find that out link by link. */
+    void checkAll() {
+        open.forEach(Link::check);
+    }
+
+    void onWrongDoubt() {
+        wrongDoubts++;
+    }
+
+    private void sweep() {
+        long now = loop.nowMicros();
+        patience.onSweep(now - sweptAt);
+        sweptAt = now;
+        List<Link> all = List.copyOf(open);
+        all.forEach(Link::sweep);
+        if (++sweeps % EXPIRY_SWEEPS == 0) {
+            all.forEach(link -> link.expireCalls(now));
+        }
+    }
+
+    private Connection.Listener accept(Connection connection, Function<Link, Liveness> liveness) {
+        return start(new Link(this, "a caller", liveness), listener -> connection).listener;
     }
 
     private Link start(Link link, Function<Connection.Listener, Connection> connector) {
         if (open.isEmpty()) {
-            sweeper = loop.every(SWEEP_MICROS, () -> List.copyOf(open).forEach(Link::sweep));
+            sweptAt = loop.nowMicros();
+            sweeper = loop.every(Patience.SWEEP_MICROS, this::sweep);
         }
         open.add(link);
         link.start(connector.apply(link.listener));

@@ -123,6 +123,11 @@ public final class FaultSwitch implements Network {
         }
 
         @Override
+        public long bytesRead() {
+            return isBroken ? 0 : requireNonNull(connection).bytesRead();
+        }
+
+        @Override
         public void ignoreInput() {
             requireNonNull(connection).ignoreInput();
         }

@@ -69,6 +69,11 @@ final class BridgedConnection implements Connection {
     }
 
     @Override
+    public long bytesRead() {
+        return socket.bytesRead();
+    }
+
+    @Override
     public void ignoreInput() {
         thread.there.post(socket::ignoreInput);
     }

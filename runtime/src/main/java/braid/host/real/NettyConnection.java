@@ -95,11 +95,13 @@ final class NettyConnection implements Connection {
 
     private int uncopiedBytes;
     private int unweighed;
-    private long bytesRead;
     private boolean blocked;
     private boolean deaf;
     private boolean flushWanted;
     private int writesOpen;
+
+    /** Written on this thread alone, and read by the owner of a bridged connection. */
+    private volatile long bytesRead;
 
     NettyConnection(
             NettyLoop loop,
@@ -208,7 +210,8 @@ final class NettyConnection implements Connection {
         }
     }
 
-    long bytesRead() {
+    @Override
+    public long bytesRead() {
         return bytesRead;
     }
 
@@ -506,7 +509,8 @@ final class NettyConnection implements Connection {
             if (bytesRead == 0 && in.isReadable()) {
                 onFirstInput.run();
             }
-            bytesRead += in.readableBytes();
+            long read = bytesRead + in.readableBytes();
+            bytesRead = read;
             try {
                 receive(in);
             } catch (Throwable bug) {

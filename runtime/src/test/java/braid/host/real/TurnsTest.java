@@ -60,7 +60,7 @@ final class TurnsTest implements Connection.Listener {
 
     @Override
     public void onMessage(Envelope envelope) {
-        heard.add(((Ping) envelope.message()).timesMissed());
+        heard.add(((Ping) envelope.message()).silentSweeps());
         if (inThisTurn++ == 0) {
             loop.execute(() -> inThisTurn = 0);
         }

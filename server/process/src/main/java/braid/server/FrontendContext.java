@@ -5,10 +5,12 @@ import braid.host.Loop;
 import braid.host.Network;
 import braid.host.real.Address;
 import braid.host.real.MemoryBudget;
+import braid.model.BraidException;
 import braid.node.Node;
 import braid.protocol.MonitorProtocol.Metrics;
 import braid.protocol.MonitorProtocol.Readiness;
 import io.netty.util.concurrent.EventExecutor;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -78,6 +80,16 @@ public final class FrontendContext {
     /** Returns a share of the budget for state that the loop owns. Its eviction is a task of its own. */
     public MemoryBudget.Share newShare(Runnable onEvicted) {
         return shared.budget.newShare(thread, () -> loop.execute(onEvicted));
+    }
+
+    /** Returns why clients would be better served by another node just now, if they would. */
+    public Optional<BraidException> trouble() {
+        return shared.node.reach().trouble();
+    }
+
+    /** Calls back on the loop when {@link #trouble()} begins and when it ends. */
+    public void onTroubleChange(Runnable listener) {
+        shared.node.context().loop().execute(() -> shared.node.reach().onChange(() -> loop.execute(listener)));
     }
 
     /** Asks the node, with no token, whether it has caught up. The answer may come on another thread. */

@@ -1,0 +1,59 @@
+package braid.peer;
+
+import braid.link.Link;
+import braid.link.LinkProtocol;
+import braid.link.Request;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.protocol.WriteProtocol.Batch;
+import braid.wire.ByteWriter;
+import braid.wire.Bytes;
+import braid.wire.Envelope;
+import braid.wire.MalformedException;
+import braid.wire.Message;
+import braid.wire.Tag;
+import braid.wire.Vocabulary;
+import java.util.List;
+
+/** How a node reaches a leader from which it is cut. Tags 340 to 349. */
+public final class PeerProtocol implements Vocabulary.Protocol {
+    @Tag(340)
+    public record WhoLeads(int shard) implements Request<Guess> {}
+
+    /** The node to which the one that was asked would send, or {@link Leaders#UNKNOWN}. */
+    @Tag(341)
+    public record Guess(int leader) implements Message {}
+
+    /** An encoded request for the receiver to send to its shard's leader. The answer is the leader's. */
+    @Tag(342)
+    public record PassRequest(Bytes request) implements Request<Message> {
+        static PassRequest of(ToShard<?> request) {
+            ByteWriter out = new ByteWriter();
+            Vocabulary.write(out, new Envelope(0, request));
+            return new PassRequest(Bytes.of(out.toArray()));
+        }
+
+        ToShard<?> open() {
+            try {
+                if (Vocabulary.read(request.reader()).message() instanceof ToShard<?> opened) {
+                    return opened;
+                }
+                throw new MalformedException("it is not for a shard");
+            } catch (MalformedException garbage) {
+                throw new BraidException(
+                        ErrorCode.INVALID_ARGUMENT, "Cannot pass the request on: " + garbage.getMessage() + ".");
+            }
+        }
+    }
+
+    /** Batches for the receiver to send straight to their leaders. It answers as it would a writer. */
+    @Tag(343)
+    public record PassBatches(List<Batch> batches) implements Message {}
+
+    /** Refuses a client, whose messages have limits that a detour would get round. */
+    public static void requireNode(Link sender) {
+        if (sender.node() == LinkProtocol.CLIENT) {
+            throw new BraidException(ErrorCode.FORBIDDEN, "Only the cluster's nodes make detours.");
+        }
+    }
+}

@@ -1,0 +1,138 @@
+package braid.peer;
+
+import braid.catalog.Catalog;
+import braid.catalog.Schema.Member;
+import braid.link.Futures;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.model.Words;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+
+/**
+ * Says when clients would be better served by another node: this one is cut from the majority of some shard, and either
+ * another node still reaches that shard's leader, or this one has lost most of the cluster. A shard that is down for
+ * everyone is no reason to send clients away, since they may not need it.
+ */
+public final class Reach {
+    private static final long LOOK_MICROS = 100_000;
+
+    /** Sending every client away costs far more than a wrong doubt, so the trouble must outlast one. */
+    private static final int LOOKS_TO_BE_SURE = 3;
+
+    /** For how long another node's word holds. */
+    private static final int LOOKS_A_WITNESS_LASTS = 20;
+
+    /** So many nodes, this one among them, stand for the cluster. */
+    private static final int SAMPLE = 9;
+
+    private final NodeContext context;
+    private final IntFunction<ToShard<?>> question;
+    private final List<Runnable> listeners = new ArrayList<>();
+    private int looksInTrouble;
+    private int witnessLooksLeft;
+    private boolean asking;
+    private volatile Optional<BraidException> trouble = Optional.empty();
+
+    /** Starts to look. {@code question} makes a cheap request that only a shard's leader answers. */
+    public Reach(NodeContext context, IntFunction<ToShard<?>> question) {
+        this.context = context;
+        this.question = question;
+        context.loop().every(LOOK_MICROS, this::look);
+    }
+
+    /** Returns why this node cannot serve, if it cannot. Safe on any thread. */
+    public Optional<BraidException> trouble() {
+        return trouble;
+    }
+
+    /** Calls back, on the node's loop, when the trouble begins and when it ends. */
+    public void onChange(Runnable listener) {
+        listeners.add(listener);
+    }
+
+    private void look() {
+        List<Integer> shards = shardsOutOfReach();
+        looksInTrouble = shards.isEmpty() ? 0 : looksInTrouble + 1;
+        witnessLooksLeft = shards.isEmpty() ? 0 : Math.max(0, witnessLooksLeft - 1);
+        boolean cutOff = !shards.isEmpty() && (hasLostMost() || witnessLooksLeft > 0);
+        if (!shards.isEmpty()) {
+            askWitness(pick(shards));
+        }
+        if ((cutOff && looksInTrouble > LOOKS_TO_BE_SURE) != trouble.isPresent()) {
+            trouble = trouble.isPresent() ? Optional.empty() : Optional.of(refusal(shards));
+            listeners.forEach(Runnable::run);
+        }
+    }
+
+    /** Dials only for shards whose nodes are known to be lost, so that one dead node draws no calls from all others. */
+    private List<Integer> shardsOutOfReach() {
+        Peers peers = context.peers();
+        List<Integer> lost = peers.lost();
+        if (lost.isEmpty()) {
+            return List.of();
+        }
+        Catalog catalog = context.catalog();
+        return IntStream.range(0, catalog.shards())
+                .filter(shard -> {
+                    List<Integer> replicas = catalog.replicasOf(shard);
+                    return isMostOf(
+                                    replicas,
+                                    replicas.stream().filter(lost::contains).count())
+                            && hasLostMostOf(replicas);
+                })
+                .boxed()
+                .toList();
+    }
+
+    /** Neighbours by id are spread over the zones. */
+    private boolean hasLostMost() {
+        return hasLostMostOf(context.catalog().members().stream()
+                .map(Member::node)
+                .sorted(Comparator.comparing(node -> node < context.self()))
+                .limit(SAMPLE)
+                .toList());
+    }
+
+    private boolean hasLostMostOf(List<Integer> nodes) {
+        return isMostOf(
+                nodes,
+                nodes.stream()
+                        .filter(node -> !context.peers().isReachable(node))
+                        .count());
+    }
+
+    private void askWitness(int shard) {
+        List<Integer> witnesses = context.peers().answering();
+        if (!asking && !witnesses.isEmpty()) {
+            asking = true;
+            Futures.whenDone(
+                    context.loop(),
+                    context.leaders().callThrough(pick(witnesses), question.apply(shard)),
+                    answered -> {
+                        asking = false;
+                        witnessLooksLeft = LOOKS_A_WITNESS_LASTS;
+                    },
+                    refusal -> asking = false);
+        }
+    }
+
+    private BraidException refusal(List<Integer> shards) {
+        return new BraidException(
+                ErrorCode.UNAVAILABLE,
+                "Node %d cannot reach a majority of %s. Try another node."
+                        .formatted(context.self(), Words.shards(shards)));
+    }
+
+    private int pick(List<Integer> choices) {
+        return choices.get(context.loop().random().nextInt(choices.size()));
+    }
+
+    private static boolean isMostOf(List<Integer> nodes, long count) {
+        return 2 * count > nodes.size();
+    }
+}

@@ -1,0 +1,34 @@
+package braid.link;
+
+import braid.wire.Message;
+
+/**
+ * One end's part in finding out whether a link works. Its messages travel with the link's others wherever they can, and
+ * then cost no system call.
+ */
+interface Liveness {
+    /** For a link within one process. */
+    Liveness NONE = new Liveness() {};
+
+    /** An idle link's accepting end pings this often. */
+    int PING_SWEEPS = 6;
+
+    /** A busy link's dialling end asks for an echo this often. */
+    int ECHO_SWEEPS = 2;
+
+    /** The link is about to send a message of its users. */
+    default void beforeSend() {}
+
+    /** Sees each message that arrives, the greeting too. */
+    default void onMessage(Message message) {}
+
+    /** Called each sweep, with whether any byte has arrived since the last. */
+    default void sweep(boolean heard) {}
+
+    /** Another link of this process has come into doubt, and the cause may be this end. */
+    default void check() {}
+
+    default boolean isDoubted() {
+        return false;
+    }
+}

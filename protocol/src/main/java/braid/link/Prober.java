@@ -1,0 +1,140 @@
+package braid.link;
+
+import braid.link.LinkProtocol.EchoReply;
+import braid.link.LinkProtocol.EchoRequest;
+import braid.link.LinkProtocol.Hello;
+import braid.link.LinkProtocol.Ping;
+import braid.link.LinkProtocol.Signal;
+import braid.wire.Message;
+
+/**
+ * The dialling end, which must notice trouble fast, to go elsewhere. It asks for echoes, and doubts the link while one is
+ * overdue. A doubted link stays open, so a wrong doubt ends with the echo, whose delay then makes the next wait longer.
+ *
+ * <p>An echo may queue behind megabytes in either direction. So only time counts in which nothing arrived here, or in
+ * which, by its own pings, nothing arrived at the other end.
+ */
+final class Prober implements Liveness {
+    /** Between echoes while this end only listens, and while the link is idle. */
+    private static final int LISTENING_SWEEPS = 18;
+
+    private static final int IDLE_SWEEPS = 78;
+
+    private final Link link;
+    private final Links links;
+    private final Patience.Peak roundTrips = new Patience.Peak();
+
+    /** The greeting is the first echo. */
+    private boolean asking = true;
+
+    private long askedAt;
+    private int sweepsSinceAsked;
+    private int sweepsSinceHeard;
+    private int sweepsSinceSent;
+
+    /** The longest that this end has sent nothing, from the last request but one to the last. */
+    private int ownSilence;
+
+    private boolean workInThisSweep;
+    private boolean workSinceAsked;
+    private int sweepsOfWork;
+    private boolean doubted;
+
+    Prober(Link link, Links links) {
+        this.link = link;
+        this.links = links;
+        this.askedAt = links.loop.nowMicros();
+    }
+
+    @Override
+    public void beforeSend() {
+        if (sweepsSinceAsked >= ECHO_SWEEPS) {
+            check();
+        }
+        noteSending();
+    }
+
+    @Override
+    public void onMessage(Message message) {
+        if (!(message instanceof Signal || message instanceof Hello)) {
+            workInThisSweep = true;
+            workSinceAsked = true;
+        } else if (asking && message instanceof Ping ping) {
+            judge(ping.silentSweeps() - ownSilence - 1, "it does not hear this side");
+        } else if (asking && message instanceof Hello) {
+            links.patience.onGreeted(links.loop.nowMicros() - askedAt);
+            onAnswered();
+        } else if (asking && message instanceof EchoReply) {
+            roundTrips.observe(links.loop.nowMicros() - askedAt);
+            onAnswered();
+        }
+    }
+
+    @Override
+    public void sweep(boolean heard) {
+        boolean flowHasStopped = !heard && sweepsOfWork >= 2;
+        sweepsOfWork = workInThisSweep ? sweepsOfWork + 1 : 0;
+        workInThisSweep = false;
+        sweepsSinceHeard = heard ? 0 : sweepsSinceHeard + 1;
+        sweepsSinceAsked++;
+        sweepsSinceSent++;
+        roundTrips.fade();
+        if (sweepsSinceHeard >= Patience.MOST_SWEEPS) {
+            link.giveUp("no answer");
+        } else if (asking) {
+            judge(Math.min(sweepsSinceAsked, sweepsSinceHeard + 1), "no answer");
+        } else if (flowHasStopped
+                || sweepsSinceHeard > PING_SWEEPS
+                || sweepsSinceAsked >= (workSinceAsked ? LISTENING_SWEEPS : IDLE_SWEEPS)) {
+            check();
+        }
+    }
+
+    @Override
+    public void check() {
+        if (!asking) {
+            noteSending();
+            asking = true;
+            askedAt = links.loop.nowMicros();
+            sweepsSinceAsked = 0;
+            workSinceAsked = false;
+            link.signal(new EchoRequest());
+        }
+    }
+
+    @Override
+    public boolean isDoubted() {
+        return doubted;
+    }
+
+    private void noteSending() {
+        if (!asking) {
+            ownSilence = Math.max(ownSilence, sweepsSinceSent);
+        }
+        sweepsSinceSent = 0;
+    }
+
+    private void onAnswered() {
+        // The other end's count of silence may have run since the request.
+        ownSilence = sweepsSinceSent == sweepsSinceAsked ? 0 : sweepsSinceAsked;
+        asking = false;
+        if (doubted) {
+            doubted = false;
+            links.onWrongDoubt();
+        }
+    }
+
+    private void judge(int sweepsOverdue, String why) {
+        boolean greeted = link.remote() != null;
+        int patience = greeted ? links.patience.sweepsForEcho(roundTrips) : links.patience.sweepsForGreeting();
+        if (sweepsOverdue > Patience.MOST_SWEEPS) {
+            link.giveUp(why);
+        } else if (sweepsOverdue >= patience && !doubted) {
+            doubted = true;
+            if (greeted) {
+                links.checkAll();
+            }
+            link.doubt(why);
+        }
+    }
+}
