@@ -119,7 +119,9 @@ final class Writers {
 
         void run() throws InterruptedException {
             long wake = 0;
-            while (wake != Schedule.NEVER) {
+            Workload workload = stage.workload();
+            long end = workload.flood() ? Schedule.micros(workload.measure()) : Schedule.NEVER;
+            while (wake < end) {
                 long now = stage.clock().now();
                 wake = Schedule.NEVER;
                 for (Writer writer : writers) {

@@ -14,6 +14,7 @@ public record Workload(
         double warmup,
         double measure,
         int writers,
+        boolean flood,
         List<Load> loads,
         List<TeamSet> teams,
         List<Event> events) {

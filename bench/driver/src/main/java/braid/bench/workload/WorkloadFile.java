@@ -114,6 +114,7 @@ public final class WorkloadFile {
                 warmup,
                 measure,
                 top.get("writers").whole(1, 10_000),
+                top.flag("flood"),
                 top.get("loads").list(load -> load.object(this::load)),
                 top.get("teams").list(set -> set.object(this::teamSet)),
                 top.has("events") ? top.get("events").list(event -> event.object(this::event)) : List.of());

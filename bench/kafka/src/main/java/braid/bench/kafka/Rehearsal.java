@@ -43,6 +43,7 @@ final class Rehearsal {
                 SECONDS / 2,
                 SECONDS / 2,
                 WRITERS,
+                false,
                 real.loads().stream().map(load -> throughout(load, scale)).toList(),
                 List.of(new TeamSet(set.name(), TEAMS, set.workers(), set.feed(), -SECONDS / 2, 0, 0, 0, 0)),
                 List.of());
