@@ -55,6 +55,7 @@ public final class BraidClient implements AutoCloseable {
         this.switchboard = new Switchboard(nodes);
         this.writer =
                 new Writer(gate, nodes, builder.writeBufferBytes, builder.waitsWhenFull, builder.waitsForDiskSpace);
+        AddressSearch.start(nodes);
     }
 
     /**
