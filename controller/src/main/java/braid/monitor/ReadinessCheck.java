@@ -21,10 +21,17 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Says whether this node has caught up: each of its replicas is trusted, is in touch with a majority, and has all that
  * its leader had committed a moment ago. Trust alone would not do, as a replica keeps it through a long pause.
+ *
+ * <p>A node that waits for a new cluster to form counts as ready, since an orchestrator may not start the other nodes, or
+ * publish this one's name, until it is. One that has been part of a formed cluster never gets that benefit: it would let
+ * a rollout go on with a setting that cuts each node off.
  */
 final class ReadinessCheck {
     /** A majority commits without the third replica, which may be this far behind and still be well. */
     private static final long GRACE_MICROS = 500_000;
+
+    /** An empty node finds a living cluster well within this time, and is then judged as a member of it. */
+    private static final long FORMING_AFTER_MICROS = 5_000_000;
 
     private static final String BEHIND = "Still catching up on ";
     private static final String OUT_OF_TOUCH = "Not in touch with a majority of ";
@@ -32,14 +39,19 @@ final class ReadinessCheck {
     private final NodeContext context;
     private final Shards shards;
     private final CatalogCopy catalog;
+    private final long startedAt;
 
     ReadinessCheck(NodeContext context, Shards shards, CatalogCopy catalog) {
         this.context = context;
         this.shards = shards;
         this.catalog = catalog;
+        this.startedAt = context.loop().nowMicros();
     }
 
     CompletableFuture<Readiness> run() {
+        if (!catalog.charter().formed() && context.loop().nowMicros() - startedAt >= FORMING_AFTER_MICROS) {
+            return completedFuture(Readiness.FORMING);
+        }
         if (!catalog.charter().formed() || catalog.member(context.self()) == null) {
             return completedFuture(new Readiness(List.of("This node is not part of a formed cluster yet.")));
         }

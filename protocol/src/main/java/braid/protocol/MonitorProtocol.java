@@ -12,8 +12,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Watching a cluster: readiness, metrics, the page and the doctor. Tags 259 to 263; 255 to 258 are retired. */
 public final class MonitorProtocol implements Vocabulary.Protocol {
-    /** A sentence for each reason why the node is not ready; none if it is. */
-    public record Readiness(List<String> reasons) {}
+    /**
+     * Whether a node is ready.
+     *
+     * @param reasons a sentence for each reason why it is not
+     * @param forming whether it has done its part, and waits for the other nodes of a new cluster
+     */
+    public record Readiness(List<String> reasons, boolean forming) {
+        public static final Readiness FORMING = new Readiness(List.of(), true);
+
+        public Readiness(List<String> reasons) {
+            this(reasons, false);
+        }
+    }
 
     /**
      * A node's metrics.

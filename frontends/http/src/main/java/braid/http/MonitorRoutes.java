@@ -61,7 +61,7 @@ final class MonitorRoutes {
             if (!readiness.reasons().isEmpty()) {
                 throw new BraidException(ErrorCode.UNAVAILABLE, String.join(" ", readiness.reasons()), RETRY_MILLIS);
             }
-            return Map.of("ready", true);
+            return readiness.forming() ? Map.of("ready", true, "forming", true) : Map.of("ready", true);
         }));
     }
 
