@@ -75,7 +75,7 @@ final class Registrar {
             // It would pass for a zone of its own, and could share a real one with another replica of its shards.
             return Futures.refused(
                     ErrorCode.CONFLICT,
-                    "Node %d has no zone, but the cluster's nodes are in %s. Add the line 'zone = ...' to its file."
+                    "Node %d has no zone, but the cluster's nodes are in %s. Add 'zone = ...' to its settings."
                             .formatted(card.node(), zones()));
         }
         if (known == null || known.card().address().equals(card.address())) {

@@ -3,6 +3,9 @@ package braid.cli;
 import braid.server.Configuration;
 import braid.server.Server;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -21,21 +24,28 @@ final class NodeCommand {
             name = "run",
             description = {
                 "Run one node in the foreground, as in production.",
+                "A setting comes from --set, else from a variable such as BRAID_CONF_CLUSTER_SIZE, else from the file.",
                 "It logs to standard error, and may be stopped at any moment with any signal."
             },
-            footer = "  braid node run --config /etc/braid/braid.conf")
-    @SuppressWarnings("NullAway.Init") // Picocli sets what is required.
+            footer = {
+                "  braid node run --config /etc/braid/braid.conf",
+                "  braid node run --set id=0 --set data=data --set cluster.founders=127.0.0.1:7400"
+            })
     static final class Run extends BraidCommand {
         @Option(
                 names = "--config",
-                required = true,
                 paramLabel = "FILE",
                 description = "The node's settings. The release's conf/braid.conf explains each.")
+        @Nullable
         Path file;
+
+        @Option(names = "--set", paramLabel = "NAME=VALUE", description = "One setting. Repeat it for more.")
+        List<String> settings = new ArrayList<>();
 
         @Override
         public Integer call() {
-            Server.start(Configuration.read(file)).awaitFailure();
+            Server.start(Configuration.gather(file, terminal().environment(), settings))
+                    .awaitFailure();
             return Braid.FAILED;
         }
     }

@@ -8,16 +8,21 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A configuration file: lines of {@code name = value}, and comments that start with {@code #}. Every line is checked
- * when the file is read. Unlike in {@link java.util.Properties}, a repeated name is an error, and errors name a line.
+ * A node's settings, each checked as it is read. Its file has lines of {@code name = value}, and comments that start with
+ * {@code #}. Unlike in {@link java.util.Properties}, a repeated name is an error, and errors name a line.
  */
 public final class Configuration {
     private static final String BYTE_ORDER_MARK = "\uFEFF";
@@ -29,12 +34,13 @@ public final class Configuration {
     /** A name with its equals sign, a quote, the value, and perhaps a comment. */
     private static final Pattern QUOTED = Pattern.compile("([^#=]*=)\\s*([\"'])((?:(?!\\2).)*+)\\2\\s*(?:#.*)?");
 
+    /** A value, and the number of its line if it is from the file. */
     private record Line(int number, String value) {}
 
-    private final Path file;
+    private final @Nullable Path file;
     private final Map<String, Line> lines = new LinkedHashMap<>();
 
-    private Configuration(Path file) {
+    private Configuration(@Nullable Path file) {
         this.file = file;
     }
 
@@ -47,11 +53,31 @@ public final class Configuration {
     public static Configuration parse(Path file, List<String> text) {
         Configuration configuration = new Configuration(file);
         for (int i = 0; i < text.size(); i++) {
-            try {
-                configuration.add(i + 1, text.get(i));
-            } catch (BraidException bad) {
-                throw new BraidException(bad.code(), file + ", line " + (i + 1) + ": " + bad.getMessage());
+            int number = i + 1;
+            at(file + ", line " + number, () -> configuration.add(number, text.get(number - 1)));
+        }
+        return configuration;
+    }
+
+    /** Reads the file if there is one, then the environment, then arguments such as {@code id=3}. A later source wins. */
+    public static Configuration gather(@Nullable Path file, Map<String, String> environment, List<String> arguments) {
+        Configuration configuration = file == null ? new Configuration(null) : read(file);
+        new TreeMap<>(environment).forEach((variable, value) -> {
+            if (variable.startsWith(Setting.VARIABLE_PREFIX)) {
+                at(variable, () -> configuration.override(named(variable, Setting::variable), value));
             }
+        });
+        Set<String> given = new HashSet<>();
+        for (String argument : arguments) {
+            at("--set " + argument, () -> {
+                String[] parts = argument.split("=", 2);
+                if (parts.length < 2) {
+                    throw Values.invalid("Expected NAME=VALUE.");
+                } else if (!given.add(parts[0].strip())) {
+                    throw Values.invalid(parts[0] + " is given twice. Keep one of the two.");
+                }
+                configuration.override(named(parts[0].strip(), Setting::name), parts[1]);
+            });
         }
         return configuration;
     }
@@ -61,7 +87,10 @@ public final class Configuration {
     }
 
     public <T> T require(Setting<T> setting) {
-        return get(setting).orElseThrow(() -> invalid("Add the line '" + setting.name() + " = ...'; it is required."));
+        String remedy = file != null
+                ? "Add the line '" + setting.name() + " = ...'"
+                : "Give --set " + setting.name() + "=..., or " + setting.variable() + ", or a file with --config";
+        return get(setting).orElseThrow(() -> invalid(remedy + "; it is required."));
     }
 
     /** Returns each setting's name and value as they are written, in the order of the file. */
@@ -71,14 +100,39 @@ public final class Configuration {
         return text;
     }
 
-    /** Returns a path of the file, in which relative ones start at the file's own folder. */
+    /** Returns a setting's path. A relative one in the file starts at the file's own folder. */
     public Path resolve(Path path) {
-        return file.toAbsolutePath().resolveSibling(path).normalize();
+        return (file == null ? path : file.toAbsolutePath().resolveSibling(path)).normalize();
     }
 
-    /** Returns an error about the file as a whole. */
+    /** Returns an error about the settings as a whole. */
     public BraidException invalid(String message) {
-        return Values.invalid(file + ": " + message);
+        boolean allInFile = file != null && lines.values().stream().allMatch(line -> line.number > 0);
+        return Values.invalid(allInFile ? file + ": " + message : message);
+    }
+
+    private static void at(String place, Runnable reading) {
+        try {
+            reading.run();
+        } catch (BraidException bad) {
+            throw new BraidException(bad.code(), place + ": " + bad.getMessage());
+        }
+    }
+
+    /** Takes a value from outside the file. It has no comment or quotes, and as a path starts at the working folder. */
+    private void override(Setting<?> setting, String text) {
+        String value = text.strip();
+        if (value.isEmpty()) {
+            throw Values.invalid(setting.name() + " has no value. Give one, or leave it out.");
+        } else if (value.contains("$(") || value.contains("${")) {
+            throw Values.invalid("The variable in '" + value + "' has not been replaced by its value.");
+        } else if (value.matches("[\"'].*")) {
+            throw Values.invalid("The quotes in " + value + " would become part of the value. Leave them out.");
+        }
+        Object parsed = setting.parser().apply(value);
+        lines.put(
+                setting.name(),
+                new Line(0, parsed instanceof Path path ? path.toAbsolutePath().toString() : value));
     }
 
     private void add(int number, String text) {
@@ -98,7 +152,7 @@ public final class Configuration {
         if (equals < 0) {
             throw Values.invalid("Expected 'name = value', or a comment that starts with #.");
         }
-        Setting<?> setting = named(line.substring(0, equals).strip());
+        Setting<?> setting = named(line.substring(0, equals).strip(), Setting::name);
         String value = quoted.matches()
                 ? quoted.group(3)
                 : checkedBare(line.substring(equals + 1).strip());
@@ -127,8 +181,8 @@ public final class Configuration {
         return value;
     }
 
-    private static Setting<?> named(String name) {
-        List<String> names = Settings.ALL.stream().map(Setting::name).toList();
+    private static Setting<?> named(String name, Function<Setting<?>, String> naming) {
+        List<String> names = Settings.ALL.stream().map(naming).toList();
         if (names.contains(name)) {
             return Settings.ALL.get(names.indexOf(name));
         }

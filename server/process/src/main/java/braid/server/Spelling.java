@@ -14,8 +14,9 @@ public final class Spelling {
     public static Optional<String> nearest(String word, Collection<String> choices) {
         String lower = word.toLowerCase(Locale.ROOT);
         return choices.stream()
-                .filter(choice -> editDistance(lower, choice) <= Math.max(2, word.length() / 2))
-                .min(Comparator.comparingInt((String choice) -> editDistance(lower, choice))
+                .filter(choice ->
+                        editDistance(lower, choice.toLowerCase(Locale.ROOT)) <= Math.max(2, word.length() / 2))
+                .min(Comparator.comparingInt((String choice) -> editDistance(lower, choice.toLowerCase(Locale.ROOT)))
                         .thenComparing(choice -> !choice.regionMatches(0, lower, 0, 1)));
     }
 
