@@ -1,0 +1,198 @@
+package braid.raft.model;
+
+import static braid.raft.model.Config.has;
+import static braid.raft.model.Config.name;
+import static braid.raft.model.Config.only;
+import static braid.raft.model.Protocol.UNKNOWN;
+
+import braid.raft.model.Node.Phase;
+import java.util.EnumSet;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+
+/** All that can happen next to a shard, within bounds: any event of the {@link Protocol}, or a restart on any disk. */
+final class Model {
+    /** How far a search goes: the highest term, and the entries and restarts after its start. */
+    record Bounds(Start start, int nodes, int terms, int entries, int restarts) {}
+
+    /** An event, and the node at which it happens. */
+    record Step(String event, int node) {
+        @Override
+        public String toString() {
+            return name(node) + " " + event;
+        }
+    }
+
+    final Protocol protocol;
+    private final Bounds bounds;
+
+    Model(Bounds bounds, Rule... without) {
+        EnumSet<Rule> rules = EnumSet.allOf(Rule.class);
+        for (Rule rule : without) {
+            rules.remove(rule);
+        }
+        this.protocol = new Protocol(rules);
+        this.bounds = bounds;
+    }
+
+    State start() {
+        return bounds.start.state(bounds.nodes);
+    }
+
+    void forEachNext(State state, BiConsumer<Step, State> action) {
+        for (int node = 0; node < state.size(); node++) {
+            new Turn(state, node, action).takeAll();
+        }
+    }
+
+    /** The steps of one node. */
+    private final class Turn {
+        private final State state;
+        private final int self;
+        private final Node node;
+        private final BiConsumer<Step, State> action;
+
+        Turn(State state, int self, BiConsumer<Step, State> action) {
+            this.state = state;
+            this.self = self;
+            this.node = state.node(self);
+            this.action = action;
+        }
+
+        void takeAll() {
+            if (node.phase == Phase.INQUIRING) {
+                inquire();
+            } else if (node.takesPart()) {
+                elect();
+                follow();
+                lead();
+            }
+            if (node.phase != Phase.REMOVED) {
+                fail();
+            }
+        }
+
+        private void inquire() {
+            forEachOther(other -> {
+                if (state.node(other).phase != Phase.REMOVED) {
+                    State answered = state.copy();
+                    protocol.answer(answered, self, other);
+                    Node asker = answered.node(self);
+                    if (!Config.covers(asker.heard | only(self), asker.newest.config.all())
+                            || protocol.termFound(answered, self) == UNKNOWN) {
+                        action.accept(new Step("gets an answer", self), answered);
+                    }
+                    int term = protocol.termFound(answered, self);
+                    if (term != UNKNOWN && term <= bounds.terms) {
+                        State concluded = answered.copy();
+                        protocol.conclude(concluded, self);
+                        action.accept(new Step("ends its inquiry", self), concluded);
+                    }
+                }
+            });
+        }
+
+        private void elect() {
+            int lastTrial = state.entries < bounds.entries ? Math.min(state.highestTerm(), bounds.terms - 1) : 0;
+            for (int term = Math.max(1, node.term); term <= lastTrial; term++) {
+                for (int backers = 1; backers <= state.everyone(); backers++) {
+                    if (protocol.winsTrial(state, self, term, backers)) {
+                        int trialTerm = term;
+                        int trialBackers = backers;
+                        take("stands", next -> protocol.stand(next, self, trialTerm, trialBackers));
+                    }
+                }
+            }
+            forEachOther(other -> {
+                if (state.node(other).phase == Phase.STANDING
+                        && state.entries < bounds.entries
+                        && protocol.mayVote(state, self, other)) {
+                    take("votes", next -> {
+                        protocol.vote(next, self, other);
+                        if (protocol.isElected(next.node(other))) {
+                            protocol.lead(next, other);
+                        }
+                    });
+                }
+            });
+        }
+
+        private void follow() {
+            for (int each = node.term; each < state.appended.length; each++) {
+                int term = each;
+                Log log = protocol.sent(state, term, self);
+                if (log == null) {
+                    continue;
+                }
+                if (!node.trusted
+                        && (term > node.term || node.trustIndex == 0)
+                        && log == state.appended[term]
+                        && protocol.leaderOf(state, term) != UNKNOWN) {
+                    take("is heard by the leader", next -> protocol.greet(next, self, term));
+                }
+                for (Log prefix = log; prefix.index > 0; prefix = prefix.before) {
+                    Log part = prefix;
+                    take("saves", next -> protocol.save(next, self, term, part));
+                    if (part.term != term && node.log.holds(part)) {
+                        break;
+                    }
+                }
+            }
+        }
+
+        private void lead() {
+            if (node.phase == Phase.LEADING && state.entries < bounds.entries) {
+                for (Config members : protocol.nextMembers(state, self)) {
+                    take("appends", next -> protocol.propose(next, self, members));
+                }
+            }
+        }
+
+        /** An old disk has any log that was ever sent to this node, whether or not it arrived. */
+        private void fail() {
+            if (has(state.damaged, self) && !has(state.committed.config.all(), self)) {
+                take("is removed", next -> {
+                    next.replace(self, new Node(0, Log.empty(Start.FOUNDERS)));
+                    next.edit(self).enter(Phase.REMOVED);
+                    next.damaged &= ~only(self);
+                });
+            }
+            if (state.restarts == bounds.restarts) {
+                return;
+            }
+            restart("restarts", node.term, node.log, 0);
+            if ((state.damaged & ~only(self)) != 0 && protocol.follows(Rule.ONE_LOST_DISK)) {
+                return;
+            }
+            restart("restarts empty", 0, Log.empty(Start.FOUNDERS), only(self));
+            for (int term = 1; term <= node.term; term++) {
+                for (Log old = protocol.sent(state, term, self); old != null && old.term == term; old = old.before) {
+                    restart("restarts on an old disk", term, old, only(self));
+                }
+            }
+        }
+
+        private void restart(String event, int term, Log log, int damage) {
+            take(event, next -> {
+                next.replace(self, new Node(term, log));
+                next.damaged |= damage;
+                next.restarts++;
+            });
+        }
+
+        private void forEachOther(IntConsumer step) {
+            for (int other = 0; other < state.size(); other++) {
+                if (other != self) {
+                    step.accept(other);
+                }
+            }
+        }
+
+        private void take(String event, Consumer<State> change) {
+            State next = state.copy();
+            change.accept(next);
+            action.accept(new Step(event, self), next);
+        }
+    }
+}

@@ -1,0 +1,303 @@
+package braid.raft.model;
+
+import static braid.raft.model.Config.covers;
+import static braid.raft.model.Config.has;
+import static braid.raft.model.Config.isMajority;
+import static braid.raft.model.Config.only;
+
+import braid.raft.model.Node.Phase;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The rules of {@link braid.raft.Raft}, without its timers. Each method is one event at one node, and changes the state
+ * that it is given. Answers, votes and acks are noted when they are sent and used at any later time, also after their
+ * sender has restarted. Only the trial before an election is atomic.
+ */
+final class Protocol {
+    static final int UNKNOWN = -1;
+
+    private final Set<Rule> rules;
+
+    Protocol(Set<Rule> rules) {
+        this.rules = rules;
+    }
+
+    boolean follows(Rule rule) {
+        return rules.contains(rule);
+    }
+
+    // Starting
+
+    void answer(State state, int asker, int other) {
+        Node node = state.edit(asker);
+        Node answer = state.node(other);
+        node.heard |= only(other);
+        node.heardTrusted = (node.heardTrusted & ~only(other)) | (answer.trusted ? only(other) : 0);
+        node.highestTerm = Math.max(node.highestTerm, answer.term);
+        if (answer.log.isAfter(node.newest) && follows(Rule.NEWEST_LOG_DECIDES)) {
+            node.newest = answer.log;
+        }
+    }
+
+    /** Returns the term that an inquiry has found, or {@link #UNKNOWN}. */
+    int termFound(State state, int asker) {
+        Node node = state.node(asker);
+        Config config = node.newest.config;
+        int heard = node.heard | only(asker);
+        int named = node.log.config.voters();
+        if (node.log.index == 0 && !has(named, asker) && !covers(heard, named) && node.heardTrusted == 0) {
+            return UNKNOWN;
+        }
+        if (covers(heard, config.all()) && (isCommitted(state, node.newest) || !follows(Rule.TERM_MORE_IN_A_CHANGE))) {
+            return node.highestTerm;
+        }
+        int awaited = config.voters() | (follows(Rule.THIRD_ANSWERS) ? config.former() : 0);
+        boolean enough = covers(heard, follows(Rule.ABSENT_NOT_AWAITED) ? awaited : config.all())
+                || isQuorum(node.heardTrusted, config, Rule.BOTH_VOTE);
+        return !enough ? UNKNOWN : has(awaited, asker) ? node.highestTerm + 1 : node.highestTerm;
+    }
+
+    /** Returns whether a log's last change of members is committed, which is the earliest that anyone can know it. */
+    private static boolean isCommitted(State state, Log log) {
+        Log change = log;
+        while (change.index > log.configIndex) {
+            change = change.before;
+        }
+        return state.committed.holds(change);
+    }
+
+    void conclude(State state, int asker) {
+        int term = termFound(state, asker);
+        Node node = state.edit(asker);
+        int unheard = state.everyone() & ~(node.heard | only(asker));
+        if (unheard != 0 && term == node.highestTerm && follows(Rule.NO_VOTE_IN_AN_OLDER_BALLOT)) {
+            node.unheard = unheard;
+            node.unheardTerm = term + 1;
+        }
+        node.enter(Phase.FOLLOWING);
+        node.term = term;
+        node.voted = true;
+    }
+
+    // Elections
+
+    /** Returns whether these nodes, the candidate among them, would let it win a trial in a term. */
+    boolean winsTrial(State state, int candidate, int term, int backers) {
+        Node node = state.node(candidate);
+        Config config = node.log.config;
+        if (!has(backers, candidate)
+                || !has(follows(Rule.LEARNER_STANDS) ? config.all() : config.voters(), candidate)) {
+            return false;
+        }
+        int trusted = 0;
+        for (int other = 0; other < state.size(); other++) {
+            if (has(backers, other)) {
+                Node backer = state.node(other);
+                if (backer.term > term || !backer.takesPart() || (other != candidate && !backs(state, other, node))) {
+                    return false;
+                }
+                trusted |= backer.trusted ? only(other) : 0;
+            }
+        }
+        return wins(node, backers, trusted);
+    }
+
+    void stand(State state, int candidate, int trialTerm, int backers) {
+        for (int other = 0; other < state.size(); other++) {
+            if (has(backers, other)) {
+                state.edit(other).learn(trialTerm);
+            }
+        }
+        Node node = state.edit(candidate);
+        node.learn(trialTerm + 1);
+        node.enter(Phase.STANDING);
+        vote(state, candidate, candidate);
+    }
+
+    boolean mayVote(State state, int voter, int candidate) {
+        Node node = state.node(voter);
+        Node asker = state.node(candidate);
+        return node.takesPart()
+                && (node.term < asker.term || (node.term == asker.term && !node.voted))
+                && !(has(node.unheard, candidate) && asker.term <= node.unheardTerm)
+                && backs(state, voter, asker);
+    }
+
+    void vote(State state, int voter, int candidate) {
+        Node node = state.edit(voter);
+        node.learn(state.node(candidate).term);
+        node.voted = true;
+        Node asker = state.edit(candidate);
+        asker.heard |= only(voter);
+        asker.heardTrusted |= node.trusted ? only(voter) : 0;
+    }
+
+    boolean isElected(Node candidate) {
+        return wins(candidate, candidate.heard, candidate.heardTrusted);
+    }
+
+    void lead(State state, int winner) {
+        Node node = state.edit(winner);
+        if (state.appendedIn(node.term) != null) {
+            state.broken = "two leaders in a term";
+        }
+        node.enter(Phase.LEADING);
+        trust(state, winner);
+        state.append(node.log.plus(node.term, node.log.config));
+        checkLeaders(state);
+    }
+
+    // Following
+
+    /** Returns all that the leader of a term has sent to a node while that was a member, or null. */
+    Log sent(State state, int term, int node) {
+        for (Log log = state.appendedIn(term); log != null && log.term == term; log = log.before) {
+            if (has(log.config.all(), node)) {
+                return log;
+            }
+        }
+        return null;
+    }
+
+    /** The leader hears from an untrusted follower for the first time. */
+    void greet(State state, int follower, int term) {
+        Node node = state.edit(follower);
+        node.learn(term);
+        node.trustIndex = state.appendedIn(term).index;
+    }
+
+    /** A node, which may be the leader, saves a part of what the leader of a term has appended. */
+    void save(State state, int saver, int term, Log part) {
+        Node node = state.edit(saver);
+        node.learn(term);
+        if (node.phase == Phase.STANDING) {
+            node.enter(Phase.FOLLOWING);
+        }
+        if (!node.log.holds(part)) {
+            node.log = part;
+        }
+        if (node.trustIndex != 0 && part.index >= node.trustIndex) {
+            trust(state, saver);
+        }
+        int leader = leaderOf(state, term);
+        if (node.trusted && leader != UNKNOWN && part.term == term) {
+            Node leading = state.edit(leader);
+            leading.setSavedBy(saver, Math.max(leading.savedBy(saver), part.index));
+            commit(state, leader);
+        }
+    }
+
+    // Leading
+
+    int leaderOf(State state, int term) {
+        for (int node = 0; node < state.size(); node++) {
+            if (state.node(node).phase == Phase.LEADING && state.node(node).term == term) {
+                return node;
+            }
+        }
+        return UNKNOWN;
+    }
+
+    /** Returns the members that a leader's next entry may name. It may take any voter for absent, rightly or not. */
+    List<Config> nextMembers(State state, int leader) {
+        Node node = state.node(leader);
+        Log log = state.appendedIn(node.term);
+        Config now = log.config;
+        List<Config> next = new ArrayList<>(List.of(now));
+        boolean settled = node.commit >= Math.max(1, log.configIndex);
+        if (!has(now.voters(), leader)) {
+            return next;
+        }
+        if (now.former() != 0 && (settled || !follows(Rule.FINISH_AFTER_COMMIT))) {
+            next.add(new Config(now.voters(), now.learners(), 0));
+        }
+        for (int other = 0; other < state.size() && settled && now.former() == 0; other++) {
+            int one = only(other);
+            int voters = Integer.bitCount(now.voters());
+            if (!has(now.voters(), other)) {
+                next.add(new Config(now.voters(), now.learners() ^ one, 0));
+                if (has(now.learners(), other) && state.node(other).trusted && state.node(other).term == node.term) {
+                    next.add(new Config(now.voters() | one, now.learners() ^ one, voters == 2 ? now.voters() : 0));
+                }
+            } else if (other != leader && voters == 3) {
+                next.add(new Config(now.voters() ^ one, now.learners() | one, now.voters()));
+            } else if (other != leader && voters > 3) {
+                next.add(new Config(now.voters() ^ one, now.learners(), 0));
+            }
+        }
+        return next;
+    }
+
+    void propose(State state, int leader, Config members) {
+        int term = state.node(leader).term;
+        state.append(state.appendedIn(term).plus(term, members));
+        commit(state, leader);
+    }
+
+    /** Commits as soon as the acks have been sent, which is the earliest that a writer could be told. */
+    private void commit(State state, int leader) {
+        Node node = state.edit(leader);
+        Log log = state.appendedIn(node.term);
+        for (Log part = log; part.term == node.term && part.index > node.commit; part = part.before) {
+            int savers = 0;
+            for (int other = 0; other < state.size(); other++) {
+                savers |= node.savedBy(other) >= part.index ? only(other) : 0;
+            }
+            if (isQuorum(savers, log.config, Rule.BOTH_SAVE)) {
+                node.commit = part.index;
+                if (part.holds(state.committed)) {
+                    state.committed = part;
+                } else if (!state.committed.holds(part)) {
+                    state.broken = "a committed entry is replaced";
+                }
+                checkLeaders(state);
+            }
+        }
+        for (int other = 0; other < state.size(); other++) {
+            if (node.savedBy(other) <= node.commit) {
+                node.setSavedBy(other, 0); // So that states which differ only in spent acks are one.
+            }
+        }
+    }
+
+    private void checkLeaders(State state) {
+        for (int term = state.committed.term; term < state.appended.length; term++) {
+            if (state.appended[term] != null && !state.appended[term].holds(state.committed)) {
+                state.broken = "a leader lacks a committed entry";
+            }
+        }
+    }
+
+    private void trust(State state, int replica) {
+        Node node = state.edit(replica);
+        node.trusted = true;
+        node.trustIndex = 0;
+        node.forgetUnheard();
+        state.damaged &= ~only(replica);
+    }
+
+    /** The third of three compares only terms. */
+    private boolean backs(State state, int voter, Node candidate) {
+        Log own = state.node(voter).log;
+        Config config = candidate.log.config;
+        return has(config.voters(), voter)
+                ? !own.isAfter(candidate.log)
+                : has(everyone(config), voter) && own.term <= candidate.log.term;
+    }
+
+    private boolean wins(Node candidate, int votes, int trustedVotes) {
+        Config config = candidate.log.config;
+        return (candidate.trusted && isQuorum(trustedVotes, config, Rule.BOTH_VOTE)) || covers(votes, everyone(config));
+    }
+
+    private int everyone(Config config) {
+        return config.voters() | (follows(Rule.THIRD_VOTES) ? config.former() : 0);
+    }
+
+    private boolean isQuorum(int nodes, Config config, Rule jointly) {
+        return isMajority(nodes, config.voters())
+                && (config.former() == 0 || !follows(jointly) || isMajority(nodes, config.former()));
+    }
+}

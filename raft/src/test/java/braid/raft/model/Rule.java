@@ -1,0 +1,27 @@
+package braid.raft.model;
+
+/** What the model can do without, to show that it is needed. */
+enum Rule {
+    /** Until a step from three voters to two is finished, a unanimous vote includes the third. */
+    THIRD_VOTES,
+    /** Until then, a replica that starts also waits for the third's term. */
+    THIRD_ANSWERS,
+    /** Until a step from two voters to three is finished, a commit needs both of the two. */
+    BOTH_SAVE,
+    /** Until then, an election needs both of the two. */
+    BOTH_VOTE,
+    /** The entry that finishes a step is appended only once the step is committed. */
+    FINISH_AFTER_COMMIT,
+    /** The newest log among the answers says whom a replica that starts must hear. */
+    NEWEST_LOG_DECIDES,
+    /** It takes a term more while that log's members are not committed, since one that they omit may be a candidate. */
+    TERM_MORE_IN_A_CHANGE,
+    /** Until trusted, it does not vote in the next term for a node that did not answer, whose ballot may be older. */
+    NO_VOTE_IN_AN_OLDER_BALLOT,
+    /** A replica that starts does not wait for a member that is no voter. */
+    ABSENT_NOT_AWAITED,
+    /** A member that is no voter may stand. */
+    LEARNER_STANDS,
+    /** The limit of the promise: only one disk at a time has lost data. */
+    ONE_LOST_DISK
+}
