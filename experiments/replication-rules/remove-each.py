@@ -12,9 +12,9 @@ ROOT = pathlib.Path(__file__).resolve().parents[2]
 
 # The rule, the class that holds it, its code, and what to put there instead. White space does not matter.
 RULES = [
-    ("ignore other incarnations", "Raft", "parcel.to() != Parcel.ANYONE && parcel.to() != self.incarnation", "false"),
-    ("ask every voter", "TermInquiry", "if (members.all().stream().allMatch(this::isHeard))",
-     "if (members.hasMajority(this::isHeard))"),
+    ("ignore other incarnations", "Raft", "message.to() != RaftMessage.ANYONE && message.to() != self.incarnation", "false"),
+    ("ask every voter", "TermInquiry", "members.all().stream().allMatch(this::isHeard)",
+     "members.hasMajority(this::isHeard)"),
     ("take the highest term", "TermInquiry", "highestTerm = Math.max(highestTerm, term);", ""),
     ("vote only above it", "Election", "this.votedTerm = self.term();", ""),
     ("trust by the whole log", "Progress", "trustIndex = self.log.lastIndex();",
@@ -23,14 +23,32 @@ RULES = [
     ("count only trusted votes", "Ballot", "cast != null && cast.vote.trusted()", "cast != null"),
     ("voting earns no trust", "Election", "castVote(canvass.last());", "castVote(canvass.last()); self.becomeTrusted();"),
     ("two empty voters wait", "Ballot", "blankVoters().size() < Math.min(2, votes.size())", "true"),
-    ("no candidate creates a replica", "Absences", "} else if (body instanceof Parcel.Append) {",
-     "} else if (body instanceof Parcel.Canvass) { create(shard, HardState.blank(0, false,"
-     " braid.raft.Members.of(java.util.List.of(from, node.self())))); } else if (body instanceof Parcel.Append) {"),
+    ("no candidate creates a replica", "Absences", "} else if (body instanceof RaftMessage.Append) {",
+     "} else if (body instanceof RaftMessage.Canvass) { create(shard, HardState.blank(0, false,"
+     " braid.raft.Members.of(java.util.List.of(from, node.self())))); } else if (body instanceof RaftMessage.Append) {"),
     ("keep a tombstone", "Absences", "Tombstone last = tombstones.remove(shard);",
      "tombstones.remove(shard); Tombstone last = null;"),
     ("a term more if some are silent", "TermInquiry", "OptionalLong.of(highestTerm + 1)", "OptionalLong.of(highestTerm)"),
-    ("both of two voters know the third", "Leadership", "before.voters().size() == 2", "false"),
-    ("the third of three is a witness", "Election", "self.witnesses()", "List.of()"),
+    ("both of two save and vote until a third is in", "Members", "former.isEmpty() || isMajority(former, List.of(), test)", "true"),
+    ("the third of three votes until it is out", "Ballot", "members.presentOrFormer()", "members.present()"),
+    ("the third of three tells its term until it is out", "TermInquiry", "voters = members.presentOrFormer()",
+     "voters = members.present()"),
+    ("finish a step only once it is committed", "Leadership", "transfer == null && isSettled() &&",
+     "transfer == null && (isSettled() || !self.members().former().isEmpty()) &&"),
+    ("the newest log decides", "TermInquiry", "answer.last().isAfter(membersKnownAt)", "false"),
+    ("a term more during a change", "TermInquiry", "settled && members.all()", "members.all()"),
+    ("no vote in an older ballot", "Election", "!inquiry.mayPrecede(candidate, self.term())", "true"),
+    ("mark a voter absent", "Leadership", "MemberSteps.withAbsent(self.members(), voter)", "self.members()"),
+    ("only after five seconds", "RollCall", "5_000_000", "1_000_000"),
+    ("only if the leader misses it too", "Raft", "rollCall.misses(missing.voter())", "self.members().isPresent(missing.voter())"),
+    ("only if the follower misses it too", "Raft", "rollCall.tick(following.leader());",
+     "rollCall.tick(following.leader()); members().voters().stream().filter(v -> leadership != null && rollCall.misses(v))"
+     ".forEach(v -> leadership.onMissing(v));"),
+    ("do not wait for an absent voter", "TermInquiry", "hopeless ||", ""),
+    ("take it back only once it has caught up", "MemberSteps", "next.equals(now) && caughtUp.test(node)",
+     "next.equals(now)"),
+    ("never down to one by an absence", "MemberSteps", "present == 2 && !now.absent().isEmpty()", "false"),
+    ("not safe to stop until it is back", "Leadership", "each.saved(), isReliedOn(each)", "each.saved(), each.isTrusted()"),
     ("no vote for outdated members", "Election", "self.isTrusted() || leastLog.test(last)", "true"),
 ]
 
@@ -40,18 +58,18 @@ def failures_without(rule):
     with tempfile.TemporaryDirectory() as scratch:
         copy = pathlib.Path(scratch, "braid")
         shutil.copytree(ROOT, copy, ignore=shutil.ignore_patterns(".git", "target"))
-        file = next(copy.glob(f"replication/src/main/**/{owner}.java"))
+        file = next(copy.glob(f"raft/src/main/**/{owner}.java"))
         changed, count = re.subn(r"\s*".join(map(re.escape, code.split())), replacement, file.read_text())
         if count != 1:
             sys.exit(f"{name}: found the code {count} times in {owner}")
         file.write_text(changed)
         output = subprocess.run(
-            ["nice", "mvn", "-q", "-B", "-Dquick", "test", "-pl", "replication", "-am", "-Dsurefire.failIfNoSpecifiedTests=false",
-             "-Dtest=ReturningReplicaTest,ReplicationFuzzTest", *sys.argv[1:], "-DargLine=-XX:ActiveProcessorCount=2"],
+            ["nice", "mvn", "-q", "-B", "-Dquick", "test", "-pl", "raft", "-am", "-Dsurefire.failIfNoSpecifiedTests=false",
+             "-Dtest=AbsentVoterTest,ReturningReplicaTest,ReplicationFuzzTest", *sys.argv[1:], "-DargLine=-XX:ActiveProcessorCount=2"],
             cwd=copy, capture_output=True, text=True).stdout
     if "COMPILATION ERROR" in output:
         sys.exit(f"{name}: does not compile\n{output}")
-    stories = sorted(set(re.findall(r"ReturningReplicaTest\.(\w+)\S* -- Time", output)))
+    stories = sorted(set(re.findall(r"(?:AbsentVoter|ReturningReplica)Test\.(\w+)\S* -- Time", output)))
     fuzz = re.search(r"(\d+) runs failed", output)
     return name, stories, fuzz.group(1) if fuzz else "0"
 

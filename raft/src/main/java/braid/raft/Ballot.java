@@ -4,7 +4,6 @@ import braid.raft.RaftMessage.Vote;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /** The votes of one round, and the two ways to win it. */
 final class Ballot {
@@ -16,9 +15,8 @@ final class Ballot {
     private final List<Integer> everyone;
     private final Map<Integer, Cast> votes = new TreeMap<>();
 
-    Ballot(boolean candidateTrusted, Members members, List<Integer> witnesses) {
-        this.everyone =
-                Stream.concat(members.voters().stream(), witnesses.stream()).toList();
+    Ballot(boolean candidateTrusted, Members members) {
+        this.everyone = members.presentOrFormer();
         this.candidateTrusted = candidateTrusted;
         this.members = members;
     }

@@ -16,6 +16,7 @@ final class Election {
     private static final int LEARNER_TICKS = 20;
 
     private final Self self;
+    private final TermInquiry inquiry;
     private final Predicate<LogPosition> leastLog;
     private final Runnable enterNextTerm;
     private long votedTerm;
@@ -25,9 +26,10 @@ final class Election {
     private int attempts;
 
     /** Starts after the inquiry, which found the present term and a test for leaders' logs. */
-    Election(Self self, Predicate<LogPosition> leastLog, Runnable enterNextTerm) {
+    Election(Self self, TermInquiry inquiry, Runnable enterNextTerm) {
         this.self = self;
-        this.leastLog = leastLog;
+        this.inquiry = inquiry;
+        this.leastLog = inquiry.leastLog();
         this.enterNextTerm = enterNextTerm;
         this.votedTerm = self.term(); // An earlier incarnation may have.
     }
@@ -70,7 +72,7 @@ final class Election {
 
     /** Handles a request of the present term. A replica that is {@code loyal} has a working leader. */
     void onCanvass(int node, long incarnation, Canvass canvass, boolean loyal) {
-        if (canvass.binding() ? votedTerm == self.term() : loyal) {
+        if (canvass.binding() ? !mayVoteFor(node) : loyal) {
             return;
         }
         boolean knowsMore = canvass.asWitness()
@@ -107,7 +109,7 @@ final class Election {
     }
 
     List<Integer> waitingFor() {
-        List<Integer> unreachable = self.members().voters().stream()
+        List<Integer> unreachable = self.members().presentOrFormer().stream()
                 .filter(voter -> !self.reaches(voter))
                 .toList();
         return unreachable.isEmpty() && trial != null ? trial.waitingFor() : unreachable;
@@ -126,6 +128,10 @@ final class Election {
         }
     }
 
+    private boolean mayVoteFor(int candidate) {
+        return votedTerm != self.term() && (self.isTrusted() || !inquiry.mayPrecede(candidate, self.term()));
+    }
+
     private boolean couldLead(LogPosition last) {
         return self.isTrusted() || leastLog.test(last);
     }
@@ -137,18 +143,18 @@ final class Election {
                 && couldLead(self.log.last())
                 && (self.isTrusted()
                         ? members.hasMajority(self::reaches)
-                        : members.voters().stream().allMatch(self::reaches));
+                        : members.present().stream().allMatch(self::reaches));
     }
 
     private Ballot canvass(boolean isBinding) {
-        Ballot ballot = new Ballot(self.isTrusted(), self.members(), self.witnesses());
+        Ballot ballot = new Ballot(self.isTrusted(), self.members());
         ballot.add(self.node, self.incarnation, vote(isBinding));
         for (int voter : ballot.everyone()) {
             if (voter != self.node && self.reaches(voter)) {
                 self.send(
                         voter,
                         RaftMessage.ANYONE,
-                        new Canvass(isBinding, self.log.last(), !self.members().isVoter(voter)));
+                        new Canvass(isBinding, self.log.last(), !self.members().isPresent(voter)));
             }
         }
         return ballot;
@@ -167,11 +173,11 @@ final class Election {
 
     /** Returns how many ticks to leave to the reachable voters that come before this one. */
     private int turn() {
-        if (!self.members().isVoter(self.node)) {
+        if (!self.members().isPresent(self.node)) {
             return LEARNER_TICKS;
         }
         int before = 0;
-        for (int voter : self.members().voters()) {
+        for (int voter : self.members().present()) {
             if (voter == self.node) {
                 break;
             }
@@ -181,7 +187,7 @@ final class Election {
     }
 
     private boolean comesFirst(int node) {
-        List<Integer> voters = self.members().voters();
+        List<Integer> voters = self.members().present();
         return voters.contains(node) && voters.indexOf(node) < voters.indexOf(self.node);
     }
 }

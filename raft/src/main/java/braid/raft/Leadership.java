@@ -48,7 +48,7 @@ final class Leadership {
 
     List<FollowerView> followers() {
         return followers.stream()
-                .map(each -> new FollowerView(each.node, each.saved(), each.isTrusted(), self.reaches(each.node)))
+                .map(each -> new FollowerView(each.node, each.saved(), isReliedOn(each), self.reaches(each.node)))
                 .toList();
     }
 
@@ -76,8 +76,16 @@ final class Leadership {
         if (transfer == null
                 && successor != null
                 && successor.isUsable()
-                && self.members().isVoter(node)) {
+                && self.members().isPresent(node)) {
             transfer = new Transfer(self, successor);
+        }
+    }
+
+    /** Neither of the other two has reached a voter for long. If this is a bad moment, the follower says so again. */
+    void onMissing(int voter) {
+        Members next = MemberSteps.withAbsent(self.members(), voter);
+        if (mayChangeMembers() && self.members().former().isEmpty() && next.hasMajority(this::isUsable)) {
+            appendOwn(next, null);
         }
     }
 
@@ -132,7 +140,7 @@ final class Leadership {
         if (stuckDiskPause == 0 && self.environment.isDiskStuck()) {
             stuckDiskPause = STUCK_DISK_RETRY_TICKS;
             transferToBestOf(self.members().voters());
-        } else if (!self.members().isVoter(self.node)) {
+        } else if (!self.members().isPresent(self.node)) {
             transferToBestOf(self.members().voters());
         } else if (!wantedVoters.isEmpty() && isLastToLeave()) {
             transferToBestOf(wantedVoters);
@@ -141,10 +149,7 @@ final class Leadership {
 
     void flush() {
         advanceCommit();
-        if (!wantedVoters.isEmpty()
-                && transfer == null
-                && isSettled()
-                && self.members().isVoter(self.node)) {
+        if ((!wantedVoters.isEmpty() || self.members().isInFlux()) && mayChangeMembers()) {
             stepMembers();
         }
         boolean inTouch = isInTouch();
@@ -173,7 +178,7 @@ final class Leadership {
         boolean slow = ticksWithoutCommit >= SLOW_COMMIT_TICKS;
         return isInTouch() && !slow
                 ? List.of()
-                : self.members().voters().stream()
+                : self.members().present().stream()
                         .filter(voter -> !isUsable(voter) || (slow && counted(voter) <= self.commit()))
                         .toList();
     }
@@ -183,6 +188,7 @@ final class Leadership {
         boolean steady = followers.size() == 2 && self.members().voters().size() == 3 && transfer == null;
         return steady
                         && isSettled()
+                        && !self.members().isInFlux()
                         && self.members().isVoter(self.node)
                         && followers.get(0).isCaughtUp()
                         && followers.get(1).isUnhurried()
@@ -192,17 +198,6 @@ final class Leadership {
 
     private void advanceCommit() {
         long index = savedByMajority(self.members());
-        long changeIndex = self.log.membersIndex();
-        if (changeIndex > self.commit()) {
-            // A third voter and one of the two would be a majority. If that one then lost its disk, the two would agree
-            // that nothing had happened. So both must have the change.
-            Members before = self.log.membersAt(changeIndex - 1);
-            if (before.voters().size() == 2
-                    && self.members().voters().size() == 3
-                    && savedByMajority(before) < changeIndex) {
-                return;
-            }
-        }
         if (index > self.commit() && index >= firstIndex) {
             self.commitThrough(index);
             ticksWithoutCommit = 0;
@@ -234,11 +229,21 @@ final class Leadership {
         return self.commit() >= Math.max(firstIndex, self.log.membersIndex());
     }
 
+    private boolean mayChangeMembers() {
+        return transfer == null && isSettled() && self.members().isPresent(self.node);
+    }
+
+    private boolean isReliedOn(Progress follower) {
+        return follower.isTrusted()
+                && !self.members().isAwaited(follower.node)
+                && !self.log.membersAt(self.commit()).isAwaited(follower.node);
+    }
+
     private void stepMembers() {
         Members next = MemberSteps.next(self.members(), wantedVoters, self.node, this::isUsable, this::isCaughtUp);
         if (!next.equals(self.members())) {
             appendOwn(next, null);
-        } else if (next.equals(Members.of(wantedVoters))) {
+        } else if (next.voters().equals(wantedVoters) && next.learners().isEmpty()) {
             wantedVoters = List.of();
         }
     }
@@ -252,7 +257,8 @@ final class Leadership {
 
     private void transferToBestOf(List<Integer> nodes) {
         nodes.stream()
-                .filter(node -> node != self.node && isUsable(node) && !self.environment.isDiskFull(node))
+                .filter(node -> node != self.node && self.members().isPresent(node))
+                .filter(node -> isUsable(node) && !self.environment.isDiskFull(node))
                 .max(Comparator.comparingLong(this::counted))
                 .ifPresent(this::transferTo);
     }

@@ -10,6 +10,7 @@ import braid.raft.RaftMessage.Body;
 import braid.raft.RaftMessage.Canvass;
 import braid.raft.RaftMessage.Inquiry;
 import braid.raft.RaftMessage.Install;
+import braid.raft.RaftMessage.Missing;
 import braid.raft.RaftMessage.Outdated;
 import braid.raft.RaftMessage.Resign;
 import braid.raft.RaftMessage.TakeOver;
@@ -18,7 +19,6 @@ import braid.wire.Bytes;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntConsumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +39,7 @@ public final class Raft {
 
     private final Self self;
     private final RaftLog log;
+    private final RollCall rollCall;
     private @Nullable TermInquiry inquiry;
     /** Null exactly while there is an inquiry. */
     private @Nullable Election election;
@@ -57,6 +58,7 @@ public final class Raft {
             Environment environment) {
         log = new RaftLog(state.firstMembers(), checkpoint, entries);
         self = new Self(shard, node, state, log, environment);
+        rollCall = new RollCall(self);
         following = new Following(self);
         inquiry = new TermInquiry(self);
     }
@@ -101,6 +103,7 @@ public final class Raft {
     }
 
     public void tick() {
+        rollCall.tick(following.leader());
         if (inquiry != null) {
             inquiry.tick();
         } else if (leadership != null) {
@@ -218,7 +221,9 @@ public final class Raft {
     /** Leads alone in a new era with the log as it is, and then grows to these voters. */
     public void forceRecover(List<Integer> voters) {
         check(!self.fetching, "A recovery was forced during a fetch", self.shard);
-        openElections(anyLog -> true);
+        if (inquiry != null) {
+            openElections(inquiry);
+        }
         enterTerm(Eras.firstTermAfter(term(), self.node));
         self.becomeTrusted();
         leadership = new Leadership(self, Map.of(), Members.of(List.of(self.node)), List.copyOf(voters));
@@ -299,7 +304,11 @@ public final class Raft {
 
     private void receiveInTerm(int node, RaftMessage message) {
         Body body = message.body();
-        if (leadership != null) {
+        if (body instanceof Missing missing) {
+            if (leadership != null && rollCall.misses(missing.voter())) {
+                leadership.onMissing(missing.voter());
+            }
+        } else if (leadership != null) {
             check(!(body instanceof Append), "Two leaders in a term", self.shard, term(), self.node, node);
             leadership.receive(node, message);
         } else if (body instanceof Append append) {
@@ -345,7 +354,7 @@ public final class Raft {
         if (term > term()) {
             self.enterTerm(term);
         }
-        openElections(asking.leastLog());
+        openElections(asking);
         for (int node : asking.asked()) {
             if (self.reaches(node)) {
                 following.poll(node);
@@ -354,9 +363,9 @@ public final class Raft {
         election().hurry();
     }
 
-    private void openElections(Predicate<LogPosition> leastLog) {
+    private void openElections(TermInquiry ended) {
         inquiry = null;
-        election = new Election(self, leastLog, () -> enterTerm(term() + 1));
+        election = new Election(self, ended, () -> enterTerm(term() + 1));
     }
 
     private void leadIfElected() {

@@ -23,14 +23,23 @@ public record RaftMessage(int shard, long term, long from, long to, Body body) {
     @Tag(1)
     public record Inquiry() implements Body {}
 
-    /** Answers an {@link Inquiry}, with what the asker needs to find out whom else to ask. */
+    /**
+     * Answers an {@link Inquiry}, with what the asker needs to find out whom else to ask.
+     *
+     * @param membersIndex the entry that named the members
+     */
     @Tag(2)
-    public record Answer(Members members, LogPosition last, long commit, boolean trusted) implements Body {}
+    public record Answer(Members members, LogPosition last, long commit, boolean trusted, long membersIndex)
+            implements Body {
+        Answer untrusted(long knownCommit) {
+            return new Answer(members, last, knownCommit, false, membersIndex);
+        }
+    }
 
     /**
      * Asks for a vote in the sender's term if binding, and otherwise whether it would get one in the next.
      *
-     * @param asWitness whether the receiver is no voter, and is asked only if it has entries of a later term
+     * @param asWitness whether the receiver is only a former voter, and is asked only if it has entries of a later term
      */
     @Tag(3)
     public record Canvass(boolean binding, LogPosition last, boolean asWitness) implements Body {}
@@ -97,4 +106,8 @@ public record RaftMessage(int shard, long term, long from, long to, Body body) {
     /** Only carries the sender's term, to one that is behind. */
     @Tag(13)
     public record Outdated() implements Body {}
+
+    /** A follower tells its leader that it has not reached the third voter for long. */
+    @Tag(14)
+    public record Missing(int voter) implements Body {}
 }

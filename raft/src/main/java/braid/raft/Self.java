@@ -100,26 +100,13 @@ final class Self {
     Answer answer() {
         Tombstone before = state.predecessor();
         return !trusted && before != null && before.answer().last().isAfter(log.last())
-                ? new Answer(before.answer().members(), before.answer().last(), commit, false)
-                : new Answer(members(), log.last(), commit, trusted);
+                ? before.answer().untrusted(commit)
+                : new Answer(members(), log.last(), commit, trusted, log.membersIndex());
     }
 
     Tombstone tombstone() {
         Answer last = answer();
-        return new Tombstone(term(), new Answer(last.members(), last.last(), last.commit(), false));
-    }
-
-    /**
-     * Returns the third voter, if the last change left only two and is not known to be committed. It and one of the two
-     * may have gone on without the change, and if that one then lost its disk, only the third would know.
-     */
-    List<Integer> witnesses() {
-        long change = log.membersIndex();
-        return members().voters().size() != 2 || change <= Math.max(1, commit)
-                ? List.of()
-                : log.membersAt(change - 1).voters().stream()
-                        .filter(voter -> !members().isVoter(voter))
-                        .toList();
+        return new Tombstone(term(), last.untrusted(last.commit()));
     }
 
     boolean reaches(int other) {

@@ -24,6 +24,7 @@ final class TermInquiry {
     private final TreeSet<Integer> asked = new TreeSet<>();
     private final TreeMap<Integer, Answer> answers = new TreeMap<>();
     private Members members;
+    private long membersIndex;
     private LogPosition membersKnownAt;
     private long highestTerm;
     private long highestCommit;
@@ -32,6 +33,7 @@ final class TermInquiry {
     TermInquiry(Self self) {
         this.self = self;
         members = self.members();
+        membersIndex = self.log.membersIndex();
         membersKnownAt = self.log.last();
         highestTerm = self.term();
         members.all().forEach(this::ask);
@@ -64,6 +66,7 @@ final class TermInquiry {
         if (answer.last().isAfter(membersKnownAt)) {
             membersKnownAt = answer.last();
             members = answer.members();
+            membersIndex = answer.membersIndex();
             members.all().stream().filter(each -> !asked.contains(each)).forEach(this::ask);
         }
     }
@@ -73,16 +76,23 @@ final class TermInquiry {
         if (mayBeMisled()) {
             return OptionalLong.empty();
         }
-        if (members.all().stream().allMatch(this::isHeard)) {
+        // Until the members are committed, a node that they no longer name may still win an election.
+        boolean settled = membersIndex <= Math.max(1, Math.max(highestCommit, self.commit()));
+        if (settled && members.all().stream().allMatch(this::isHeard)) {
             return OptionalLong.of(highestTerm);
         }
-        boolean enough = members.voters().stream().allMatch(this::isHeard) || members.hasMajority(this::vouches);
-        if (enough && !members.isVoter(self.node)) {
+        List<Integer> voters = members.presentOrFormer();
+        if (!voters.stream().allMatch(this::isHeard) && !members.hasMajority(this::vouches)) {
+            return OptionalLong.empty();
+        }
+        if (!voters.contains(self.node)) {
             return OptionalLong.of(highestTerm);
         }
         // One that is silent may be a candidate holding an earlier incarnation's vote. But it stood only after a
         // majority had the term before, so its term is at most one above the highest heard.
-        return enough && ticks >= PATIENCE_TICKS ? OptionalLong.of(highestTerm + 1) : OptionalLong.empty();
+        boolean hopeless =
+                !members.absent().isEmpty() && members.absent().stream().noneMatch(self::reaches);
+        return hopeless || ticks >= PATIENCE_TICKS ? OptionalLong.of(highestTerm + 1) : OptionalLong.empty();
     }
 
     /**
@@ -106,13 +116,21 @@ final class TermInquiry {
                 && withoutSelf.stream().noneMatch(other -> other.isAfter(last));
     }
 
+    /**
+     * Returns whether a ballot may have begun before this replica started. Another vote in it may be from a disk that had
+     * lost data then and has been repaired since, so with this one it could hold two such votes.
+     */
+    boolean mayPrecede(int candidate, long term) {
+        return !isHeard(candidate) && term <= highestTerm + 1;
+    }
+
     Iterable<Integer> asked() {
         return asked;
     }
 
     List<Integer> waitingFor() {
-        Members awaited = mayBeMisled() ? self.members() : members;
-        return awaited.voters().stream().filter(voter -> !isHeard(voter)).toList();
+        List<Integer> awaited = mayBeMisled() ? self.members().voters() : members.presentOrFormer();
+        return awaited.stream().filter(voter -> !isHeard(voter)).toList();
     }
 
     /**

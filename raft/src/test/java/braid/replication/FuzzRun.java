@@ -62,6 +62,7 @@ final class FuzzRun {
         }
         heal();
         settle();
+        restartBesideADeadNode();
         return cluster.world.fingerprint();
     }
 
@@ -70,7 +71,7 @@ final class FuzzRun {
         int other = random.nextInt(NODES);
         int shard = random.nextInt(SHARDS);
         SimHost host = cluster.host(node);
-        switch (random.nextInt(26)) {
+        switch (random.nextInt(28)) {
             case 0 -> stopForAWhile(node, cluster::crash);
             case 1 -> stopForAWhile(node, cluster::kill);
             case 2 -> stopForAWhile(node, each -> host.crashAfterDiskOperations(random.nextInt(4)));
@@ -91,6 +92,7 @@ final class FuzzRun {
             case 18 -> forEachRunning(each -> cluster.replicas(each).transferLeadership(shard, other));
             case 19, 20 -> wanted.set(shard, hasWantedMembers(shard) ? someVoters() : wanted.get(shard));
             case 21, 22, 23, 24 -> ambush(shard);
+            case 25, 26 -> keepAway(shard);
             default -> varyDetails(node, shard);
         }
     }
@@ -121,6 +123,62 @@ final class FuzzRun {
         cluster.run(random.nextInt(300));
         voters.stream().filter(node -> node != victim && node != leftOut).forEach(cluster::isolate);
         cluster.run(random.nextInt(1_500));
+    }
+
+    /** Keeps a voter away until it is absent, and strikes as the entries for that, or for its return, are under way. */
+    private void keepAway(int shard) {
+        List<Integer> voters = cluster.history(shard).members().voters();
+        int away = voters.get(random.nextInt(voters.size()));
+        cluster.wires.heal();
+        cluster.isolate(away);
+        if (random.nextBoolean()) {
+            cluster.world.tryRunUntil(() -> isBetweenTwoAndThree(shard), 8_000_000);
+        } else {
+            cluster.run(7_000);
+            voters.forEach(node -> backups.put(node, cluster.host(node).disk().copy()));
+            cluster.wires.heal();
+            cluster.world.tryRunUntil(() -> isBetweenTwoAndThree(shard), 2_000_000);
+        }
+        cluster.world.runFor(random.nextLong(1L << random.nextInt(13)));
+        int victim = voters.contains(damaged) ? damaged : voters.get(random.nextInt(voters.size()));
+        cluster.wires.heal();
+        cluster.isolate(voters.get(random.nextInt(voters.size())));
+        cluster.run(random.nextInt(1_500));
+        if (damaged == NOBODY || damaged == victim) {
+            loseData(victim, random.nextLong(20_000));
+        }
+        cluster.wires.heal();
+        cluster.isolate(voters.get(random.nextInt(voters.size())));
+        cluster.run(random.nextInt(2_500));
+    }
+
+    private boolean isBetweenTwoAndThree(int shard) {
+        Ledger leader = cluster.leader(shard);
+        return leader != null && !leader.replica.members().former().isEmpty();
+    }
+
+    /** Ten seconds after one of three voters has died, each of the others can restart, on any disk. */
+    private void restartBesideADeadNode() {
+        List<Integer> voters = new ArrayList<>(wanted.get(0));
+        if (voters.size() != 3) {
+            return;
+        }
+        cluster.crash(voters.remove(random.nextInt(3)));
+        writing = random.nextBoolean();
+        cluster.run(10_000);
+        writing = true;
+        for (int node : voters) {
+            // A node's other shards may be left without a majority, so it keeps their data.
+            if (wanted.stream().skip(1).noneMatch(others -> others.contains(node))) {
+                loseData(node, someMicros());
+            }
+            stopForAWhile(node, cluster::crash);
+            cluster.await(() -> cluster.host(node).isUp()
+                    && cluster.ledger(node, 0) != null
+                    && cluster.ledger(node, 0).serves());
+            long size = cluster.history(0).size();
+            cluster.await(() -> cluster.history(0).size() > size);
+        }
     }
 
     private void varyDetails(int node, int shard) {
