@@ -2,6 +2,7 @@ package braid.simulation;
 
 import static java.util.Objects.requireNonNull;
 
+import braid.catalog.Catalog;
 import braid.replication.ReplicationProtocol.PeerMessage;
 import braid.testing.SimDisk;
 import braid.testing.SimHost;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,7 +51,7 @@ final class Faults {
         CLIENT_TROUBLE
     }
 
-    /** With one node dead and not yet replaced, restarting a second rightly stops their common shards for good. */
+    /** Within seconds of a death, restarting a second node rightly stops their common shards. {@link Outage} waits for that. */
     private static final Set<Kind> RESTARTS = EnumSet.of(
             Kind.POWER_CUT,
             Kind.POWER_CUT_IN_MID_JOB,
@@ -165,6 +167,33 @@ final class Faults {
         cluster.nodes.forEach(SimNode::startIfDown);
     }
 
+    /** Returns whether every shard could lose any node: its voters have caught up, and none is absent. */
+    boolean isWhole() {
+        return cluster.isHealthy()
+                && IntStream.range(Catalog.SHARD, cluster.plan.shards())
+                        .mapToObj(shard -> cluster.leaderOf(shard)
+                                .orElseThrow()
+                                .node()
+                                .shards()
+                                .replicas()
+                                .status(shard))
+                        .allMatch(leader -> requireNonNull(leader).followers().stream()
+                                .allMatch(each ->
+                                        each.trusted() || !leader.members().isVoter(each.node())));
+    }
+
+    /** Restarts a node on its own disk, an old one or an empty one. Every other running node must have caught up. */
+    void restartOnAnyDisk(SimNode node) {
+        boolean mayLoseData = node == unlucky || (!damageMayBeHidden && unlucky.isRunning());
+        Kind kind = cluster.pick(
+                mayLoseData ? List.of(Kind.KILL, Kind.EMPTY_DISK, Kind.OLD_DISK) : List.of(Kind.KILL, Kind.POWER_CUT));
+        unlucky = mayLoseData ? node : unlucky;
+        log.accept("%s: %s".formatted(kind, node.name()));
+        count++;
+        takeBackups();
+        begin(kind, node).run();
+    }
+
     private SimNode victim(Kind kind) {
         SimNode anyone = cluster.pick(cluster.nodes);
         SimNode victim = random.nextBoolean()
@@ -173,7 +202,7 @@ final class Faults {
         if (kind != Kind.EMPTY_DISK && kind != Kind.OLD_DISK && kind != Kind.FLIPPED_BIT) {
             return victim;
         }
-        if (!damageMayBeHidden && unlucky.isRunning() && cluster.isHealthy()) {
+        if (!damageMayBeHidden && unlucky.isRunning() && isWhole()) {
             unlucky = victim;
         }
         damageMayBeHidden |= kind == Kind.FLIPPED_BIT;
@@ -181,7 +210,7 @@ final class Faults {
     }
 
     private boolean mayDestroy() {
-        return cluster.plan.replacesNodes() && cluster.members().size() > 4 && cluster.isHealthy();
+        return cluster.plan.replacesNodes() && cluster.members().size() > 4 && isWhole();
     }
 
     private void takeBackups() {
@@ -268,6 +297,9 @@ final class Faults {
 
     private void replaceDisk(SimDisk.@Nullable Image backup) {
         unlucky.host.crash();
+        if (cluster.nodes.stream().limit(3).allMatch(founder -> founder == unlucky || founder.isKeptDown())) {
+            return; // It could not find the cluster until an operator had listed a living node among the founders.
+        }
         if (backup == null) {
             unlucky.host.disk().wipe();
         } else {

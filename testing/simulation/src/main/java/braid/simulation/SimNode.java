@@ -27,7 +27,7 @@ final class SimNode {
     private @Nullable Node node;
     private final LongSummaryStatistics clockOffsetsMillis = new LongSummaryStatistics(1, 0, 0, 0);
     private long highestClockMillis;
-    private boolean destroyed;
+    private boolean keptDown;
 
     SimNode(World world, NodeConfig config, Consumer<Node> onStarted) {
         this.onStarted = onStarted;
@@ -65,8 +65,11 @@ final class SimNode {
         return config.advertise();
     }
 
-    /** Starts the node, after cutting its power if it is up. */
+    /** Starts the node, after cutting its power if it is up. One that is kept down stays so. */
     void restart() {
+        if (keptDown) {
+            return;
+        }
         host.restart();
         node = null;
         host.loop().execute(() -> {
@@ -89,12 +92,22 @@ final class SimNode {
 
     void destroy() {
         leaving = true;
-        destroyed = true;
-        host.crash();
+        keepDown(true);
+    }
+
+    boolean isKeptDown() {
+        return keptDown;
+    }
+
+    void keepDown(boolean down) {
+        keptDown = down;
+        if (down) {
+            host.crash();
+        }
     }
 
     void startIfDown() {
-        if (!host.isUp() && !destroyed) {
+        if (!host.isUp()) {
             restart();
         }
     }
