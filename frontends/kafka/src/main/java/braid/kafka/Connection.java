@@ -62,6 +62,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
     final Claims claims = new Claims();
     final Login login;
+    final long id;
 
     /** The id with which a consumer was told to join its group, until it does. */
     String offeredMemberId = "";
@@ -97,6 +98,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
     Connection(Broker broker, Channel channel, String host, Login login) {
         this.login = login;
+        this.id = broker.loop.random().nextLong();
         this.broker = broker;
         this.channel = channel;
         this.host = host;

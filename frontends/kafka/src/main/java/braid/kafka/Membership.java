@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.random.RandomGenerator;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
@@ -52,8 +53,11 @@ final class Membership {
         if (request.sessionTimeoutMs() < MIN_SESSION_MILLIS || request.sessionTimeoutMs() > MAX_SESSION_MILLIS) {
             return completedFuture(Member.joinRefusal(request.memberId(), Errors.INVALID_SESSION_TIMEOUT));
         }
+        RandomGenerator random = call.broker().loop.random();
         boolean hasId = !request.memberId().isEmpty();
-        String id = hasId ? request.memberId() : call.head().clientId() + "-" + UUID.randomUUID();
+        String id = hasId
+                ? request.memberId()
+                : call.head().clientId() + "-" + new UUID(random.nextLong(), random.nextLong());
         if (!hasId && JoinGroupRequest.requiresKnownMemberId(request, call.version())) {
             // Were its first join to time out, a consumer with no id would leave a ghost behind with each try.
             call.connection().offeredMemberId = id;

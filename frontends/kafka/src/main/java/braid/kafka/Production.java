@@ -170,7 +170,7 @@ final class Production {
 
     /** A producer without an id is known by its connection. */
     private long sourceOf(Feed table, RecordBatch batch) {
-        long producer = batch.hasProducerId() ? batch.producerId() : System.identityHashCode(call.connection());
+        long producer = batch.hasProducerId() ? batch.producerId() : call.connection().id;
         return producer ^ ((long) table.id() << Integer.SIZE);
     }
 

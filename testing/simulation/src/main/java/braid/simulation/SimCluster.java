@@ -128,7 +128,11 @@ final class SimCluster {
     }
 
     Table createTable(String name, int partitions, String delimiter) {
-        return remember(world.await(operator.admin().createTable(name, partitions, delimiter, Admin.DEFAULT_STREAMS)))
+        return createTable(name, partitions, delimiter, Admin.DEFAULT_STREAMS);
+    }
+
+    Table createTable(String name, int partitions, String delimiter, int streams) {
+        return remember(world.await(operator.admin().createTable(name, partitions, delimiter, streams)))
                 .tables()
                 .get(0);
     }

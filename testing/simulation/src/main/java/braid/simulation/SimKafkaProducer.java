@@ -1,46 +1,51 @@
 package braid.simulation;
 
 import static braid.model.Invariants.check;
+import static braid.simulation.SimKafkaClient.BACKOFF_MICROS;
+import static braid.simulation.SimKafkaClient.unlessRetriable;
 
-import braid.client.BraidClient;
 import braid.link.Futures;
-import braid.link.LinkProtocol.Failure;
-import braid.model.BraidException;
-import braid.model.ChangeFormat;
-import braid.model.ErrorCode;
 import braid.model.Table;
-import braid.protocol.KafkaProtocol;
-import braid.protocol.KafkaProtocol.NewProducer;
-import braid.protocol.KafkaProtocol.Produce;
-import braid.protocol.KafkaProtocol.ProducerBatch;
 import braid.simulation.check.Write;
 import braid.testing.SimHost;
-import braid.wire.ByteWriter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.header.internals.RecordHeader;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
+import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An idempotent Kafka producer that behaves as a stock client does, and reports each write to the history.
+ * A Kafka producer that behaves as a stock client does, and reports each write to the history.
  *
- * <p>It has up to five batches of a partition in flight, each through any node, so that they overtake each other. It
+ * <p>An idempotent one has up to five batches of a partition in flight, each through any node, so that they overtake each other. It
  * retries them one at a time. When one fails for good, it takes a new epoch and numbers the others again. Java's
  * client does that in the one partition. librdkafka waits for all its answers, and then does it in every partition.
+ *
+ * <p>Any other keeps to one node, and never retries. After a failure it is a new writer, whose order starts afresh.
  */
 final class SimKafkaProducer {
-    private static final int PARTITIONS = 3;
     private static final int IN_FLIGHT = 5;
     private static final int BATCH_RECORDS = 8;
     private static final long LINGER_MICROS = 5_000;
-    private static final long BACKOFF_MICROS = 100_000;
     private static final long NO_ID = -1;
 
     private static final class Batch {
         final List<Write> writes = new ArrayList<>();
+        long millis;
         int sequence;
         boolean awaitingAnswer;
     }
@@ -55,25 +60,29 @@ final class SimKafkaProducer {
     final List<Write> failed = new ArrayList<>();
 
     private final SimCluster cluster;
-    private final List<BraidClient> frontends;
+    private final SimKafkaClient client;
+    private final boolean idempotent;
     private final Map<TopicPartition, Partition> partitions = new LinkedHashMap<>();
-    private Consumer<ErrorCode> onRefused = code -> check(false, "A good batch was refused for good", code);
+    private Consumer<Errors> onRefused = code -> check(false, "A good batch was refused for good", code);
     private final boolean likeLibrdkafka;
     private boolean draining;
     private long id = NO_ID;
     private int highestEpoch;
     private int unanswered;
 
-    SimKafkaProducer(SimCluster cluster) {
+    SimKafkaProducer(SimCluster cluster, boolean idempotent) {
         this.cluster = cluster;
         this.host = cluster.newHost("producer");
-        this.frontends = List.of(cluster.client(host), cluster.client(host));
+        this.client = new SimKafkaClient(cluster, host);
+        this.idempotent = idempotent;
         this.likeLibrdkafka = cluster.random().nextBoolean();
-        askForId();
+        if (idempotent) {
+            askForId();
+        }
     }
 
     /** Passes final refusals to a listener. Otherwise one fails the run. */
-    SimKafkaProducer mayBeRefused(Consumer<ErrorCode> listener) {
+    SimKafkaProducer mayBeRefused(Consumer<Errors> listener) {
         onRefused = listener;
         return this;
     }
@@ -81,10 +90,11 @@ final class SimKafkaProducer {
     /** Sends a put whose value ends in {@code filler}, or with null a delete. */
     Write write(Table table, String key, @Nullable String filler) {
         // Order is promised within a Kafka partition, so to the history each is a writer.
-        int index = Math.floorMod(key.hashCode(), PARTITIONS);
-        Write write = cluster.send(host.name() + "/" + index, table, key, filler);
-        unanswered++;
+        int index = Math.floorMod(
+                key.hashCode(), cluster.feed(table.id()).layouts().get(0).streams());
         Partition partition = partitions.computeIfAbsent(new TopicPartition(table, index), Partition::new);
+        Write write = cluster.send(host.name() + "/" + index + "/" + partition.failures, table, key, filler);
+        unanswered++;
         partition.unsent.add(write);
         host.loop().schedule(LINGER_MICROS, partition::send);
         return write;
@@ -100,11 +110,15 @@ final class SimKafkaProducer {
     }
 
     private void askForId() {
+        var request = new InitProducerIdRequestData().setTransactionalId(null);
         Futures.whenDone(
                 host.loop(),
-                cluster.pick(frontends).call(new NewProducer()),
+                client.call(client.anyNode(), request, 4, InitProducerIdResponseData.class)
+                        .thenApply(
+                                made -> unlessRetriable(made.errorCode()) == Errors.NONE ? made.producerId() : NO_ID),
                 made -> {
-                    id = made.id();
+                    check(made != NO_ID, "A producer was refused an id");
+                    id = made;
                     partitions.values().forEach(Partition::send);
                 },
                 refusal -> host.loop().schedule(BACKOFF_MICROS, this::askForId));
@@ -123,16 +137,14 @@ final class SimKafkaProducer {
     private final class Partition {
         final ArrayDeque<Write> unsent = new ArrayDeque<>();
         private final TopicPartition name;
-        private final int section;
         private final ArrayDeque<Batch> inFlight = new ArrayDeque<>();
+        private String node = client.anyNode();
+        private int failures;
         private int epoch;
         private int nextSequence;
 
         Partition(TopicPartition name) {
             this.name = name;
-            int shards = cluster.plan.shards();
-            this.section =
-                    (name.table.id() + name.index * shards / PARTITIONS) % shards / KafkaProtocol.sectionSize(shards);
         }
 
         void send() {
@@ -143,11 +155,12 @@ final class SimKafkaProducer {
             if (!inFlight.isEmpty() && !inFlight.peek().awaitingAnswer) {
                 attempt(inFlight.peek());
             }
-            while (id != NO_ID
+            while ((id != NO_ID || !idempotent)
                     && !unsent.isEmpty()
                     && inFlight.size() < IN_FLIGHT
                     && inFlight.stream().allMatch(batch -> batch.awaitingAnswer)) {
                 Batch batch = new Batch();
+                batch.millis = host.loop().wallMicros() / 1000;
                 while (!unsent.isEmpty() && batch.writes.size() < BATCH_RECORDS) {
                     batch.writes.add(unsent.remove());
                 }
@@ -169,37 +182,67 @@ final class SimKafkaProducer {
         }
 
         private void attempt(Batch batch) {
-            ByteWriter changes = new ByteWriter();
-            batch.writes.forEach(write -> ChangeFormat.write(changes, write.key(), write.value(), write.headers()));
-            ProducerBatch sent = new ProducerBatch(
-                    name.table.id(), name.index, id, epoch, batch.sequence, batch.writes.size(), changes.view());
             batch.awaitingAnswer = true;
-            Futures.whenDone(
-                    host.loop(),
-                    cluster.pick(frontends).call(new Produce(section, List.of(sent))),
-                    produced -> {
-                        Failure refusal = produced.outcomes().get(0).refusal();
-                        onAnswer(batch, refusal == null ? null : refusal.toException());
-                    },
-                    refusal -> onAnswer(batch, refusal));
+            Futures.whenDone(host.loop(), produce(batch), error -> onAnswer(batch, error), refusal -> {
+                if (idempotent) {
+                    host.loop().schedule(BACKOFF_MICROS, () -> {
+                        batch.awaitingAnswer = false;
+                        send();
+                    });
+                } else {
+                    giveUp(batch);
+                }
+            });
         }
 
-        private void onAnswer(Batch batch, @Nullable BraidException refusal) {
-            if (refusal != null && refusal.isRetryable()) {
-                host.loop().schedule(BACKOFF_MICROS, () -> {
-                    batch.awaitingAnswer = false;
-                    send();
-                });
-                return;
-            }
+        private CompletableFuture<Errors> produce(Batch batch) {
+            SimpleRecord[] records = batch.writes.stream()
+                    .map(write -> new SimpleRecord(
+                            batch.millis,
+                            write.key().copy(),
+                            write.value() == null ? null : write.value().copy(),
+                            write.headers().stream()
+                                    .map(header -> new RecordHeader(
+                                            header.name(), header.value().copy()))
+                                    .toArray(RecordHeader[]::new)))
+                    .toArray(SimpleRecord[]::new);
+            var data = new PartitionProduceData()
+                    .setIndex(name.index)
+                    .setRecords(
+                            idempotent
+                                    ? MemoryRecords.withIdempotentRecords(
+                                            Compression.NONE, id, (short) epoch, batch.sequence, records)
+                                    : MemoryRecords.withRecords(Compression.NONE, records));
+            var request = new ProduceRequestData().setAcks((short) -1);
+            request.topicData()
+                    .add(new TopicProduceData().setName(name.table.name()).setPartitionData(List.of(data)));
+            return client.call(idempotent ? client.anyNode() : node, request, 9, ProduceResponseData.class)
+                    .thenApply(reply -> unlessRetriable(reply.responses()
+                            .iterator()
+                            .next()
+                            .partitionResponses()
+                            .get(0)
+                            .errorCode()));
+        }
+
+        /** The batch may be saved at any later time, so nothing that was to follow it is sent. */
+        private void giveUp(Batch batch) {
+            inFlight.remove(batch);
+            unanswered -= batch.writes.size() + unsent.size();
+            unsent.clear();
+            failures++;
+            node = client.anyNode();
+        }
+
+        private void onAnswer(Batch batch, Errors error) {
             inFlight.remove(batch);
             unanswered -= batch.writes.size();
-            if (refusal == null || refusal.code() == ErrorCode.ALREADY_EXISTS) {
+            if (error == Errors.NONE || error == Errors.DUPLICATE_SEQUENCE_NUMBER) {
                 saved.addAll(batch.writes);
                 batch.writes.forEach(cluster.history::acknowledged);
             } else {
                 failed.addAll(batch.writes);
-                onRefused.accept(refusal.code());
+                onRefused.accept(error);
                 highestEpoch++;
                 draining = likeLibrdkafka;
                 if (!draining) {

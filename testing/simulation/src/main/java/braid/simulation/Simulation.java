@@ -67,7 +67,7 @@ public final class Simulation {
         }
         List<Table> tables = List.of(
                 cluster.createTable("orders", pick(1, 7, 60, 3_000), ""),
-                cluster.createTable("stock", pick(3, 50), "/"));
+                cluster.createTable("stock", pick(3, 50), "/", 3));
         Feed changes = cluster.createFeed("changes", List.of("orders", "stock"), List.of(), pick(1, 2, 3, 5, 8));
         cluster.createFeed("warehouses", List.of("stock"), List.of("wh1/", "wh4/"), pick(1, 2));
         await("the cluster to form", cluster::isHealthy, cluster::toString);
@@ -97,6 +97,8 @@ public final class Simulation {
         List<Turnover> teams =
                 cluster.plan.trims() || disastrous ? List.of() : List.of(new Turnover(cluster, changes, clients, log));
         teams.forEach(team -> scatter(pick(0, 3, 10), stormMicros, team::disturb));
+        KafkaReaders kafka = new KafkaReaders(cluster, changes, !teams.isEmpty(), clients, log);
+        scatter(pick(0, 3, 10), stormMicros, kafka::disturb);
         long stormEnd = world.nowMicros() + stormMicros;
         if (disastrous) {
             faults.spareTheDisks();
@@ -116,9 +118,11 @@ public final class Simulation {
         faults.heal();
         browsers.forEach(browser -> readers.add(browser.settle()));
         teams.forEach(Turnover::settle);
+        kafka.settle();
         await("every order to be answered", operator::isDone, cluster::toString);
         checkThatAllHeals(traffic, changes);
         teams.forEach(each -> await("the team to catch up", each.team::isCaughtUp, each.team::toString));
+        await("the Kafka consumers to catch up", kafka::isCaughtUp, kafka::toString);
         cluster.verify();
         return new Result(
                 world.fingerprint(),

@@ -2,12 +2,12 @@ package braid.simulation;
 
 import static braid.model.Invariants.check;
 
-import braid.model.ErrorCode;
 import braid.model.Table;
 import braid.testing.SimHost;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import org.apache.kafka.common.protocol.Errors;
 
 /** Writers and Kafka producers that send bursts of puts and deletes to a few hot keys and many cold ones. Now and then one crashes. */
 final class Traffic {
@@ -37,9 +37,9 @@ final class Traffic {
             addWriter();
         }
         for (int i = random.nextInt(3); i > 0; i--) {
-            SimKafkaProducer producer = new SimKafkaProducer(cluster)
+            SimKafkaProducer producer = new SimKafkaProducer(cluster, random.nextInt(4) > 0)
                     .mayBeRefused(code -> check(
-                            cluster.history.loss() != null && code == ErrorCode.WRITER_FORGOTTEN,
+                            cluster.history.loss() != null && code == Errors.INVALID_PRODUCER_EPOCH,
                             "A good batch was refused for good",
                             code));
             producers.add(producer);

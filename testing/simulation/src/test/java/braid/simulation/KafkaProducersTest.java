@@ -31,6 +31,7 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -292,7 +293,7 @@ class KafkaProducersTest {
         world = new World(seed);
         cluster = new SimCluster(
                 world, new Plan(nodes, SHARDS, Policy.DEFAULT, Story.tuning(1 << 20, 4, 64 << 10, 1 << 20)));
-        orders = cluster.createTable("orders", 20, "");
+        orders = cluster.createTable("orders", 20, "", 3);
         awaitHealth();
         frontend = cluster.client(cluster.newHost("door"));
     }
@@ -355,8 +356,8 @@ class KafkaProducersTest {
     }
 
     private SimKafkaProducer tolerantProducer() {
-        return new SimKafkaProducer(cluster)
-                .mayBeRefused(code -> assertThat(code).isEqualTo(ErrorCode.WRITER_FORGOTTEN));
+        return new SimKafkaProducer(cluster, true)
+                .mayBeRefused(code -> assertThat(code).isEqualTo(Errors.INVALID_PRODUCER_EPOCH));
     }
 
     private void keepWriting(List<SimKafkaProducer> producers, int millis) {

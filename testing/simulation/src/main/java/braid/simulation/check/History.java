@@ -35,10 +35,12 @@ public final class History {
     private final List<Pruning> prunings = new ArrayList<>();
     private final List<Write> writes = new ArrayList<>();
     private final List<Reading> readings = new ArrayList<>();
+    private final List<PartitionReading> partitionReadings = new ArrayList<>();
     private final List<TeamLog> teams = new ArrayList<>();
     private final Map<Resumption, Reading.Origin> origins = new HashMap<>();
     private @Nullable Loss loss;
     private boolean settled;
+    private int trimmableAtSettling;
     private long moment;
     private long deliveries;
 
@@ -100,6 +102,7 @@ public final class History {
             }
         }
         settled = true;
+        trimmableAtSettling = trimmableWrites;
     }
 
     /** Notes that a reader was given a cursor, so that whoever resumes from it inherits its past. */
@@ -118,6 +121,13 @@ public final class History {
         return reading;
     }
 
+    /** Begins the record of one Kafka consumer of one partition. */
+    public PartitionReading readPartition(String reader, int feed, int partition) {
+        PartitionReading reading = new PartitionReading(this, reader, feed, partition);
+        partitionReadings.add(reading);
+        return reading;
+    }
+
     /** Begins the record of a team that reads a feed from its start, with any number of workers. */
     public TeamLog team(String name, int feed) {
         TeamLog team = new TeamLog(name, feed);
@@ -132,13 +142,19 @@ public final class History {
 
     /** Returns the write that a delivered change is, having checked its content and its position. */
     public Write identify(Position position, Bytes key, @Nullable Bytes value, List<Header> headers) {
+        Write write = identify(key, value, headers);
+        place(write, position);
+        return write;
+    }
+
+    /** The same for a change that names no position. */
+    public Write identify(Bytes key, @Nullable Bytes value, List<Header> headers) {
         int id = Write.idIn(value, headers);
-        require(id >= 0 && id < writes.size(), "A change was delivered that nobody wrote", position, key.text());
+        require(id >= 0 && id < writes.size(), "A change was delivered that nobody wrote", key.text());
         Write write = writes.get(id);
         boolean intact =
                 key.equals(write.key()) && Objects.equals(value, write.value()) && headers.equals(write.headers());
         require(intact, "A change was corrupted", write);
-        place(write, position);
         deliveries++;
         return write;
     }
@@ -153,10 +169,7 @@ public final class History {
 
     /** Checks all that needs hindsight, given each feed as it is at the end. */
     public void verify(IntFunction<Feed> feeds) {
-        List<Write> saved = writes.stream()
-                .filter(write -> write.position != null)
-                .sorted(Comparator.comparing(Write::position))
-                .toList();
+        List<Write> saved = saved();
         verifyPartitions(saved);
         if (loss != null) {
             loss.verifyWritersWereTold(writes);
@@ -166,6 +179,7 @@ public final class History {
             Feed feed = feeds.apply(reading.view.feed());
             reading.verify(feed, views.computeIfAbsent(reading.view, view -> select(saved, feed, view)), loss);
         }
+        partitionReadings.forEach(reading -> reading.verify(feeds.apply(reading.feed)));
         for (Pruning pruning : prunings) {
             Feed feed = feeds.apply(pruning.feed);
             for (Write write : select(saved, feed, View.of(feed, View.WHOLE_FEED))) {
@@ -185,6 +199,22 @@ public final class History {
     /** Returns a number that orders the events of the run. */
     long now() {
         return ++moment;
+    }
+
+    List<Write> savedIn(Feed feed, View view) {
+        return select(saved(), feed, view);
+    }
+
+    /** Returns whether a write may be saved though no reader with cursors has met it. */
+    boolean mayBeUnread(Write write) {
+        return !settled || write.id < trimmableAtSettling;
+    }
+
+    private List<Write> saved() {
+        return writes.stream()
+                .filter(write -> write.position != null)
+                .sorted(Comparator.comparing(Write::position))
+                .toList();
     }
 
     private void place(Write write, Position position) {

@@ -1,0 +1,148 @@
+package braid.simulation;
+
+import java.util.ArrayList;
+import static braid.model.Invariants.check;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import braid.host.Loop;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.testing.SimHost;
+import braid.wire.ByteWriter;
+import braid.wire.Bytes;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.requests.RequestUtils;
+
+/**
+ * The connections of one simulated Kafka client, which carry the bytes that Kafka's own classes make and parse. A lost
+ * connection or a late answer is the refusal {@code UNAVAILABLE}.
+ */
+final class SimKafkaClient {
+    static final long BACKOFF_MICROS = 100_000;
+
+    private static final long REQUEST_TIMEOUT_MICROS = 5_000_000;
+    private static final long SHUN_MICROS = 30_000_000;
+
+    private record Call(RequestHeader header, CompletableFuture<ApiMessage> answer, Loop.Timer timeout) {}
+
+    final SimHost host;
+
+    private final SimCluster cluster;
+    private final Map<String, Wire> wires = new HashMap<>();
+    private final List<String> silent = new ArrayList<>();
+    private int correlation;
+
+    SimKafkaClient(SimCluster cluster, SimHost host) {
+        this.cluster = cluster;
+        this.host = host;
+    }
+
+    /** Throws a refusal for an error on which clients try again, and returns any other. */
+    static Errors unlessRetriable(short code) {
+        Errors error = Errors.forCode(code);
+        if (error.exception() instanceof RetriableException) {
+            throw new BraidException(ErrorCode.UNAVAILABLE, error.name());
+        }
+        return error;
+    }
+
+    /** Returns any node but those that have lately failed to answer in time, while there is another. */
+    String anyNode() {
+        List<String> all = cluster.nodes.stream().map(node -> SimNode.kafkaAddressOf(node.id())).toList();
+        List<String> hopeful = all.stream().filter(address -> !silent.contains(address)).toList();
+        return cluster.pick(hopeful.isEmpty() ? all : hopeful);
+    }
+
+    /** Returns the node that metadata names for a partition, or now and then any other, which must do as well. */
+    CompletableFuture<String> leaderOf(String topic, int partition) {
+        if (cluster.random().nextInt(4) == 0) {
+            return completedFuture(anyNode());
+        }
+        var request = new MetadataRequestData().setTopics(List.of(new MetadataRequestTopic().setName(topic)));
+        return call(anyNode(), request, 9, MetadataResponseData.class).thenApply(reply -> {
+            var described = reply.topics().find(topic);
+            check(unlessRetriable(described.errorCode()) == Errors.NONE, "A topic was not described", described);
+            var leader =
+                    reply.brokers().find(described.partitions().get(partition).leaderId());
+            check(leader != null, "A leader is not among the brokers", reply);
+            return leader.host() + ":" + leader.port();
+        });
+    }
+
+    <R extends ApiMessage> CompletableFuture<R> call(String address, ApiMessage request, int version, Class<R> reply) {
+        RequestHeader header =
+                new RequestHeader(ApiKeys.forId(request.apiKey()), (short) version, host.name(), ++correlation);
+        return wires.computeIfAbsent(address, Wire::new).send(header, request).thenApply(reply::cast);
+    }
+
+    private final class Wire {
+        private final String address;
+        private final SimSocket socket;
+        private final ArrayDeque<Call> unanswered = new ArrayDeque<>();
+        private final ByteWriter input = new ByteWriter();
+
+        Wire(String address) {
+            this.address = address;
+            this.socket = SimSocket.dial(host, address, this::onBytes, this::close);
+        }
+
+        CompletableFuture<ApiMessage> send(RequestHeader header, ApiMessage request) {
+            ByteBuffer body =
+                    RequestUtils.serialize(header.data(), header.headerVersion(), request, header.apiVersion());
+            ByteBuffer frame = ByteBuffer.allocate(Integer.BYTES + body.remaining());
+            socket.send(Bytes.of(frame.putInt(body.remaining()).put(body).array()));
+            Loop.Timer timeout = host.loop().schedule(REQUEST_TIMEOUT_MICROS, this::onTimeout);
+            unanswered.add(new Call(header, new CompletableFuture<>(), timeout));
+            return unanswered.getLast().answer;
+        }
+
+        private void onBytes(Bytes bytes) {
+            input.writeRaw(bytes);
+            while (input.size() >= Integer.BYTES) {
+                int length = ByteBuffer.wrap(input.view().array()).getInt();
+                int rest = input.size() - Integer.BYTES - length;
+                if (rest < 0) {
+                    return;
+                }
+                Bytes all = Bytes.of(input.toArray());
+                input.clear();
+                input.writeRaw(all.slice(all.length() - rest, rest));
+
+                Call call = unanswered.remove();
+                call.timeout.cancel();
+                ByteBuffer frame = ByteBuffer.wrap(all.array(), Integer.BYTES, length);
+                call.answer.complete(
+                        AbstractResponse.parseResponse(frame, call.header).data());
+            }
+        }
+
+        private void onTimeout() {
+            silent.add(address);
+            host.loop().schedule(SHUN_MICROS, () -> silent.remove(address));
+            close("no answer in time");
+        }
+
+        private void close(String why) {
+            socket.close();
+            wires.remove(address);
+            for (Call call = unanswered.poll(); call != null; call = unanswered.poll()) {
+                call.timeout.cancel();
+                call.answer.completeExceptionally(new BraidException(ErrorCode.UNAVAILABLE, why));
+            }
+        }
+    }
+}

@@ -1,0 +1,175 @@
+package braid.simulation;
+
+import static braid.model.Invariants.check;
+import static braid.simulation.SimKafkaClient.unlessRetriable;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.apache.kafka.common.requests.ListOffsetsRequest.EARLIEST_TIMESTAMP;
+
+import braid.link.Futures;
+import braid.model.Feed;
+import braid.model.Header;
+import braid.simulation.check.PartitionReading;
+import braid.simulation.check.Write;
+import braid.wire.Bytes;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
+import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
+
+/** Fetches one partition of a feed's topic, and reports each record to the history. It stops at a final error. */
+final class SimKafkaConsumer {
+    final int partition;
+    final PartitionReading reading;
+
+    private final SimCluster cluster;
+    private final SimKafkaClient client;
+    private final Feed feed;
+    private final Consumer<Write> onRecord;
+    private final FetchRequestData pace;
+    private final int maxBytes;
+    private @Nullable String leader;
+    private long offset;
+    private boolean stopped;
+
+    /** Starts at an offset, or at {@code EARLIEST_TIMESTAMP}. */
+    SimKafkaConsumer(
+            SimCluster cluster,
+            SimKafkaClient client,
+            Feed feed,
+            int partition,
+            long offset,
+            Consumer<Write> onRecord) {
+        RandomGenerator random = cluster.random();
+        this.cluster = cluster;
+        this.client = client;
+        this.feed = feed;
+        this.partition = partition;
+        this.offset = offset;
+        this.onRecord = onRecord;
+        this.reading = cluster.history.readPartition(client.host.name(), feed.id(), partition);
+        this.maxBytes = cluster.pick(List.of(1, 2_000, 1 << 20));
+        this.pace = new FetchRequestData()
+                .setMinBytes(cluster.pick(List.of(1, 1, 3_000, 1 << 20)))
+                .setMaxWaitMs(random.nextInt(100, 500));
+        poll();
+    }
+
+    /** Returns the offset of the next record. */
+    long offset() {
+        return offset;
+    }
+
+    boolean isStopped() {
+        return stopped;
+    }
+
+    void stop() {
+        stopped = true;
+    }
+
+    @Override
+    public String toString() {
+        return reading + " at offset " + offset + " through " + leader;
+    }
+
+    private void poll() {
+        if (stopped) {
+            return;
+        }
+        CompletableFuture<String> node =
+                leader == null ? client.leaderOf(feed.name(), partition) : completedFuture(leader);
+        Futures.whenDone(
+                client.host.loop(),
+                node.thenCompose(address -> {
+                    leader = address;
+                    return offset == EARLIEST_TIMESTAMP ? findStart(address) : fetch(address);
+                }),
+                done -> poll(),
+                refusal -> {
+                    leader = null;
+                    client.host.loop().schedule(SimKafkaClient.BACKOFF_MICROS, this::poll);
+                });
+    }
+
+    private CompletableFuture<Void> findStart(String address) {
+        var asked = new ListOffsetsPartition().setPartitionIndex(partition).setTimestamp(EARLIEST_TIMESTAMP);
+        var request = new ListOffsetsRequestData()
+                .setTopics(List.of(new ListOffsetsTopic().setName(feed.name()).setPartitions(List.of(asked))));
+        return client.call(address, request, 6, ListOffsetsResponseData.class).thenAccept(reply -> {
+            var answer = reply.topics().get(0).partitions().get(0);
+            check(unlessRetriable(answer.errorCode()) == Errors.NONE, "The earliest offset was refused", this, answer);
+            check(answer.offset() == 0 || cluster.plan.trims(), "A partition begins late", this, answer);
+            offset = answer.offset();
+        });
+    }
+
+    private CompletableFuture<Void> fetch(String address) {
+        var asked = new FetchPartition()
+                .setPartition(partition)
+                .setFetchOffset(offset)
+                .setPartitionMaxBytes(maxBytes);
+        FetchRequestData request = pace.duplicate()
+                .setTopics(List.of(new FetchTopic().setTopic(feed.name()).setPartitions(List.of(asked))));
+        return client.call(address, request, cluster.pick(List.of(4, 11, 12)), FetchResponseData.class)
+                .thenAccept(
+                        reply -> onFetched(reply.responses().get(0).partitions().get(0)));
+    }
+
+    private void onFetched(PartitionData answer) {
+        if (stopped) {
+            return;
+        }
+        Errors error = unlessRetriable(answer.errorCode());
+        if (error != Errors.NONE) {
+            boolean mayBeGone = cluster.plan.trims() || cluster.history.loss() != null;
+            check(error == Errors.TOPIC_AUTHORIZATION_FAILED && mayBeGone, "A good offset was refused", this, error);
+            reading.onRefused(offset, cluster.trimmableWrites());
+            stopped = true;
+            return;
+        }
+        for (RecordBatch batch : FetchResponse.recordsOrFail(answer).batches()) {
+            batch.ensureValid();
+            for (Record record : batch) {
+                if (record.offset() >= offset) {
+                    onRecord(record);
+                }
+            }
+        }
+        check(answer.highWatermark() < 0 || answer.highWatermark() >= offset, "A record is beyond the end", this);
+    }
+
+    private void onRecord(Record record) {
+        List<Header> headers = Arrays.stream(record.headers())
+                .map(header -> new Header(header.key(), Bytes.of(header.value())))
+                .toList();
+        int own = headers.size() - 3;
+        Write write = cluster.history.identify(
+                bytesOf(record.key()), record.hasValue() ? bytesOf(record.value()) : null, headers.subList(0, own));
+        check(headers.get(own).value().text().equals(write.table().name()), "A record names another table", write);
+        long sequence = Long.parseLong(headers.get(own + 2).value().text());
+        reading.onRecord(offset, record.offset(), write, sequence);
+        offset = record.offset() + 1;
+        onRecord.accept(write);
+    }
+
+    private static Bytes bytesOf(ByteBuffer buffer) {
+        return Bytes.of(Utils.toArray(buffer));
+    }
+}

@@ -1,0 +1,137 @@
+package braid.simulation.check;
+
+import static braid.protocol.KafkaProtocol.ERA_OFFSETS;
+import static braid.simulation.check.Promises.require;
+
+import braid.model.Feed;
+import braid.model.View;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one Kafka consumer was given of one partition. A record's offset, less its era, must be the number of saved
+ * changes before it in its stream of the first layout. A consumer that got anything else must have met a loss, and be told.
+ */
+public final class PartitionReading {
+    private record Delivery(long offset, Write write, long sequence) {}
+
+    final int feed;
+
+    private final History history;
+    private final String reader;
+    private final int stream;
+    private final long openedAt;
+    private final List<Delivery> delivered = new ArrayList<>();
+    private long refusedOffset = -1;
+    private int trimmableAtRefusal;
+    private boolean abandoned;
+
+    PartitionReading(History history, String reader, int feed, int stream) {
+        this.history = history;
+        this.reader = reader;
+        this.feed = feed;
+        this.stream = stream;
+        this.openedAt = history.now();
+    }
+
+    /** The consumer was due {@code due}, and got a record with this offset and this sequence number in its header. */
+    public void onRecord(long due, long offset, Write write, long sequence) {
+        boolean crossesEra = history.loss() != null && offset > due;
+        require(
+                offset == due || (crossesEra && offset % ERA_OFFSETS == due % ERA_OFFSETS),
+                "Offsets skip",
+                this,
+                offset);
+        delivered.add(new Delivery(offset, write, sequence));
+    }
+
+    /** The consumer got the final error for an offset, when retention can have taken only the first so many writes. */
+    public void onRefused(long offset, int trimmableWrites) {
+        refusedOffset = offset;
+        trimmableAtRefusal = trimmableWrites;
+    }
+
+    public void onAbandoned() {
+        abandoned = true;
+    }
+
+    /** Returns whether it began before a restore. Offsets say nothing of one that nobody announces. */
+    public boolean spansARestore() {
+        Loss loss = history.loss();
+        return loss != null && loss.isRestore() && !loss.hasEndedBefore(openedAt);
+    }
+
+    /** Returns whether a consumer at an offset is past all that is known to be saved, and holds nothing that was lost. */
+    public boolean isCaughtUp(Feed whole, long offset) {
+        List<Write> saved = history.savedIn(whole, viewIn(whole));
+        return offset >= 0 && offset % ERA_OFFSETS >= saved.size() && firstStray(whole, saved) == null;
+    }
+
+    @Override
+    public String toString() {
+        return "%s of Kafka partition %d of feed %d".formatted(reader, stream, feed);
+    }
+
+    void verify(Feed whole) {
+        List<Write> saved = history.savedIn(whole, viewIn(whole));
+        Loss loss = history.loss();
+        Delivery stray = firstStray(whole, saved);
+        if (stray == null) {
+            // An offset is the count before a change, and changes of unknown place may come before that one.
+            boolean mayBeTrimmed = saved.stream()
+                            .skip(Math.max(0, refusedOffset - unplacedIn(whole)))
+                            .anyMatch(write -> write.id < trimmableAtRefusal)
+                    || (trimmableAtRefusal > 0 && unplacedIn(whole) > 0);
+            require(refusedOffset < 0 || loss != null || mayBeTrimmed, "An offset expired though it was kept", this);
+            return;
+        }
+        require(loss != null, "A record has the wrong offset", this, stray);
+        require(
+                refusedOffset >= 0 || abandoned || spansARestore(),
+                "A consumer of lost changes was not told",
+                this,
+                stray);
+        require(
+                delivered.get(delivered.size() - 1).offset / ERA_OFFSETS == stray.offset / ERA_OFFSETS,
+                "A consumer went on from lost changes to a new era",
+                this,
+                stray);
+    }
+
+    /** Returns the first record that is not where the saved changes have it. */
+    private @Nullable Delivery firstStray(Feed whole, List<Write> saved) {
+        long unplaced = unplacedIn(whole);
+        int last = -1;
+        for (Delivery each : delivered) {
+            if (each.write.position == null && !each.write.lost) {
+                continue; // Retention took it before any reader with cursors had seen it.
+            }
+            int index = last >= 0 && last + 1 < saved.size() && saved.get(last + 1) == each.write
+                    ? last + 1
+                    : saved.indexOf(each.write);
+            long unknownBefore = each.offset % ERA_OFFSETS - index;
+            if (index < 0
+                    || (last >= 0 && index != last + 1)
+                    || unknownBefore < 0
+                    || unknownBefore > unplaced
+                    || each.sequence != each.write.position().sequence()) {
+                return each;
+            }
+            last = index;
+        }
+        return null;
+    }
+
+    /** Counts the writes that may be in the partition, though nobody has said where. A whole reading leaves none. */
+    private long unplacedIn(Feed whole) {
+        return history.writes().stream()
+                .filter(write -> write.position == null && !write.lost && history.mayBeUnread(write))
+                .filter(write -> History.isInPartitions(write, 0, whole, viewIn(whole)))
+                .count();
+    }
+
+    private View viewIn(Feed whole) {
+        return new View(feed, whole.identity(), stream, true);
+    }
+}
