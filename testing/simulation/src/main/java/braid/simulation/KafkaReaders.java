@@ -19,7 +19,7 @@ final class KafkaReaders {
     private final int partitions;
     private final List<SimHost> clients;
     private final Consumer<String> log;
-    private final List<SimKafkaClient> machines = new ArrayList<>();
+    private final List<SimHost> machines = new ArrayList<>();
     private final List<SimKafkaConsumer> lone = new ArrayList<>();
     private final List<SimKafkaMember> members = new ArrayList<>();
     private final List<SimKafkaMember.Team> teams = new ArrayList<>();
@@ -32,8 +32,8 @@ final class KafkaReaders {
         this.clients = clients;
         this.log = log;
         for (int i = 0; i < LONE_CONSUMERS; i++) {
-            machines.add(new SimKafkaClient(cluster, cluster.newHost("consumer")));
-            clients.add(machines.get(i).host);
+            machines.add(cluster.newHost("consumer"));
+            clients.add(machines.get(i));
             lone.add(consumer(i, cluster.random().nextInt(Math.min(2, partitions)), EARLIEST_TIMESTAMP));
         }
         if (withGroup) {

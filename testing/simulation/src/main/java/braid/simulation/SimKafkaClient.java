@@ -1,6 +1,5 @@
 package braid.simulation;
 
-import java.util.ArrayList;
 import static braid.model.Invariants.check;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -12,7 +11,8 @@ import braid.wire.ByteWriter;
 import braid.wire.Bytes;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
-import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -42,7 +42,7 @@ final class SimKafkaClient {
     final SimHost host;
 
     private final SimCluster cluster;
-    private final Map<String, Wire> wires = new HashMap<>();
+    private final Map<String, Wire> wires = new LinkedHashMap<>();
     private final List<String> silent = new ArrayList<>();
     private int correlation;
 
@@ -62,8 +62,11 @@ final class SimKafkaClient {
 
     /** Returns any node but those that have lately failed to answer in time, while there is another. */
     String anyNode() {
-        List<String> all = cluster.nodes.stream().map(node -> SimNode.kafkaAddressOf(node.id())).toList();
-        List<String> hopeful = all.stream().filter(address -> !silent.contains(address)).toList();
+        List<String> all = cluster.nodes.stream()
+                .map(node -> SimNode.kafkaAddressOf(node.id()))
+                .toList();
+        List<String> hopeful =
+                all.stream().filter(address -> !silent.contains(address)).toList();
         return cluster.pick(hopeful.isEmpty() ? all : hopeful);
     }
 
@@ -87,6 +90,10 @@ final class SimKafkaClient {
         RequestHeader header =
                 new RequestHeader(ApiKeys.forId(request.apiKey()), (short) version, host.name(), ++correlation);
         return wires.computeIfAbsent(address, Wire::new).send(header, request).thenApply(reply::cast);
+    }
+
+    void close() {
+        List.copyOf(wires.values()).forEach(wire -> wire.close("closed"));
     }
 
     private final class Wire {

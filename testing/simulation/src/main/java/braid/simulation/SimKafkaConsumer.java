@@ -10,6 +10,7 @@ import braid.model.Feed;
 import braid.model.Header;
 import braid.simulation.check.PartitionReading;
 import braid.simulation.check.Write;
+import braid.testing.SimHost;
 import braid.wire.Bytes;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -50,15 +51,10 @@ final class SimKafkaConsumer {
 
     /** Starts at an offset, or at {@code EARLIEST_TIMESTAMP}. */
     SimKafkaConsumer(
-            SimCluster cluster,
-            SimKafkaClient client,
-            Feed feed,
-            int partition,
-            long offset,
-            Consumer<Write> onRecord) {
+            SimCluster cluster, SimHost host, Feed feed, int partition, long offset, Consumer<Write> onRecord) {
         RandomGenerator random = cluster.random();
         this.cluster = cluster;
-        this.client = client;
+        this.client = new SimKafkaClient(cluster, host);
         this.feed = feed;
         this.partition = partition;
         this.offset = offset;
@@ -82,6 +78,7 @@ final class SimKafkaConsumer {
 
     void stop() {
         stopped = true;
+        client.close();
     }
 
     @Override

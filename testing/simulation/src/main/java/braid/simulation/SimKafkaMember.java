@@ -64,8 +64,7 @@ final class SimKafkaMember {
     private final SimCluster cluster;
     private final Team team;
     private final String topic;
-    private final SimKafkaClient toCoordinator;
-    private final SimKafkaClient toLeaders;
+    private final SimKafkaClient client;
     private String coordinator = "";
     private String id = "";
     private int generation;
@@ -75,8 +74,7 @@ final class SimKafkaMember {
         this.team = team;
         this.topic = team.feed.name();
         this.host = cluster.newHost("member");
-        this.toCoordinator = new SimKafkaClient(cluster, host);
-        this.toLeaders = new SimKafkaClient(cluster, host);
+        this.client = new SimKafkaClient(cluster, host);
         host.loop().execute(this::join);
     }
 
@@ -111,8 +109,7 @@ final class SimKafkaMember {
             return completedFuture(null);
         }
         var request = new FindCoordinatorRequestData().setKey(GROUP);
-        return toCoordinator
-                .call(toCoordinator.anyNode(), request, 3, FindCoordinatorResponseData.class)
+        return client.call(client.anyNode(), request, 3, FindCoordinatorResponseData.class)
                 .thenAccept(found -> {
                     require(found.errorCode());
                     coordinator = found.host() + ":" + found.port();
@@ -129,7 +126,7 @@ final class SimKafkaMember {
         ByteBuffer subscription = ConsumerProtocol.serializeSubscription(new Subscription(List.of(topic)));
         request.protocols()
                 .add(new JoinGroupRequestProtocol().setName("turns").setMetadata(Utils.toArray(subscription)));
-        return toCoordinator.call(coordinator, request, 7, JoinGroupResponseData.class);
+        return client.call(coordinator, request, 7, JoinGroupResponseData.class);
     }
 
     private CompletableFuture<SyncGroupResponseData> sync(JoinGroupResponseData joined) {
@@ -149,7 +146,7 @@ final class SimKafkaMember {
                             .setMemberId(joined.members().get(seat).memberId())
                             .setAssignment(Utils.toArray(ConsumerProtocol.serializeAssignment(new Assignment(share)))));
         }
-        return toCoordinator.call(coordinator, request, 5, SyncGroupResponseData.class);
+        return client.call(coordinator, request, 5, SyncGroupResponseData.class);
     }
 
     private CompletableFuture<Void> resume(SyncGroupResponseData synced) {
@@ -162,8 +159,7 @@ final class SimKafkaMember {
         var request = new OffsetFetchRequestData()
                 .setGroupId(GROUP)
                 .setTopics(List.of(new OffsetFetchRequestTopic().setName(topic).setPartitionIndexes(partitions)));
-        return toCoordinator
-                .call(coordinator, request, 7, OffsetFetchResponseData.class)
+        return client.call(coordinator, request, 7, OffsetFetchResponseData.class)
                 .thenAccept(reply -> {
                     require(reply.errorCode());
                     for (var stored : reply.topics().get(0).partitions()) {
@@ -171,7 +167,7 @@ final class SimKafkaMember {
                         long offset = Math.max(0, stored.committedOffset());
                         check(offset >= acknowledged[partition], "A commit was lost", stored, acknowledged[partition]);
                         consumers.add(new SimKafkaConsumer(
-                                cluster, toLeaders, team.feed, partition, offset, team.log::onProcessed));
+                                cluster, host, team.feed, partition, offset, team.log::onProcessed));
                     }
                 });
     }
@@ -191,8 +187,7 @@ final class SimKafkaMember {
                 .setMemberId(id)
                 .setGenerationIdOrMemberEpoch(generation)
                 .setTopics(List.of(new OffsetCommitRequestTopic().setName(topic).setPartitions(offsets)));
-        return toCoordinator
-                .call(coordinator, request, 8, OffsetCommitResponseData.class)
+        return client.call(coordinator, request, 8, OffsetCommitResponseData.class)
                 .thenAccept(reply -> {
                     for (int i = 0; i < offsets.size(); i++) {
                         require(reply.topics().get(0).partitions().get(i).errorCode());
@@ -206,8 +201,7 @@ final class SimKafkaMember {
     private CompletableFuture<Void> heartbeat() {
         var request =
                 new HeartbeatRequestData().setGroupId(GROUP).setMemberId(id).setGenerationId(generation);
-        return toCoordinator
-                .call(coordinator, request, 4, HeartbeatResponseData.class)
+        return client.call(coordinator, request, 4, HeartbeatResponseData.class)
                 .thenAccept(reply -> require(reply.errorCode()));
     }
 
