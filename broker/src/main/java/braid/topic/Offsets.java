@@ -14,6 +14,7 @@ import braid.model.Stamps;
 import braid.peer.Leaders;
 import braid.peer.NodeContext;
 import braid.protocol.KafkaProtocol;
+import braid.protocol.KafkaProtocol.ClaimOffset;
 import braid.protocol.KafkaProtocol.FindOffset;
 import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.KafkaProtocol.Offset;
@@ -62,12 +63,23 @@ final class Offsets {
     }
 
     static CompletableFuture<Offset> find(NodeContext context, EraStarts eraStarts, FindOffset request) {
+        context.leaders().requireRoom();
         Catalog catalog = context.catalog();
         boolean namesEra = request.goal() == Goal.LATEST && request.given() >= KafkaProtocol.ERA_OFFSETS;
         CompletableFuture<?> current = namesEra ? catalog.refresh().exceptionally(down -> null) : completedFuture(null);
         return current.thenCompose(known -> catalog.requireFeed(request.feed()))
                 .thenCompose(feed -> new Offsets(context.leaders(), eraStarts, feed, request.stream())
                         .find(request, List.copyOf(catalog.recoveries())));
+    }
+
+    static CompletableFuture<Offset> claim(NodeContext context, EraStarts eraStarts, ClaimOffset claim) {
+        context.leaders().requireRoom();
+        FindOffset end = new FindOffset(claim.feed(), claim.stream(), Goal.LATEST, claim.offset());
+        return context.catalog().requireFeed(claim.feed()).thenCompose(feed -> {
+            var shards = new Offsets(context.leaders(), eraStarts, feed, claim.stream()).partitions.keySet();
+            int shard = shards.stream().findFirst().orElse(0);
+            return RefusedOffsets.claim(context.leaders(), shard, feed, claim, () -> find(context, eraStarts, end));
+        });
     }
 
     /** The recoveries were listed before anything is counted. A list that is out of date makes an offset unsafe. */

@@ -5,6 +5,7 @@ import braid.model.ErrorCode;
 import braid.peer.NodeContext;
 import braid.protocol.KafkaProtocol;
 import braid.protocol.KafkaProtocol.Broker;
+import braid.protocol.KafkaProtocol.ClaimOffset;
 import braid.protocol.KafkaProtocol.FindBrokers;
 import braid.protocol.KafkaProtocol.FindOffset;
 import braid.protocol.KafkaProtocol.NewProducer;
@@ -49,10 +50,8 @@ public final class TopicService implements Shards.Observer {
         context.dispatcher().serve(GetBroker.class, (link, get) -> CompletableFuture.completedFuture(self));
         context.dispatcher().serve(FindBrokers.class, (link, find) -> new BrokerSearch(context, self).run());
         EraStarts eraStarts = new EraStarts(context.catalog());
-        context.dispatcher().serve(FindOffset.class, (link, find) -> {
-            context.leaders().requireRoom();
-            return Offsets.find(context, eraStarts, find);
-        });
+        context.dispatcher().serve(FindOffset.class, (link, find) -> Offsets.find(context, eraStarts, find));
+        context.dispatcher().serve(ClaimOffset.class, (link, claim) -> Offsets.claim(context, eraStarts, claim));
         context.dispatcher().serve(NewProducer.class, (link, request) -> topics.newProducer());
         context.dispatcher().serve(Produce.class, (link, produce) -> topics.produce(produce));
     }

@@ -55,6 +55,7 @@ final class Rights {
         onFeed(Level.SEE, ReadProtocol.Locate.class, ReadProtocol.Locate::feed);
         onFeed(Level.READ, ReadProtocol.Subscribe.class, asked -> asked.view().feed());
         onFeed(Level.READ, KafkaProtocol.FindOffset.class, KafkaProtocol.FindOffset::feed);
+        onFeed(Level.READ, KafkaProtocol.ClaimOffset.class, KafkaProtocol.ClaimOffset::feed);
         onFeed(Level.READ, GroupProtocol.Join.class, GroupProtocol.Join::feed);
         onFeed(Level.READ, GroupProtocol.Advance.class, GroupProtocol.Advance::feed);
         onFeed(Level.ADMIN, AdminProtocol.DropFeed.class, AdminProtocol.DropFeed::feed);

@@ -92,6 +92,17 @@ public final class KafkaProtocol implements Vocabulary.Protocol {
         public static final long NONE = -1;
     }
 
+    /**
+     * Asks for the {@link Goal#LATEST} point on behalf of a consumer that wants to read from a Kafka offset. One that is
+     * not of this partition gets {@code CURSOR_FOREIGN}, and again from any node until that consumer claims another.
+     *
+     * @param identity of the feed in which the consumer got the offset
+     * @param reader the same whenever this consumer asks
+     */
+    @Tag(219)
+    public record ClaimOffset(int feed, int stream, long offset, long identity, long reader)
+            implements Request<Offset> {}
+
     @Tag(215)
     public record NewProducer() implements Request<Producer> {}
 

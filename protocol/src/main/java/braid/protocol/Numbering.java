@@ -54,6 +54,14 @@ public record Numbering(int recoveries, List<Long> eras) {
         return position;
     }
 
+    /** Returns why an offset does not exist in a partition that ends at a position, or nothing. Throws if it is unsafe. */
+    public String faultOf(long offset, long end) {
+        return positionOf(offset) <= end
+                ? ""
+                : "Offset %d is beyond the end, %d. It may be from another cluster, or a feed that was dropped."
+                        .formatted(offset, offsetAt(end));
+    }
+
     /** A record batch cannot span the gap before an era. */
     public boolean beginsEra(long position) {
         return !eras.isEmpty() && eras.contains(position);

@@ -1,6 +1,5 @@
 package braid.kafka;
 
-import braid.client.BraidClient;
 import braid.host.Loop;
 import braid.host.real.MemoryBudget;
 import braid.link.Futures;
@@ -8,19 +7,15 @@ import braid.model.BraidException;
 import braid.server.Callers;
 import braid.server.FrontendContext;
 import braid.server.Settings;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
-import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /** What all the connections of one frontend share. */
 final class Broker {
     private static final long SWEEP_MICROS = 500_000;
-
-    /** Longer than a failover, and shorter than a Kafka client waits for an answer. */
-    static final Duration CALL_TIMEOUT = Duration.ofSeconds(8);
 
     final FrontendContext context;
     final Loop loop;
@@ -28,7 +23,6 @@ final class Broker {
     final Apis apis;
     final Decoder decoder = new Decoder();
     final KeyOrder keyOrder = new KeyOrder();
-    final RefusedOffsets refusedOffsets = new RefusedOffsets();
     final Complaints complaints;
     final Directory directory;
     final Cache cache;
@@ -36,32 +30,35 @@ final class Broker {
 
     final MemoryBudget budget;
     final Lookups lookups;
+    final ByteBufAllocator allocator;
     final Callers<Caller> callers;
-    private final @Nullable Caller anyone;
+
+    /** Reads on behalf of all callers, each of which has claimed its partitions itself. */
+    final Caller own;
+
     private final int maxConnections;
     private final Set<Connection> connections = new LinkedHashSet<>();
 
-    Broker(FrontendContext context) {
-        BraidClient own = connect(context, context.ownToken());
-        boolean secured = context.isSecured();
-        this.apis = new Apis(secured);
+    Broker(FrontendContext context, ByteBufAllocator allocator) {
         this.context = context;
         this.loop = context.loop();
         this.budget = context.budget();
+        this.allocator = allocator;
+        this.apis = new Apis(context.isSecured());
+        this.own = new Caller(context, context.ownToken(), "");
+        this.callers = new Callers<>(context, (token, owner) -> new Caller(context, token, owner));
         this.lookups = new Lookups(budget);
         this.startedAt = loop.nowMicros();
         this.complaints = new Complaints(loop);
-        this.directory = new Directory(loop, own, context.nodeId());
-        this.cache = new Cache(loop, own, context.nodeAddress());
+        this.directory = new Directory(loop, own.client, context.nodeId());
+        this.cache = new Cache(this);
         this.coordinator = new Coordinator(loop, directory);
-        this.callers = new Callers<>(context, (token, owner) -> new Caller(loop, connect(context, token), owner));
-        this.anyone = secured ? null : new Caller(loop, own, "");
         this.maxConnections = Settings.maxConnectionsIn(context.configuration());
         loop.every(SWEEP_MICROS, this::sweep);
     }
 
     void accept(Channel channel, String host) {
-        Connection connection = new Connection(this, channel, host, new Login(anyone));
+        Connection connection = new Connection(this, channel, host, new Login(context.isSecured() ? null : own));
         connections.add(connection);
         if (connections.size() > maxConnections) {
             connection.drop("the frontend has " + maxConnections + " connections already");
@@ -70,10 +67,6 @@ final class Broker {
 
     void forget(Connection connection) {
         connections.remove(connection);
-    }
-
-    private static BraidClient connect(FrontendContext context, String token) {
-        return context.client(token).timeout(CALL_TIMEOUT).refuseWhenFull().build();
     }
 
     private void sweep() {

@@ -1,61 +1,51 @@
 package braid.kafka;
 
-import braid.client.BraidClient;
-import braid.client.ReadOptions;
-import braid.client.Reader;
-import braid.client.Start;
 import braid.host.Loop;
+import braid.host.real.MemoryBudget;
 import braid.kafka.Claims.Claim;
-import braid.model.BraidException;
-import braid.model.ErrorCode;
-import braid.model.Feed;
-import braid.protocol.KafkaProtocol.FindOffset;
-import braid.protocol.KafkaProtocol.Goal;
-import braid.protocol.KafkaProtocol.Offset;
+import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 
 /**
- * The record batches that all consumers of this frontend share. Memory stays bounded however many are slow: the leading
- * flows divide one budget, and those that trail are small, limited in number, and take turns.
- *
- * <p>Reading history costs far more than sending it. So once many flows trail, the cache is <em>crowded</em>, and
- * consumers that are behind travel together: see {@link Partition} and {@link Flow}.
+ * The record batches that all consumers of this node share, live or behind. It uses what the connections leave of the
+ * memory budget. It knows where every consumer is, so it first drops the batch that will be needed last.
  */
 final class Cache {
-    /** Outside the heap, where the JVM allows as much as in it. It is taken only as far as consumers lag. */
-    private static final long BYTES = Math.min(192 << 20, Runtime.getRuntime().maxMemory() / 2);
+    /** How long a batch stays that no known consumer is coming to. */
+    private static final long KEEP_MICROS = 1_000_000;
 
-    private static final long TRAILING_BYTES = 2 << 20;
-    private static final int MAX_TRAILING = 48;
-    private static final int CROWD = MAX_TRAILING / 4;
-    private static final long TURN_MICROS = 2_000_000;
-    private static final long UNUSED_MICROS = 1_000_000;
-    private static final int READER_BYTES = 512 << 10;
+    private static final int CHUNK_OVERHEAD_BYTES = 256;
 
     /** After a forced recovery, nothing that was read before it is given to a new claim. */
     private record Key(int feed, int stream, int recoveries) {}
 
+    /** A batch, and about how many bytes the nearest consumer behind it must read first. */
+    record Ranked(Partition partition, Chunk chunk, double distance) {}
+
+    final Broker broker;
     final Loop loop;
     final Encoder encoder = new Encoder();
 
-    private final BraidClient client;
-    private final String nodeAddress;
+    private final MemoryBudget budget;
     private final Map<Key, Partition> partitions = new LinkedHashMap<>();
     private final Set<Fetch> due = new LinkedHashSet<>();
-    private final Set<Partition> turnedAway = new HashSet<>();
-    private int trailing;
 
-    Cache(Loop loop, BraidClient client, String nodeAddress) {
-        this.loop = loop;
-        this.client = client;
-        this.nodeAddress = nodeAddress;
+    /** The fillers beyond each partition's first, in the order of opening. */
+    private final Set<Filler> extra = new LinkedHashSet<>();
+
+    private final Set<Partition> turnedAway = new LinkedHashSet<>();
+    private long bytes;
+    private boolean shrinking;
+
+    Cache(Broker broker) {
+        this.broker = broker;
+        this.loop = broker.loop;
+        this.budget = broker.budget;
     }
 
     Partition partition(Claim claim) {
@@ -77,69 +67,60 @@ final class Cache {
         due.add(fetch);
     }
 
-    long budgetOf(Partition partition, Flow flow) {
-        return flow == partition.leading()
-                ? (BYTES - trailing * TRAILING_BYTES) / Math.max(1, partitions.size())
-                : TRAILING_BYTES;
-    }
-
-    boolean isCrowded() {
-        return trailing >= CROWD;
-    }
-
-    boolean hasRoomToTrail(Partition partition) {
-        if (trailing >= MAX_TRAILING) {
-            turnedAway.add(partition);
+    /** Makes room only in a later turn, since a fetch borrows its batches until its reply is written. */
+    void onEncoded(Chunk chunk) {
+        bytes += chunk.size() + CHUNK_OVERHEAD_BYTES;
+        if (bytes > room() && !shrinking) {
+            shrinking = true;
+            loop.execute(this::shrink);
         }
-        return trailing < MAX_TRAILING;
     }
 
-    void onTrailing(int more) {
-        trailing += more;
+    void release(Chunk chunk) {
+        bytes -= chunk.size() + CHUNK_OVERHEAD_BYTES;
+        chunk.bytes().release();
+    }
+
+    /** Counts a further filler of a partition, or returns false if it must wait for its turn. */
+    boolean admit(Filler filler) {
+        if (!extra.isEmpty() && extra.size() * Filler.BYTES > budget.limit() / 2) {
+            turnedAway.add(filler.partition);
+            return false;
+        }
+        return extra.add(filler);
+    }
+
+    void forget(Filler filler) {
+        extra.remove(filler);
     }
 
     void sweep() {
-        endTurns();
+        extra.stream()
+                .filter(Filler::hasHadItsTurn)
+                .limit(turnedAway.size())
+                .toList()
+                .forEach(Filler::close);
+        turnedAway.clear();
+        shrink();
         partitions.values().removeIf(partition -> !partition.sweep());
     }
 
-    CompletableFuture<Offset> find(Partition partition, Goal goal, long given) {
-        return client.call(new FindOffset(partition.feed.id(), partition.stream, goal, given))
-                .thenApply(found -> {
-                    partition.requireRecoveries(found.recoveries());
-                    return found;
-                });
+    private long room() {
+        return Math.max(budget.limit() / 8, budget.limit() - budget.used() - extra.size() * Filler.BYTES);
     }
 
-    /** Reads through this node, which sends the pages of all streams in one write a tick. */
-    CompletableFuture<Reader> openReader(Feed feed, int stream, long afterStamp) {
-        ReadOptions options = ReadOptions.feed(feed.name())
-                .streams(stream)
-                .firstLayout()
-                .from(Start.afterStamp(afterStamp))
-                .via(nodeAddress)
-                .bufferBytes(READER_BYTES);
-        return client.openReader(options).thenApply(reader -> {
-            if (reader.feed().identity() != feed.identity()) {
-                reader.close();
-                throw new BraidException(ErrorCode.CURSOR_FOREIGN, "The feed was dropped, and another has its name.");
+    private void shrink() {
+        shrinking = false;
+        long room = room();
+        long target = bytes > room ? room - room / 8 : room; // With some to spare, since ranking takes time.
+        long oldBefore = loop.nowMicros() - KEEP_MICROS;
+        List<Ranked> ranking = new ArrayList<>();
+        partitions.values().forEach(partition -> partition.rank(ranking));
+        ranking.sort(Comparator.comparingDouble(Ranked::distance).reversed());
+        for (Ranked each : ranking) {
+            if (bytes > target || (each.distance > room && each.chunk.encodedAtMicros() < oldBefore)) {
+                each.partition.drop(each.chunk);
             }
-            return reader;
-        });
-    }
-
-    /** Makes room for each partition that was turned away. Of the flows that have had a turn, shared reads go last. */
-    private void endTurns() {
-        long now = loop.nowMicros();
-        partitions.values().stream()
-                .flatMap(partition -> partition.trailing().stream())
-                .filter(flow -> flow.usedAt() < now - UNUSED_MICROS || flow.servingSince() < now - TURN_MICROS)
-                .sorted(Comparator.comparingLong(
-                                (Flow flow) -> flow.usedAt() < now - UNUSED_MICROS ? 0 : flow.consumers())
-                        .thenComparingLong(Flow::servingSince))
-                .limit(turnedAway.size())
-                .toList()
-                .forEach(flow -> flow.partition.close(flow));
-        turnedAway.clear();
+        }
     }
 }

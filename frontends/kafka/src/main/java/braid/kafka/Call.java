@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.utils.Utils;
 
 /** One request, and where it came from. */
 record Call<Q>(Broker broker, Connection connection, Head head, Q request) {
@@ -35,6 +36,12 @@ record Call<Q>(Broker broker, Connection connection, Head head, Q request) {
 
     Caller caller() {
         return connection.login.caller();
+    }
+
+    /** Returns a number for the client that is the same on every node and connection. */
+    long client() {
+        byte[] name = Utils.utf8(caller().owner + "/" + connection.host() + "/" + head.clientId());
+        return KeyOrder.HASH.hash(name, 0, name.length, 0);
     }
 
     /** Answers with a consumer group, or with a refusal if this frontend cannot have it. */

@@ -1,6 +1,9 @@
 package braid.kafka;
 
 import braid.client.BraidClient;
+import braid.client.ReadOptions;
+import braid.client.Reader;
+import braid.client.Start;
 import braid.host.Loop;
 import braid.link.Futures;
 import braid.model.BraidException;
@@ -12,6 +15,8 @@ import braid.protocol.KafkaProtocol.Offset;
 import braid.protocol.ReadProtocol.Describe;
 import braid.protocol.ReadProtocol.Described;
 import braid.server.Callers;
+import braid.server.FrontendContext;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -20,6 +25,11 @@ import java.util.concurrent.CompletableFuture;
 
 /** One identity's way into the cluster. Whatever a connection asks for, it asks through its caller. */
 final class Caller implements Callers.Caller {
+    /** Longer than a failover, and shorter than a Kafka client waits for an answer. */
+    static final Duration CALL_TIMEOUT = Duration.ofSeconds(8);
+
+    private static final int READER_BYTES = 512 << 10;
+
     /** A feed may be dropped, and another made with its name. A table is for good. */
     private static final long FEED_MICROS = 1_000_000;
 
@@ -34,6 +44,7 @@ final class Caller implements Callers.Caller {
     final String owner;
 
     private final Loop loop;
+    private final String nodeAddress;
     private final Map<String, Known> topics = new HashMap<>();
 
     /** A token's rights never change, so a right that was granted is kept. */
@@ -41,10 +52,12 @@ final class Caller implements Callers.Caller {
 
     private final Map<Describe, CompletableFuture<Feed>> describing = new HashMap<>();
 
-    Caller(Loop loop, BraidClient client, String owner) {
+    Caller(FrontendContext context, String token, String owner) {
         this.owner = owner;
-        this.loop = loop;
-        this.client = client;
+        this.loop = context.loop();
+        this.nodeAddress = context.nodeAddress();
+        this.client =
+                context.client(token).timeout(CALL_TIMEOUT).refuseWhenFull().build();
         this.writes = new WriteQueue(loop, client.writer());
         this.outbox = new Outbox(loop, client);
     }
@@ -100,6 +113,23 @@ final class Caller implements Callers.Caller {
 
     CompletableFuture<Offset> offset(Feed feed, int partition, Goal goal, long given) {
         return client.call(new FindOffset(feed.id(), partition, goal, given));
+    }
+
+    /** Reads through this node, which sends the pages of all streams together. */
+    CompletableFuture<Reader> read(Feed feed, int partition, long afterStamp) {
+        ReadOptions options = ReadOptions.feed(feed.name())
+                .streams(partition)
+                .firstLayout()
+                .from(Start.afterStamp(afterStamp))
+                .via(nodeAddress)
+                .bufferBytes(READER_BYTES);
+        return client.openReader(options).thenApply(reader -> {
+            if (reader.feed().identity() != feed.identity()) {
+                reader.close();
+                throw new BraidException(ErrorCode.CURSOR_FOREIGN, "The feed was dropped, and another has its name.");
+            }
+            return reader;
+        });
     }
 
     /** All the partitions of a request share one call. */

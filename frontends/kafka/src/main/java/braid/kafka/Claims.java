@@ -1,102 +1,119 @@
 package braid.kafka;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.apache.kafka.common.requests.ListOffsetsRequest.EARLIEST_TIMESTAMP;
+
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
+import braid.protocol.KafkaProtocol.ClaimOffset;
 import braid.protocol.KafkaProtocol.Goal;
+import braid.protocol.KafkaProtocol.Offset;
 import braid.protocol.Numbering;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The partitions that one connection reads. Before the first answer about each, its caller asks the cluster for the
- * end. So a frontend that is behind never reports an end below one that the client could have seen elsewhere.
+ * What one connection knows of the partitions that it reads or commits. Before the first answer about each, its caller
+ * asks the cluster for the end. So a node that is behind never reports an end below one that the client could have seen
+ * elsewhere, and no offset is taken from which a consumer would skip records.
  */
 final class Claims {
     /** A feed, and a position up to which its partition is known to exist. */
     record Claim(Feed feed, int stream, Numbering numbering, long end) {
-        /** Asks the cluster for the end, to compare an offset with it. */
-        static CompletableFuture<Claim> latest(Caller caller, Feed feed, int stream, long offset) {
-            return caller.offset(feed, stream, Goal.LATEST, offset)
-                    .thenApply(end -> new Claim(feed, stream, Numbering.of(end), end.changes()));
-        }
-
-        /** Throws if the offset is unsafe. */
-        boolean endsBefore(long offset) {
-            return numbering.positionOf(offset) > end;
-        }
-
-        BraidException beyondTheEnd(long offset) {
-            return new BraidException(
-                    ErrorCode.CURSOR_FOREIGN,
-                    "Offset %d is beyond the end, %d. It may be from another cluster, or a feed that was dropped."
-                            .formatted(offset, numbering.offsetAt(end)));
+        Claim(Feed feed, int stream, Offset end) {
+            this(feed, stream, Numbering.of(end), end.changes());
         }
     }
 
     private static final int CLAIM_BYTES = 400;
 
-    final CommitCheck commits = new CommitCheck();
+    private final Map<TopicPartition, CompletableFuture<Claim>> fetched = new HashMap<>();
+    private final Map<TopicPartition, Claim> committed = new HashMap<>();
 
-    private final Map<TopicPartition, CompletableFuture<Claim>> byPartition = new HashMap<>();
-    private final Map<TopicPartition, Long> identities = new HashMap<>();
+    // The identities of the feeds that the client's fetches and its commits are of, which may have been dropped since.
+    private final Map<TopicPartition, Long> sources = new HashMap<>();
+    private final Map<TopicPartition, Long> origins = new HashMap<>();
 
-    /** Offsets that were beyond the end. A consumer that waits at one would skip all before it, once it exists. */
-    private final Map<TopicPartition, Long> overshot = new HashMap<>();
-
-    /** Returns a claim whose end is at or above an offset, or a refusal. A refusal is given once, then asked again. */
-    CompletableFuture<Claim> of(Call<?> call, TopicPartition name, long offset) {
-        if (Objects.equals(overshot.get(name), offset)) {
-            return Futures.refused(
-                    ErrorCode.CURSOR_FOREIGN,
-                    "Offset " + offset + " was beyond the end when it was first asked for. Seek to another.");
+    /** Returns a claim whose end is at or above an offset, or a refusal, which stays until it is forgotten. */
+    CompletableFuture<Claim> toFetch(Call<?> call, TopicPartition name, long offset) {
+        CompletableFuture<Claim> claim = fetched.get(name);
+        if (claim != null && !claim.isDone()) {
+            return claim;
         }
-        overshot.remove(name);
-        CompletableFuture<Claim> claim = byPartition.get(name);
-        boolean asksAnew = claim == null || claim.isDone();
-        if (claim == null) {
-            claim = call.caller()
-                    .topic(name.topic(), name.partition())
-                    .thenCompose(feed -> confirm(call, requireSame(feed, name, offset), name, offset));
-        } else if (claim.isDone()) {
-            claim = claim.thenCompose(
-                    known -> call.broker().cache.partition(known).has(offset)
-                            ? CompletableFuture.completedFuture(known)
-                            : confirm(call, known.feed, name, offset));
-        }
-        if (asksAnew) {
-            call.broker().lookups.countUntil(claim, Lookups.CALL_BYTES);
-        }
-        byPartition.put(name, claim);
-        call.connection().onClaims((long) byPartition.size() * CLAIM_BYTES);
+        claim = claim == null
+                ? call.caller().topic(name.topic(), name.partition()).thenCompose(feed -> ask(call, feed, name, offset))
+                : claim.thenCompose(known ->
+                        has(call, known, offset) ? completedFuture(known) : ask(call, known.feed, name, offset));
+        call.broker().lookups.countUntil(claim, Lookups.CALL_BYTES);
+        fetched.put(name, claim);
+        call.connection().onClaims((long) fetched.size() * CLAIM_BYTES);
         return claim;
     }
 
     void forget(TopicPartition name) {
-        byPartition.remove(name);
+        fetched.remove(name);
     }
 
-    private Feed requireSame(Feed feed, TopicPartition name, long offset) {
-        if (offset > 0 && identities.getOrDefault(name, feed.identity()) != feed.identity()) {
-            throw new BraidException(
-                    ErrorCode.CURSOR_FOREIGN,
-                    "The feed was dropped, and another has its name. Read that from offset 0, or restart the consumer.");
+    /** Notes that the client has been told where to resume, so that its later offsets are of this feed. */
+    void onResumed(TopicPartition name, Feed feed) {
+        origins.put(name, feed.identity());
+    }
+
+    /** Returns the identity of the feed that the client's offsets are of. The first time, the guess becomes that. */
+    long originOf(TopicPartition name, long guess) {
+        return origins.computeIfAbsent(name, unknown -> guess);
+    }
+
+    /** Returns the offset to store, or refuses one that does not exist. */
+    CompletableFuture<Long> toCommit(Call<?> call, Feed feed, TopicPartition name, long offset) {
+        if (offset == EARLIEST_TIMESTAMP) {
+            // This is how kafkajs resets a group. Stored as it is, consumers would take it for no offset.
+            return call.caller()
+                    .offset(feed, name.partition(), Goal.EARLIEST, 0)
+                    .thenApply(first -> Numbering.of(first).offsetAt(first.changes()));
         }
-        identities.put(name, feed.identity());
-        return feed;
+        if (offset < StartOffsets.NO_OFFSET) {
+            return Futures.refused(ErrorCode.CURSOR_FOREIGN, "Offset " + offset + " is negative.");
+        }
+        return completedFuture(committed.get(name))
+                .thenCompose(known -> requireExists(call, feed, name, offset, known))
+                // An unsafe offset is stored, so that the group's next consumer gets the error too.
+                .exceptionallyCompose(failure -> Futures.isRefusal(failure, ErrorCode.CURSOR_UNSAFE)
+                        ? completedFuture(offset)
+                        : CompletableFuture.failedFuture(failure));
     }
 
-    private CompletableFuture<Claim> confirm(Call<?> call, Feed feed, TopicPartition name, long offset) {
-        return Claim.latest(call.caller(), feed, name.partition(), offset).thenApply(claim -> {
-            if (claim.endsBefore(offset)) {
-                overshot.put(name, offset);
-                throw claim.beyondTheEnd(offset);
+    /** A node that serves the partition to any consumer knows its end, and need not ask the shards. */
+    private static boolean has(Call<?> call, Claim known, long offset) {
+        return call.broker().cache.partition(known).has(offset);
+    }
+
+    private CompletableFuture<Claim> ask(Call<?> call, Feed feed, TopicPartition name, long offset) {
+        long origin = offset > 0 ? sources.getOrDefault(name, feed.identity()) : feed.identity();
+        sources.put(name, origin);
+        return call.caller()
+                .client
+                .call(new ClaimOffset(feed.id(), name.partition(), offset, origin, call.client()))
+                .thenApply(end -> new Claim(feed, name.partition(), end));
+    }
+
+    private CompletableFuture<Long> requireExists(
+            Call<?> call, Feed feed, TopicPartition name, long offset, @Nullable Claim known) {
+        if (known != null && known.feed.identity() == feed.identity() && has(call, known, offset)) {
+            return completedFuture(offset);
+        }
+        return call.caller().offset(feed, name.partition(), Goal.LATEST, offset).thenApply(end -> {
+            committed.put(name, new Claim(feed, name.partition(), end));
+            String fault = Numbering.of(end).faultOf(offset, end.changes());
+            if (!fault.isEmpty()) {
+                throw new BraidException(ErrorCode.CURSOR_FOREIGN, fault);
             }
-            return claim;
+            return offset;
         });
     }
 }

@@ -119,8 +119,7 @@ final class Commits {
                         .topic(topic, name.partition())
                         .thenCompose(feed -> call.connection()
                                 .claims
-                                .commits
-                                .check(call, feed, name, asked.committedOffset())
+                                .toCommit(call, feed, name, asked.committedOffset())
                                 .thenApply(offset -> Optional.of(
                                         new KafkaOffset(topic, name.partition(), offset, metadata, feed.identity())))),
                 why -> {
@@ -165,7 +164,7 @@ final class Commits {
     private static KafkaOffset withOrigin(Call<OffsetCommitRequestData> call, StoredGroup stored, KafkaOffset offset) {
         TopicPartition name = new TopicPartition(offset.feed(), offset.stream());
         long guess = isMember(call) ? stored.identityOf(name).orElse(offset.identity()) : offset.identity();
-        long origin = call.connection().claims.commits.originOf(name, guess);
+        long origin = call.connection().claims.originOf(name, guess);
         return new KafkaOffset(offset.feed(), offset.stream(), offset.offset(), offset.metadata(), origin);
     }
 
@@ -218,10 +217,8 @@ final class Commits {
                 .thenCompose(feed -> {
                     partitions.stream()
                             .filter(partition -> partition >= 0 && partition < Topics.partitionsOf(feed))
-                            .forEach(partition -> call.connection()
-                                    .claims
-                                    .commits
-                                    .onResumed(new TopicPartition(topic, partition), feed));
+                            .forEach(partition ->
+                                    call.connection().claims.onResumed(new TopicPartition(topic, partition), feed));
                     return Futures.all(partitions.stream()
                             .map(new StartOffsets(call.caller(), feed, stored, since)::of)
                             .toList());

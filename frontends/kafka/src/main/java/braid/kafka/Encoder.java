@@ -34,7 +34,6 @@ final class Encoder {
     private final byte[] digits = new byte[20];
     private int table = -1;
     private Bytes tableName = Bytes.EMPTY;
-    private long firstOffset;
     private long firstMillis;
     private long latestMillis;
     private int count;
@@ -44,18 +43,15 @@ final class Encoder {
         return scan.bytes().hasTimestamp() ? scan.bytes().timestamp() : Stamps.toMillis(scan.stamp());
     }
 
-    void begin(long offset) {
-        firstOffset = offset;
-        count = 0;
-        batch.clear();
-        batch.writeRaw(ROOM_FOR_HEADER);
-    }
-
     void add(Scan scan) {
         ChangeFormat change = scan.bytes();
         long millis = timestampOf(scan);
-        firstMillis = count == 0 ? millis : firstMillis;
-        latestMillis = count == 0 ? millis : Math.max(latestMillis, millis);
+        if (count == 0) {
+            batch.writeRaw(ROOM_FOR_HEADER);
+            firstMillis = millis;
+            latestMillis = millis;
+        }
+        latestMillis = Math.max(latestMillis, millis);
         record.clear();
         record.writeByte(0); // No attributes.
         record.writeSigned(millis - firstMillis);
@@ -71,8 +67,12 @@ final class Encoder {
         return batch.size();
     }
 
+    int count() {
+        return count;
+    }
+
     /** Returns the batch outside the heap, from where each consumer's copy goes straight to its socket. */
-    ByteBuf finish() {
+    ByteBuf finish(long firstOffset, ByteBufAllocator allocator) {
         byte[] bytes = batch.view().array();
         DefaultRecordBatch.writeHeader(
                 ByteBuffer.wrap(bytes),
@@ -92,7 +92,10 @@ final class Encoder {
                 /* isDeleteHorizonSet= */ false,
                 RecordBatch.NO_PARTITION_LEADER_EPOCH,
                 count);
-        return ByteBufAllocator.DEFAULT.directBuffer(batch.size()).writeBytes(bytes, 0, batch.size());
+        ByteBuf whole = allocator.buffer(batch.size()).writeBytes(bytes, 0, batch.size());
+        count = 0;
+        batch.clear();
+        return whole;
     }
 
     /** Braid's headers come last, so that {@code lastHeader} finds them even if the change has some of their names. */

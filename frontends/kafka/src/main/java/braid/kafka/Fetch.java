@@ -25,6 +25,7 @@ final class Fetch {
     private static final int CROWDED_REPLY_BYTES = 256 << 10;
     private static final int MAX_WAIT_MILLIS = 30_000;
 
+    /** A consumer that asks for so much must want batches more than haste. */
     private static final int PATIENT_BYTES = 64 << 10;
 
     /** Too early to say where a partition ends. Clients ignore it. */
@@ -35,7 +36,7 @@ final class Fetch {
         final FetchPartition asked;
         final PartitionData answer;
 
-        Chunks chunks = new Chunks();
+        Chunks chunks = new Chunks(0, false);
         long position;
 
         @Nullable
@@ -82,14 +83,9 @@ final class Fetch {
     }
 
     void attempt() {
-        if (!done.isDone() && (!call.connection().isOpen() || gather())) {
+        if (!done.isDone() && (!call.connection().isOpen() || gather(false))) {
             finish();
         }
-    }
-
-    /** Returns whether the consumer asks for so much that it must want batches more than haste. */
-    boolean isPatient() {
-        return call.request().minBytes() >= PATIENT_BYTES;
     }
 
     void onMore(long bytes) {
@@ -104,9 +100,9 @@ final class Fetch {
         items.add(item);
         Futures.whenDone(
                 call.broker().loop,
-                call.broker()
-                        .refusedOffsets
-                        .claim(call, name, asked.fetchOffset())
+                call.connection()
+                        .claims
+                        .toFetch(call, name, asked.fetchOffset())
                         .thenAccept(claim -> onClaimed(item, claim)),
                 claimed -> wakeIfParked(),
                 refusal -> {
@@ -125,10 +121,7 @@ final class Fetch {
         if (partition.has(item.asked.fetchOffset())) {
             item.position = partition.numbering.positionOf(item.asked.fetchOffset());
             item.partition = partition;
-            partition.onAsked(this);
-            if (!isPatient()) {
-                partition.pullDeferred();
-            }
+            partition.onAsked(this, call.connection(), item.position);
         }
     }
 
@@ -139,21 +132,11 @@ final class Fetch {
     private void park() {
         Loop loop = call.broker().loop;
         long waitMicros = 1000L * Math.max(0, Math.min(call.request().maxWaitMs(), MAX_WAIT_MILLIS));
-        if (isPatient() && waitMicros > 0) {
+        if (call.request().minBytes() >= PATIENT_BYTES && waitMicros > 0) {
             waitMicros -= (loop.nowMicros() - call.broker().startedAt) % waitMicros;
         }
-        timer = loop.schedule(waitMicros, this::onTimeUp);
+        timer = loop.schedule(waitMicros, this::finish);
         call.connection().whenClosed(this::attempt);
-    }
-
-    private void onTimeUp() {
-        for (Item item : items) {
-            if (item.partition != null) {
-                item.partition.pullDeferred();
-            }
-        }
-        gather();
-        finish();
     }
 
     private void wakeIfParked() {
@@ -163,27 +146,27 @@ final class Fetch {
     }
 
     /** Fills in the reply, in the order of the request, and returns whether it should go now. */
-    private boolean gather() {
+    private boolean gather(boolean encodes) {
         int maxBytes = Math.min(
                 call.request().maxBytes(), call.broker().budget.isCrowded() ? CROWDED_REPLY_BYTES : MAX_REPLY_BYTES);
-        int bytes = 0;
-        int leastRoom = maxBytes;
+        long bytes = 0;
+        long leastRoom = maxBytes;
         boolean pressing = false;
         for (Item item : items) {
-            item.chunks = new Chunks();
-            int room = Math.min(item.asked.partitionMaxBytes(), maxBytes - bytes);
+            int room = (int) Math.min(item.asked.partitionMaxBytes(), maxBytes - bytes);
+            item.chunks = new Chunks(room, bytes == 0);
             long end = UNKNOWN_END;
             if (item.partition != null && item.refusal == null) {
-                end = item.partition.numbering.offsetAt(item.partition.end());
                 try {
-                    item.partition.read(item.position, item.chunks, room, bytes == 0);
+                    item.partition.read(item.position, item.chunks, encodes);
+                    end = item.partition.numbering.offsetAt(item.partition.end());
                 } catch (BraidException refusal) {
                     item.refusal = refusal;
                 }
             }
             item.answer.setRecords(item.chunks).setHighWatermark(end).setLastStableOffset(end);
-            bytes += item.chunks.sizeInBytes();
-            leastRoom = Math.min(leastRoom, room - item.chunks.sizeInBytes());
+            bytes += item.chunks.bytesAtHand();
+            leastRoom = Math.min(leastRoom, room - item.chunks.bytesAtHand());
             pressing |= item.refusal != null || item.chunks.isCutShort();
         }
         int minBytes = Math.max(1, call.request().minBytes());
@@ -195,17 +178,17 @@ final class Fetch {
         if (timer != null) {
             timer.cancel();
         }
+        if (call.connection().isOpen()) {
+            gather(true);
+        }
         for (Item item : items) {
             if (item.partition != null) {
                 item.partition.onAnswered(this, call.connection(), item.chunks.endOr(item.position));
             }
             if (item.refusal != null) {
                 call.connection().claims.forget(item.name);
-                call.broker().refusedOffsets.onRefused(call, item.name, item.asked.fetchOffset(), item.refusal);
                 call.complain("cannot read " + item.name + ": " + item.refusal.getMessage());
-                item.answer
-                        .setErrorCode(Refusals.ofReading(item.refusal).code())
-                        .setHighWatermark(UNKNOWN_END);
+                item.answer.setErrorCode(Refusals.ofReading(item.refusal).code());
             }
         }
         done.complete(reply);

@@ -43,15 +43,19 @@ public final class KafkaFrontend implements Frontend {
         return LOOPS;
     }
 
-    /** The first loop owns the broker. The others only have sockets. */
+    /** The loop of the first connection owns the broker. The others only have sockets. */
     @Override
-    public synchronized Consumer<DuplexChannel> open(FrontendContext context) {
-        Broker owner = broker != null ? broker : new Broker(context);
-        broker = owner;
+    public Consumer<DuplexChannel> open(FrontendContext context) {
         return channel -> {
+            Broker owner = brokerFor(context, channel);
             channel.config().setAutoRead(false).setWriteBufferWaterMark(UNSENT_BYTES);
             String host = ((InetSocketAddress) channel.remoteAddress()).getHostString();
             owner.loop.execute(() -> owner.accept(channel, host));
         };
+    }
+
+    private synchronized Broker brokerFor(FrontendContext context, DuplexChannel channel) {
+        broker = broker != null ? broker : new Broker(context, channel.alloc());
+        return broker;
     }
 }

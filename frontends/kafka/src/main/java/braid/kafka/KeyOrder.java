@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class KeyOrder {
     private static final int SLOTS = 1 << 17;
-    private static final XXHash64 HASH = XXHashFactory.safeInstance().hash64();
+    static final XXHash64 HASH = XXHashFactory.safeInstance().hash64();
 
     /**
      * A batch, without its records.

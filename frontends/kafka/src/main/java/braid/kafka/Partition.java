@@ -6,6 +6,7 @@ import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.protocol.KafkaProtocol.Goal;
+import braid.protocol.KafkaProtocol.Offset;
 import braid.protocol.Numbering;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -13,36 +14,32 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One partition of a topic, as far as this frontend has it: its flows, its end, where its consumers are, and the
- * fetches that wait for it. All but {@link #has} count in positions; see {@link Numbering}.
+ * One partition of a topic, as far as this node has it: its batches, the fillers of the gaps between them, its end, and
+ * where its consumers are. All but {@link #has} count in positions; see {@link Numbering}.
  */
 final class Partition {
-    private static final long IDLE_MICROS = 5_000_000;
-    private static final long BEHIND_MILLIS = 2_000;
-
-    /** A consumer that is no further ahead of a flow than this waits for it, rather than opening another. */
-    private static final int NEAR_CHANGES = 2_000;
-
-    /** The same in a crowded cache, where a new flow also goes back this far to fetch others. */
-    private static final int SHARED_READ_CHANGES = 50_000;
+    static final long IDLE_MICROS = 5_000_000;
 
     private record Place(long position, long atMicros) {}
 
     final Feed feed;
     final int stream;
     final Numbering numbering;
+    final Cache cache;
 
-    private final Cache cache;
+    /** By their ends. They never overlap. */
+    private final TreeMap<Long, Chunk> chunks = new TreeMap<>();
+
+    private final List<Filler> fillers = new ArrayList<>();
     private final Set<Fetch> waiting = new LinkedHashSet<>();
-    private final List<Flow> flows = new ArrayList<>();
     private final Map<Connection, Place> places = new LinkedHashMap<>();
-    private int hurried;
     private long end;
-    private boolean extended;
-    private boolean askingForEnd;
+    private CompletableFuture<?> askedForEnd = CompletableFuture.completedFuture(null);
 
     Partition(Cache cache, Claim claim) {
         this.cache = cache;
@@ -51,7 +48,7 @@ final class Partition {
         this.numbering = claim.numbering();
     }
 
-    /** Returns the highest end that this frontend has heard of. Everything below it is committed. */
+    /** Returns the highest end that this node has heard of. Everything below it is committed. */
     long end() {
         return end;
     }
@@ -61,6 +58,10 @@ final class Partition {
         return numbering.positionOf(offset) <= end;
     }
 
+    void onEnd(long position) {
+        end = Math.max(end, position);
+    }
+
     /** The refusal makes each consumer claim anew, and so have its offset checked. */
     void requireRecoveries(int recoveries) {
         if (recoveries != numbering.recoveries()) {
@@ -68,147 +69,118 @@ final class Partition {
         }
     }
 
-    void onEnd(long position) {
-        end = Math.max(end, position);
+    CompletableFuture<Offset> find(Goal goal, long given) {
+        return cache.broker.own.offset(feed, stream, goal, given).thenApply(found -> {
+            requireRecoveries(found.recoveries());
+            return found;
+        });
     }
 
-    void onExtended(long position, long bytes) {
-        extended = true;
-        onEnd(position);
-        waiting.forEach(fetch -> fetch.onMore(bytes));
-    }
-
-    void onAsked(Fetch fetch) {
-        if (waiting.add(fetch) && !fetch.isPatient()) {
-            hurried++;
-        }
+    void onAsked(Fetch fetch, Connection consumer, long position) {
+        waiting.add(fetch);
+        places.put(consumer, new Place(position, cache.loop.nowMicros()));
     }
 
     /** Notes what a consumer will ask for next. */
     void onAnswered(Fetch fetch, Connection consumer, long position) {
-        if (waiting.remove(fetch) && !fetch.isPatient()) {
-            hurried--;
-        }
+        waiting.remove(fetch);
         places.put(consumer, new Place(position, cache.loop.nowMicros()));
-        flows.forEach(Flow::resumeSoon);
     }
 
-    /** Returns whether a fetch wants changes as soon as they come. */
-    boolean isInAHurry() {
-        return hurried > 0;
-    }
-
-    void pullDeferred() {
-        flows.forEach(Flow::pullDeferred);
+    void onMore(long bytes) {
+        waiting.forEach(fetch -> fetch.onMore(bytes));
     }
 
     void wake() {
         waiting.forEach(cache::wakeSoon);
     }
 
-    /** Adds what is at hand from a position that exists, and sees to it that more comes. */
-    void read(long position, Chunks into, int maxBytes, boolean firstAnyway) {
-        Flow best = flowFor(position);
-        if (best != null) {
-            best.read(position, into, maxBytes, firstAnyway);
-        } else if (flows.isEmpty() || position == end) {
-            open(position, position);
-        } else if (cache.hasRoomToTrail(this)) {
-            open(cache.isCrowded() ? rearOfSharedRead(position) : position, position);
+    /**
+     * Adds what is at hand from a position that exists, and sees to it that more comes. Changes that have no batch yet
+     * are only counted, unless {@code encodes}: the longer they gather, the fewer batches every consumer must handle.
+     */
+    void read(long from, Chunks into, boolean encodes) {
+        for (long position = from; ; ) {
+            Chunk next = chunkAfter(position);
+            if (next == null || position < next.start()) {
+                Filler filler = fillerFor(position);
+                if (filler == null || !filler.fill(position, into, encodes)) {
+                    return;
+                }
+            } else if (into.offer(next)) {
+                position = next.end();
+            } else {
+                return;
+            }
         }
     }
 
-    /** Returns the position of the last consumer that is at or beyond a position. */
-    long rearFrom(long start) {
-        long rear = Long.MAX_VALUE;
-        for (Place place : places.values()) {
-            rear = place.position >= start ? Math.min(rear, place.position) : rear;
-        }
-        return rear;
-    }
-
-    long consumersBetween(long first, long last) {
-        return places.values().stream()
-                .filter(place -> place.position >= first && place.position <= last)
-                .count();
-    }
-
-    /** Returns the flow that is furthest on, which live consumers share. */
+    /** Returns the first batch that ends after a position. */
     @Nullable
-    Flow leading() {
-        Flow leading = null;
-        for (Flow flow : flows) {
-            leading = leading == null || flow.end() > leading.end() ? flow : leading;
+    Chunk chunkAfter(long position) {
+        Map.Entry<Long, Chunk> next = chunks.higherEntry(position);
+        return next == null ? null : next.getValue();
+    }
+
+    void add(Chunk chunk) {
+        chunks.put(chunk.end(), chunk);
+        onEnd(chunk.end());
+        cache.onEncoded(chunk);
+    }
+
+    void drop(Chunk chunk) {
+        chunks.remove(chunk.end());
+        cache.release(chunk);
+    }
+
+    void forget(Filler filler) {
+        fillers.remove(filler);
+        cache.forget(fillers.size() == 1 ? fillers.get(0) : filler);
+        cache.forget(filler);
+    }
+
+    void rank(List<Cache.Ranked> into) {
+        long[] consumers =
+                places.values().stream().mapToLong(Place::position).sorted().toArray();
+        int behind = 0;
+        for (Chunk chunk : chunks.values()) {
+            while (behind < consumers.length && consumers[behind] < chunk.end()) {
+                behind++;
+            }
+            double changes = behind == 0 ? Double.POSITIVE_INFINITY : chunk.start() - consumers[behind - 1];
+            into.add(new Cache.Ranked(this, chunk, changes * chunk.size() / (chunk.end() - chunk.start())));
         }
-        return leading;
-    }
-
-    List<Flow> trailing() {
-        List<Flow> trailing = new ArrayList<>(flows);
-        trailing.remove(leading());
-        return trailing;
-    }
-
-    void close(Flow flow) {
-        flows.remove(flow);
-        flow.close();
-        cache.onTrailing(flows.isEmpty() ? 0 : -1);
     }
 
     /** Returns whether anything is left. */
     boolean sweep() {
         long usedSince = cache.loop.nowMicros() - IDLE_MICROS;
         places.entrySet().removeIf(each -> !each.getKey().isOpen() || each.getValue().atMicros < usedSince);
-        for (Flow flow : List.copyOf(flows)) {
-            flow.trim();
-            flow.resumeSoon();
-            if (flow.usedAt() < usedSince || (flow.hasFailed() && flow.usedAt() < usedSince + IDLE_MICROS / 2)) {
-                close(flow);
-            }
+        fillers.stream().filter(Filler::isUnused).toList().forEach(Filler::close);
+        if (!fillers.isEmpty() && fillers.stream().allMatch(Filler::isBehind) && askedForEnd.isDone()) {
+            // With no live filler, this is what keeps the lag true that consumers report.
+            askedForEnd = find(Goal.RECENT, 0).thenAccept(recent -> onEnd(recent.changes()));
+            Futures.whenDone(cache.loop, askedForEnd, done -> {}, later -> {});
         }
-        Flow leading = leading();
-        if (extended && leading != null && leading.completeMillis() < cache.loop.wallMicros() / 1000 - BEHIND_MILLIS) {
-            askForEnd();
-        }
-        extended = false;
         wake();
-        return !flows.isEmpty() || !waiting.isEmpty();
+        return !fillers.isEmpty() || !waiting.isEmpty() || !chunks.isEmpty();
     }
 
-    private @Nullable Flow flowFor(long position) {
-        int reach = cache.isCrowded() && position < end ? SHARED_READ_CHANGES : NEAR_CHANGES;
-        Flow best = null;
-        for (Flow flow : flows) {
-            if (flow.covers(position, reach) && (best == null || flow.end() > best.end())) {
-                best = flow;
+    private @Nullable Filler fillerFor(long position) {
+        Filler best = null;
+        for (Filler filler : fillers) {
+            if (filler.isComingTo(position) && (best == null || filler.position() > best.position())) {
+                best = filler;
             }
         }
-        return best;
-    }
-
-    private long rearOfSharedRead(long position) {
-        return places.values().stream()
-                .mapToLong(Place::position)
-                .filter(other -> other >= position - SHARED_READ_CHANGES && flowFor(other) == null)
-                .reduce(position, Math::min);
-    }
-
-    private void open(long start, long wanted) {
-        cache.onTrailing(flows.isEmpty() ? 0 : 1);
-        Flow flow = new Flow(cache, this, start, wanted);
-        flows.add(flow);
-        flow.open();
-    }
-
-    /** With no live flow, this is what keeps the lag true that consumers report. */
-    private void askForEnd() {
-        if (!askingForEnd) {
-            askingForEnd = true;
-            Futures.whenDone(
-                    cache.loop,
-                    cache.find(this, Goal.RECENT, 0).whenComplete((recent, failure) -> askingForEnd = false),
-                    recent -> onEnd(recent.changes()),
-                    later -> {});
+        if (best != null) {
+            return best;
         }
+        Filler fresh = new Filler(this, position);
+        if (fillers.isEmpty() || cache.admit(fresh) || position == end) {
+            fillers.add(fresh);
+            fresh.open();
+        }
+        return null;
     }
 }

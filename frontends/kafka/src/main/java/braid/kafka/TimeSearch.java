@@ -43,7 +43,7 @@ final class TimeSearch {
         this.feed = feed;
         this.stream = stream;
         this.millis = millis;
-        this.deadlineMicros = call.broker().loop.nowMicros() + Broker.CALL_TIMEOUT.toMillis() * 1000;
+        this.deadlineMicros = call.broker().loop.nowMicros() + Caller.CALL_TIMEOUT.toMillis() * 1000;
     }
 
     /** Fails with {@code CURSOR_EXPIRED} if retention has removed a change that was saved from that time on. */
@@ -79,7 +79,7 @@ final class TimeSearch {
             return completedFuture(Optional.empty());
         }
         Loop loop = call.broker().loop;
-        return call.broker().cache.openReader(feed, stream, start.stamp()).thenCompose(reader -> {
+        return call.caller().read(feed, stream, start.stamp()).thenCompose(reader -> {
             Pass pass = new Pass(reader, start.changes(), end);
             Loop.Timer deadline = loop.schedule(Math.max(0, deadlineMicros - loop.nowMicros()), pass::giveUp);
             reader.onReady(pass::advance);

@@ -75,6 +75,23 @@ class ResumingTest extends ClusterFixture {
     }
 
     @Test
+    void seekBeyondTheEndStaysAnErrorOnAnotherNode() throws IOException {
+        tableWithTenRecords("moved");
+        try (Wire wire = new Wire(cluster.nodes.kafkaAddress(0))) {
+            assertThat(wire.fetch("moved", 25, 1).errorCode()).isNotZero();
+        }
+        cluster.write("moved", 10, 30);
+        try (Wire wire = new Wire(cluster.nodes.kafkaAddress(1))) {
+            assertThat(Errors.forCode(wire.fetch("moved", 25, 1).errorCode()))
+                    .isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED);
+            assertThat(wire.fetch("moved", 10, 1).records().sizeInBytes()).isPositive();
+        }
+        try (Wire wire = new Wire(cluster.nodes.kafkaAddress(2))) {
+            assertThat(wire.fetch("moved", 25, 1).records().sizeInBytes()).isPositive();
+        }
+    }
+
+    @Test
     void groupThatKafkajsResetsToTheEarliestStartsThere() throws Exception {
         tableWithTenRecords("rewound");
         String reset = """

@@ -1,0 +1,191 @@
+package braid.kafka;
+
+import braid.client.Batch;
+import braid.client.Reader;
+import braid.client.Scan;
+import braid.host.Loop;
+import braid.link.Futures;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.protocol.KafkaProtocol.Goal;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One subscription to a partition's stream. It encodes pages only when a fetch wants them, and only the changes that
+ * have no batch in the cache. Live and historical reading differ only in where their filler is.
+ */
+final class Filler {
+    /** About the most that one holds, in its reader and its queue. */
+    static final long BYTES = 1 << 20;
+
+    /** How much may gather, once encoded: what a consumer takes of a partition by default. */
+    private static final int QUEUE_BYTES = 1 << 20;
+
+    private static final int CHUNK_BYTES = 128 << 10;
+
+    /** About what a record's framing and Braid's headers add to a change. */
+    private static final int RECORD_OVERHEAD_BYTES = 64;
+
+    /** A consumer that is no further ahead of a filler than this waits for it, rather than opening another. */
+    private static final int NEAR_CHANGES = 2_000;
+
+    private static final long TURN_MICROS = 2_000_000;
+
+    final Partition partition;
+
+    private final Loop loop;
+    private final Encoder encoder;
+    private final long openedFor;
+    private final ArrayDeque<Batch> queue = new ArrayDeque<>();
+    private long queuedBytes;
+
+    /** The position before the queue's first change. At first it may be below {@link #openedFor}. */
+    private long position;
+
+    private long usedAt;
+    private long servingSince = Long.MAX_VALUE;
+    private @Nullable Reader reader;
+    private @Nullable BraidException failure;
+    private boolean closed;
+
+    Filler(Partition partition, long position) {
+        this.partition = partition;
+        this.loop = partition.cache.loop;
+        this.encoder = partition.cache.encoder;
+        this.openedFor = position;
+        this.position = position;
+        this.usedAt = loop.nowMicros();
+    }
+
+    void open() {
+        Futures.whenDone(
+                loop,
+                partition.find(Goal.OFFSET, openedFor).thenCompose(start -> {
+                    position = start.changes();
+                    return partition.cache.broker.own.read(partition.feed, partition.stream, start.stamp());
+                }),
+                opened -> {
+                    reader = opened;
+                    if (closed) {
+                        opened.close();
+                    } else {
+                        opened.onReady(this::receive);
+                    }
+                },
+                this::fail);
+    }
+
+    /** Returns the first position that it can still encode. */
+    long position() {
+        return Math.max(position, openedFor);
+    }
+
+    /** A failure says nothing about later positions: they may be kept though this one has expired. */
+    boolean isComingTo(long wanted) {
+        return wanted >= position() && wanted <= position() + (failure == null ? NEAR_CHANGES : 0);
+    }
+
+    /** Returns whether it has more than its consumers take, or has yet to come to the end that is known. */
+    boolean isBehind() {
+        return queuedBytes >= QUEUE_BYTES || (queue.isEmpty() && position < partition.end());
+    }
+
+    boolean isUnused() {
+        return usedAt < loop.nowMicros() - Partition.IDLE_MICROS;
+    }
+
+    boolean hasHadItsTurn() {
+        return servingSince < loop.nowMicros() - TURN_MICROS;
+    }
+
+    /** Works toward a batch for a position that has none. Returns whether it got further, or throws if it never will. */
+    boolean fill(long wanted, Chunks into, boolean encodes) {
+        if (failure != null && queue.isEmpty()) {
+            usedAt = Long.MIN_VALUE; // Those who wait now are told, and the next sweep lets others try anew.
+            into.failWith(failure);
+            return false;
+        }
+        usedAt = loop.nowMicros();
+        if (queue.isEmpty() || (!encodes && position == wanted)) {
+            into.expect(queuedBytes, queuedBytes >= QUEUE_BYTES || failure != null);
+            return false;
+        }
+        encode();
+        servingSince = position > openedFor ? Math.min(servingSince, usedAt) : servingSince;
+        receive();
+        return true;
+    }
+
+    void close() {
+        closed = true;
+        partition.forget(this);
+        if (reader != null) {
+            reader.close();
+        }
+    }
+
+    private void receive() {
+        long before = queuedBytes;
+        try {
+            for (Batch batch; reader != null && hasRoom() && (batch = reader.poll()) != null; ) {
+                partition.requireRecoveries(batch.cursor().recoveries());
+                if (!batch.isEmpty()) {
+                    queue.add(batch);
+                    queuedBytes += sizeOf(batch);
+                }
+            }
+        } catch (BraidException refusal) {
+            fail(refusal);
+        }
+        if (queuedBytes > before) {
+            partition.onMore(hasRoom() && position >= openedFor ? queuedBytes - before : Integer.MAX_VALUE);
+        }
+    }
+
+    private boolean hasRoom() {
+        return queuedBytes < QUEUE_BYTES && failure == null && !closed;
+    }
+
+    private static long sizeOf(Batch batch) {
+        return batch.page().rawBytes()
+                + (long) RECORD_OVERHEAD_BYTES * batch.page().changes();
+    }
+
+    /** Takes about one batch's worth of pages from the queue. */
+    private void encode() {
+        Chunk cached = partition.chunkAfter(position);
+        for (long bytes = 0; bytes < CHUNK_BYTES && !queue.isEmpty(); ) {
+            Batch batch = queue.remove();
+            bytes += sizeOf(batch);
+            queuedBytes -= sizeOf(batch);
+            for (Scan scan = batch.scan(); scan.next(); position++) {
+                cached = cached != null && cached.end() == position ? partition.chunkAfter(position) : cached;
+                boolean skips = position < openedFor || (cached != null && cached.start() <= position);
+                if (skips || encoder.size() >= CHUNK_BYTES || partition.numbering.beginsEra(position)) {
+                    endChunk();
+                }
+                if (!skips) {
+                    encoder.add(scan);
+                }
+            }
+        }
+        endChunk();
+    }
+
+    private void endChunk() {
+        if (encoder.count() > 0) {
+            long start = position - encoder.count();
+            var bytes = encoder.finish(partition.numbering.offsetAfter(start), partition.cache.broker.allocator);
+            partition.add(new Chunk(start, position, bytes, loop.nowMicros()));
+        }
+    }
+
+    /** That the reader's own position is unsafe says nothing of a consumer's, which a new claim will check. */
+    private void fail(BraidException why) {
+        failure = why.code() == ErrorCode.CURSOR_UNSAFE
+                ? new BraidException(ErrorCode.UNAVAILABLE, why.getMessage())
+                : why;
+        partition.wake();
+    }
+}
