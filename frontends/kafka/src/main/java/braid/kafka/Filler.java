@@ -181,11 +181,11 @@ final class Filler {
         }
     }
 
-    /** That the reader's own position is unsafe says nothing of a consumer's, which a new claim will check. */
+    /** That the reader's own position is unsafe, or expired before a consumer's, says nothing of the consumer's. */
     private void fail(BraidException why) {
-        failure = why.code() == ErrorCode.CURSOR_UNSAFE
-                ? new BraidException(ErrorCode.UNAVAILABLE, why.getMessage())
-                : why;
+        boolean ownPosition = why.code() == ErrorCode.CURSOR_UNSAFE
+                || (why.code() == ErrorCode.CURSOR_EXPIRED && position < openedFor);
+        failure = ownPosition ? new BraidException(ErrorCode.UNAVAILABLE, why.getMessage()) : why;
         partition.wake();
     }
 }
