@@ -3,6 +3,7 @@ package braid.client;
 import braid.model.Cursor;
 import braid.model.HandOff;
 import braid.model.Page;
+import braid.model.PageReader;
 import braid.model.Position;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -74,6 +75,11 @@ public final class Batch implements Iterable<Change> {
     /** Returns the changes without allocating for each. Only for the thread that polls. */
     public Scan scan() {
         return scan.open(stream, page, after);
+    }
+
+    /** Scans from a position within the batch, in a buffer that the readers of one thread can share. */
+    public Scan scan(PageReader shared, Position from) {
+        return new Scan(scan.feed(), shared).open(stream, page, from);
     }
 
     /** Returns the compressed page. What it holds up to {@link #after()} is not part of the batch. */

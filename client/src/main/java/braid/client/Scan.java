@@ -13,13 +13,18 @@ import java.time.Instant;
 
 /** Steps through a batch with no allocation for each change. Its bytes last until the reader's next scan begins. */
 public final class Scan {
-    private final PageReader changes = new PageReader();
+    private final PageReader changes;
     private final Feed feed;
     private Table table;
     private int stream;
     private Lineage lineage = Lineage.NONE;
 
     Scan(Feed feed) {
+        this(feed, new PageReader());
+    }
+
+    Scan(Feed feed, PageReader changes) {
+        this.changes = changes;
         this.feed = feed;
         this.table = feed.tables().get(0);
     }

@@ -15,7 +15,9 @@ import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
@@ -29,6 +31,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -54,26 +57,26 @@ final class Exchange {
     private final Site site;
     private final Channel channel;
     private final HttpRequest request;
-    private final Bytes body;
-    private final Runnable onAnswered;
+    private final HttpConnection connection;
     private final HttpHeaders headers = new DefaultHttpHeaders();
     private final List<Runnable> endListeners = new ArrayList<>();
-    private final List<Runnable> goneListeners = new ArrayList<>();
+    private Bytes body;
     private Target target = Target.NONE;
     private String name = "";
     private Bearers.@Nullable Bearer bearer;
     private Step onWritable = () -> {};
+    private Next<BraidException> onRefusal = this::fail;
+    private @Nullable Gzip gzip;
     private boolean keepAlive;
     private boolean streaming;
     private boolean ended;
-    private boolean gone;
 
-    Exchange(Site site, Channel channel, HttpRequest request, Bytes body, Runnable onAnswered) {
+    Exchange(Site site, Channel channel, HttpRequest request, Bytes body, HttpConnection connection) {
         this.site = site;
         this.channel = channel;
         this.request = request;
         this.body = body;
-        this.onAnswered = onAnswered;
+        this.connection = connection;
         this.keepAlive =
                 HttpUtil.isKeepAlive(request) && request.protocolVersion().equals(HttpVersion.HTTP_1_1);
         headers.set(HttpHeaderNames.CACHE_CONTROL, "no-store").set("X-Content-Type-Options", "nosniff");
@@ -147,35 +150,51 @@ final class Exchange {
     /** Runs a step. A refusal becomes the answer, and so does a bug, since it concerns only this request. */
     void attempt(Step step) {
         try {
-            step.run();
+            try {
+                step.run();
+            } catch (BraidException refusal) {
+                onRefusal.take(refusal);
+            }
         } catch (IOException | RuntimeException e) {
             fail(e);
         }
     }
 
+    /** Says how the refusal of a step is sent, if not as an answer of its own. */
+    void onRefusal(Next<BraidException> send) {
+        onRefusal = send;
+    }
+
     /** Goes on when a result comes, even after the answer has ended, so that what was opened can be closed. */
-    <T> void when(CompletableFuture<T> result, Next<T> next, Next<BraidException> onRefusal) {
-        result.whenComplete((value, failure) -> site.loop.execute(() -> {
+    <T> void when(CompletableFuture<T> result, Next<T> next) {
+        result.whenComplete((value, failure) -> site.loop.execute(() -> attempt(() -> {
             if (failure == null) {
-                attempt(() -> next.take(value));
-            } else if (Futures.cause(failure) instanceof BraidException refusal) {
-                attempt(() -> onRefusal.take(refusal));
+                next.take(value);
             } else {
-                fail(failure);
+                throw Futures.cause(failure) instanceof BraidException refusal
+                        ? refusal
+                        : new CompletionException(failure);
             }
-        }));
+        })));
+    }
+
+    <T> void when(CompletableFuture<T> result, Next<T> next, Next<BraidException> shim) {
+        when(result, next);
+    }
+
+    /** Runs a step later, unless the answer has ended by then. */
+    void after(long micros, Step step) {
+        onEnd(site.loop.schedule(micros, () -> attempt(step))::cancel);
     }
 
     /** Answers with a result as JSON, when it comes. */
     void reply(HttpResponseStatus status, CompletableFuture<?> result) {
-        when(result, value -> reply(status, JSON, (Json.write(value) + "\n").getBytes(UTF_8)), this::fail);
+        when(result, value -> reply(status, JSON, (Json.write(value) + "\n").getBytes(UTF_8)));
     }
 
     void reply(HttpResponseStatus status, String type, byte[] content) {
         if (!ended) {
-            var response = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(content));
-            HttpUtil.setContentLength(response, content.length);
-            finishWith(withHeaders(response, type));
+            finishWith(whole(status, type, Unpooled.wrappedBuffer(content)));
         }
     }
 
@@ -198,9 +217,23 @@ final class Exchange {
         }
     }
 
-    /** Sends a part of an answer whose length is not known. The first part fixes the type. */
-    void send(String type, Bytes part) {
-        if (ended) {
+    /** Sends the next part of a good answer, compressed if the client takes that. The first part fixes the type. */
+    void send(String type, List<Text> texts, boolean last) throws IOException {
+        if (ended || (streaming && texts.isEmpty() && !last)) {
+            return;
+        }
+        if (!streaming
+                && header(HttpHeaderNames.ACCEPT_ENCODING).filter(Gzip::isIn).isPresent()) {
+            gzip = new Gzip(site.deflater);
+            headers.set(HttpHeaderNames.CONTENT_ENCODING, HttpHeaderValues.GZIP);
+        }
+        List<byte[]> parts =
+                gzip == null ? texts.stream().map(text -> text.plain).toList() : gzip.encode(texts, last);
+        ByteBuf content = channel.alloc()
+                .directBuffer(parts.stream().mapToInt(part -> part.length).sum());
+        parts.forEach(content::writeBytes);
+        if (!streaming && last && !isHead()) {
+            finishWith(whole(HttpResponseStatus.OK, type, content));
             return;
         }
         if (!streaming) {
@@ -211,9 +244,11 @@ final class Exchange {
             headers.set("X-Accel-Buffering", "no").set(HttpHeaderNames.CACHE_CONTROL, "no-store, no-transform");
             channel.write(withHeaders(response, type));
         }
-        ByteBuf copy =
-                channel.alloc().directBuffer(part.length()).writeBytes(part.array(), part.offset(), part.length());
-        channel.writeAndFlush(new DefaultHttpContent(copy));
+        if (last) {
+            finishWith(new DefaultLastHttpContent(content));
+        } else {
+            channel.writeAndFlush(new DefaultHttpContent(content));
+        }
     }
 
     boolean hasEnded() {
@@ -232,28 +267,12 @@ final class Exchange {
         onWritable = step;
     }
 
-    /** Ends the parts. */
-    void finish() {
-        if (!ended) {
-            finishWith(LastHttpContent.EMPTY_LAST_CONTENT);
-        }
-    }
-
     /** Calls back once the answer has ended or the connection is lost; at once, if that has happened. */
     void onEnd(Runnable listener) {
         if (ended) {
             listener.run();
         } else {
             endListeners.add(listener);
-        }
-    }
-
-    /** Like {@link #onEnd}, but waits until the socket has taken all of the answer, which is in memory until then. */
-    void onGone(Runnable listener) {
-        if (gone) {
-            listener.run();
-        } else {
-            goneListeners.add(listener);
         }
     }
 
@@ -282,22 +301,20 @@ final class Exchange {
         site.loop.execute(() -> attempt(onWritable));
     }
 
-    /** Says that nothing more of the answer will leave, because all has or the connection is lost. */
-    void release() {
-        end();
-        if (!gone) {
-            gone = true;
-            goneListeners.forEach(Runnable::run);
-        }
+    /** What the handler keeps of the body is its own to account for. */
+    void dropBody() {
+        body = Bytes.EMPTY;
+        connection.account();
     }
 
     /** Lets go of whatever made the answer, so that a reader who is slow to take it keeps only the socket's copy. */
-    private void end() {
+    void end() {
         if (!ended) {
             ended = true;
             endListeners.forEach(Runnable::run);
             endListeners.clear();
             onWritable = () -> {};
+            onRefusal = this::fail;
         }
     }
 
@@ -309,6 +326,12 @@ final class Exchange {
         }
     }
 
+    private HttpResponse whole(HttpResponseStatus status, String type, ByteBuf content) {
+        HttpResponse response = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, content);
+        HttpUtil.setContentLength(response, content.readableBytes());
+        return withHeaders(response, type);
+    }
+
     private HttpResponse withHeaders(HttpResponse response, String type) {
         response.headers().add(headers).set(HttpHeaderNames.CONTENT_TYPE, type);
         HttpUtil.setKeepAlive(response, keepAlive);
@@ -318,9 +341,8 @@ final class Exchange {
     private void finishWith(Object last) {
         end();
         channel.writeAndFlush(last).addListener(written -> {
-            release();
             if (keepAlive && written.isSuccess()) {
-                site.loop.execute(onAnswered);
+                site.loop.execute(connection::onAnswered);
             } else {
                 if (last instanceof LastHttpContent && written.isSuccess()) {
                     Framing.complete(channel);

@@ -7,6 +7,7 @@ import braid.host.real.Sockets;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.server.Settings;
 import braid.wire.Bytes;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -57,7 +58,6 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private long largestHeadBytes;
     private @Nullable HttpRequest head;
     private @Nullable BraidException unwelcome;
-    private boolean counted;
     private boolean refused;
     private Loop.Timer deadline = () -> {};
 
@@ -77,10 +77,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     @Override
     public void channelActive(ChannelHandlerContext context) {
         closeAfter(IDLE_MICROS);
-        try {
-            site.connections.take(1);
-            counted = true;
-        } catch (BraidException full) {
+        int most = Settings.maxConnectionsIn(site.context.configuration());
+        if (site.connections.getAndUpdate(open -> Math.min(open + 1, most)) == most) {
+            BraidException full = new BraidException(
+                    ErrorCode.OVERLOADED,
+                    "This node is at its limit of " + most + " HTTP connections. Try later, or another node.",
+                    1000);
             unwelcome = full;
             deadline.cancel();
             deadline = site.loop.schedule(UNWELCOME_MICROS, () -> refuseAndClose(full));
@@ -124,9 +126,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         body.clear();
         unfinished.close();
         unanswered.close();
-        site.connections.giveBack(counted ? 1 : 0);
+        site.connections.addAndGet(unwelcome == null ? -1 : 0);
         for (Exchange exchange = exchanges.poll(); exchange != null; exchange = exchanges.poll()) {
-            exchange.release();
+            exchange.end();
         }
     }
 
@@ -182,7 +184,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private void onComplete(HttpRequest request) {
         deadline.cancel();
         Bytes whole = Bytes.of(body.finish(Unpooled.EMPTY_BUFFER, 0));
-        exchanges.add(new Exchange(site, channel, request, whole, this::onAnswered));
+        exchanges.add(new Exchange(site, channel, request, whole, this));
         head = null;
         account();
         if (exchanges.size() == 1) {
@@ -190,7 +192,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         }
     }
 
-    private void onAnswered() {
+    void onAnswered() {
         Exchange done = exchanges.poll();
         if (done == null) {
             return;
@@ -234,7 +236,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         }
     }
 
-    private void account() {
+    void account() {
         long bytes = (exchanges.size() + 2) * largestHeadBytes;
         for (Exchange exchange : exchanges) {
             bytes += exchange.body().length();

@@ -21,11 +21,17 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /** Serves HTTP clients. */
 public final class HttpFrontend implements Frontend {
     private static final WriteBufferWaterMark WATER_MARKS = new WriteBufferWaterMark(128 << 10, 256 << 10);
+
+    /** Each loop makes the JSON of the pages that its readers want, so more of them repeat more work. */
+    private static final int MOST_LOOPS = 4;
+
+    private final AtomicInteger connections = new AtomicInteger();
 
     @Override
     public FrontendSettings settings() {
@@ -54,12 +60,12 @@ public final class HttpFrontend implements Frontend {
 
     @Override
     public int mostLoops() {
-        return 1;
+        return MOST_LOOPS;
     }
 
     @Override
     public Consumer<DuplexChannel> open(FrontendContext context) {
-        Site site = new Site(context);
+        Site site = new Site(context, connections);
         return channel -> {
             channel.config().setWriteBufferWaterMark(WATER_MARKS);
             channel.pipeline().addLast(new OutputMeter(context.budget(), channel, () -> {}));

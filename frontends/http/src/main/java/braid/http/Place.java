@@ -1,54 +1,49 @@
 package braid.http;
 
+import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_NULL;
+
 import braid.json.ChangeWriter;
 import braid.model.Cursor;
 import braid.model.HandOff;
-import com.fasterxml.jackson.core.JsonGenerator;
-import java.io.IOException;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Where a reader is.
+ * Where a reader is in one stream.
  *
  * @param waitingFor for a group at a hand-off, the givers that are not known to have arrived. A reader with no group
  *     is given the cursor that leads past the hand-off instead.
  */
 record Place(
-        Cursor cursor,
-        boolean finished,
-        @Nullable HandOff handOff,
-        @Nullable List<Integer> waitingFor) {
+        Cursor cursor, @Nullable HandOff handOff, @Nullable List<Integer> waitingFor) {
+    @JsonInclude(NON_NULL)
+    record View(
+            String cursor,
+            String completeThrough,
+            boolean finished,
+            @Nullable HandOffView handOff) {}
+
+    @JsonInclude(NON_NULL)
+    record HandOffView(
+            long layout,
+            List<Integer> givers,
+            int streams,
+            boolean retired,
+            @Nullable List<Integer> waitingFor,
+            @Nullable String resume) {}
+
     static Place at(Cursor cursor) {
-        return new Place(cursor, false, null, null);
+        return new Place(cursor, null, null);
     }
 
-    void writeFields(JsonGenerator json) throws IOException {
-        json.writeStringField("cursor", cursor.toString());
-        json.writeStringField(
-                "complete_through", ChangeWriter.time(cursor.position().completeStamp()));
-        json.writeBooleanField("finished", finished);
-        if (handOff != null) {
-            json.writeObjectFieldStart("hand_off");
-            json.writeNumberField("layout", handOff.layout());
-            writeNumbers(json, "givers", handOff.givers());
-            json.writeNumberField("streams", handOff.streams());
-            json.writeBooleanField("retired", handOff.retired());
-            if (waitingFor != null) {
-                writeNumbers(json, "waiting_for", waitingFor);
-            } else {
-
-                json.writeStringField("resume", cursor.pastHandOff().toString());
-            }
-            json.writeEndObject();
-        }
+    View view(boolean finished) {
+        String time = ChangeWriter.time(cursor.position().completeStamp());
+        return new View(cursor.toString(), time, finished, handOff == null ? null : viewOf(handOff));
     }
 
-    private static void writeNumbers(JsonGenerator json, String name, List<Integer> numbers) throws IOException {
-        json.writeArrayFieldStart(name);
-        for (int number : numbers) {
-            json.writeNumber(number);
-        }
-        json.writeEndArray();
+    private HandOffView viewOf(HandOff at) {
+        String resume = waitingFor == null ? cursor.pastHandOff().toString() : null;
+        return new HandOffView(at.layout(), at.givers(), at.streams(), at.retired(), waitingFor, resume);
     }
 }

@@ -118,10 +118,17 @@ record Query(
         return from.replaceFirst("(:[\\d.]+) (\\d\\d(:?\\d\\d)?)$", "$1+$2");
     }
 
-    ReadOptions readOptions(Start start) {
-        ReadOptions options = ReadOptions.feed(feed)
-                .from(start)
-                .bufferBytes(format == Format.PAGE ? PAGE_BUFFER_BYTES : STREAM_BUFFER_BYTES);
+    boolean isPage() {
+        return format == Format.PAGE;
+    }
+
+    int bufferBytes() {
+        return isPage() ? PAGE_BUFFER_BYTES : STREAM_BUFFER_BYTES;
+    }
+
+    /** Reads through one node, the frontend's own, so that its readers share each page that comes to it. */
+    ReadOptions readOptions(Start start, String node) {
+        ReadOptions options = ReadOptions.feed(feed).from(start).via(node).bufferBytes(bufferBytes());
         stream.ifPresent(options::streams);
         partition.ifPresent(options::partition);
         return untilNow ? options.untilNow() : options;

@@ -46,31 +46,9 @@ final class ReadRoutes {
             readForGroup(exchange, query, query.group().get());
             return;
         }
-        Start start = Starts.parse(query.from());
-        Readout readout;
-        try {
-            readout = new Readout(site, exchange, query);
-        } catch (BraidException full) {
-            if (query.format() != Query.Format.EVENTS || !query.from().equals("latest")) {
-                throw full;
-            }
-            refuseWithStart(exchange, query, full);
-            return;
-        }
-        readout.when(exchange.client().openReader(options(query, start)), reader -> readout.start(reader, null));
-    }
-
-    /** An EventSource comes back with the same address. Without an id, it would skip what is written meanwhile. */
-    private void refuseWithStart(Exchange exchange, Query query, BraidException refusal) {
         exchange.when(
-                exchange.client().openReader(options(query, Start.latest())),
-                reader -> {
-                    reader.close();
-                    Answer answer = Answer.in(query, exchange);
-                    answer.progress(reader.start().get(0));
-                    answer.fail(refusal);
-                },
-                exchange::fail);
+                exchange.client().openReader(options(query, Starts.parse(query.from()))),
+                reader -> new Readout(site, exchange, query, reader, null).start());
     }
 
     /** Never starts before the checkpoint: a stream that took partitions from this one may have gone on from there. */
@@ -82,7 +60,6 @@ final class ReadRoutes {
             throw Exchange.invalid("A group reads one stream in each request. Give stream, or a cursor of one.");
         }
         Groups groups = exchange.client().groups();
-        Readout readout = new Readout(site, exchange, query);
         CompletableFuture<Reader> opened = groups.checkpoints(group, query.feed(), null)
                 .exceptionallyCompose(failure -> ifNew.isPresent() && Futures.isRefusal(failure, ErrorCode.NOT_FOUND)
                         ? createGroup(exchange, query, group, ifNew.get())
@@ -97,9 +74,9 @@ final class ReadRoutes {
                             .orElse(checkpoint);
                     return exchange.client().openReader(options(query, Start.after(start)));
                 });
-        Readout.Gate gate = handOff ->
+        Readout.Group gate = handOff ->
                 groups.checkpoints(group, query.feed(), null).thenApply(checkpoints -> late(handOff, checkpoints));
-        readout.when(opened, reader -> readout.start(reader, gate));
+        exchange.when(opened, reader -> new Readout(site, exchange, query, reader, gate).start());
     }
 
     /**
@@ -137,10 +114,8 @@ final class ReadRoutes {
         });
     }
 
-    /** A page is too short to be worth finding a relay and dialling it, so it is read through this node. */
     private ReadOptions options(Query query, Start start) {
-        ReadOptions options = query.readOptions(start);
-        return query.format() == Query.Format.PAGE ? options.via(site.context.nodeAddress()) : options;
+        return query.readOptions(start, site.context.nodeAddress());
     }
 
     /** A cursor of something else is not behind, so that the reader gets it and refuses it. */

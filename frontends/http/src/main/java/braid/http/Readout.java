@@ -1,8 +1,9 @@
 package braid.http;
 
+import static java.util.Objects.requireNonNull;
+
 import braid.client.Batch;
 import braid.client.Reader;
-import braid.client.Scan;
 import braid.host.Loop;
 import braid.host.real.MemoryBudget;
 import braid.json.StreamFinder;
@@ -10,14 +11,17 @@ import braid.model.BraidException;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
 import braid.model.HandOff;
+import braid.model.Position;
 import java.io.IOException;
+import java.util.Collection;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Moves changes from a source into an answer, only as fast as the socket takes them. So a slow reader stops its
- * source's credit, and costs one buffer.
+ * Moves changes from a reader into an answer, only as fast as the socket takes them. So a slow client stops its
+ * subscription's credit, and one that keeps up holds no memory.
  */
 final class Readout {
     /** How long a stream's status line waits for its source, which may yet refuse the cursor. */
@@ -30,182 +34,180 @@ final class Readout {
     private static final int PAGE_BYTES = 4 << 20;
     private static final int CROWDED_PAGE_BYTES = 256 << 10;
 
-    /** A stream is sent in parts of this size, since the JSON of one batch can take many MiB. */
-    private static final int PART_BYTES = 128 << 10;
-
-    /** A stream holds a batch, the next, and a buffer that keeps the size of the largest batch and half again. */
-    private static final long COPIES_OF_A_BATCH = 4;
-
-    /** Says which givers of a hand-off a group has not committed up to it. */
-    interface Gate {
+    /** What a group adds to a read. */
+    interface Group {
+        /** Says which givers of a hand-off the group has not committed up to it. */
         CompletableFuture<List<Integer>> waitingFor(HandOff handOff);
+
+        /** Ends the answer, which has come to a place in each of its streams. */
+        default void end(Answer answer, Collection<Place> places, boolean finished) throws IOException {
+            answer.end(places.iterator().next(), finished);
+        }
     }
 
-    private record Open(
-            Reader source, StreamFinder streams, @Nullable Gate gate) {}
-
-    /** A batch, and how far it is in the answer. */
-    private record Taking(Batch batch, Scan change) {}
-
+    private final Site site;
     private final Loop loop;
     private final Exchange exchange;
     private final Query query;
     private final Answer answer;
-    private final MemoryBudget budget;
+    private final Reader reader;
+    private final @Nullable Group group;
     private final MemoryBudget.Share held;
-    private @Nullable Open open;
-    private @Nullable Taking unfinished;
-    private @Nullable Place place;
+    private final TreeMap<Integer, Place> places = new TreeMap<>();
+    private StreamFinder streams = StreamFinder.OF_BATCHES;
     private @Nullable PageEnd pageEnd;
-    private long count;
 
-    Readout(Site site, Exchange exchange, Query query) throws IOException {
+    /** The batch that is next, and how far it is in the answer. */
+    private @Nullable Batch batch;
+
+    private Position taken = Position.START;
+
+    /** Sends what a reader gives, and closes it at the end. Only a group's worker reads several streams at once. */
+    Readout(Site site, Exchange exchange, Query query, Reader reader, @Nullable Group group) {
+        this.site = site;
         this.loop = site.loop;
         this.exchange = exchange;
         this.query = query;
         this.answer = Answer.in(query, exchange);
-        this.budget = site.budget;
-        // In a later task, since the eviction may come from inside a write of this same answer.
+        this.reader = reader;
+        this.group = group;
         this.held = site.context.newShare(() -> exchange.attempt(this::onEvicted));
-        site.readers.take(1);
+        reader.start().forEach(cursor -> places.put(cursor.stream(), Place.at(cursor)));
         exchange.onEnd(held::close);
-        exchange.onGone(() -> site.readers.giveBack(1));
-    }
-
-    /** Goes on when a result comes. A refusal is sent in the form of this answer. */
-    <T> void when(CompletableFuture<T> result, Exchange.Next<T> next) {
-        exchange.when(result, next, answer::fail);
-    }
-
-    /** Sends what a reader of one stream gives, and closes it at the end. Only a group's reader has a gate. */
-    void start(Reader reader, @Nullable Gate gate) {
         exchange.onEnd(reader::close);
-        when(
-                StreamFinder.of(exchange.client(), reader, query.untilNow()),
-                streams -> begin(new Open(reader, streams, gate)));
     }
 
-    private void begin(Open opened) {
+    void start() {
+        exchange.when(StreamFinder.of(exchange.client(), reader, query.untilNow()), this::begin);
+    }
+
+    /** Ends the answer where it is. */
+    void end(boolean finished) throws IOException {
         if (exchange.hasEnded()) {
             return;
         }
-        open = opened;
-        Reader reader = opened.source;
-        Cursor from = reader.start().get(0);
-        place = Place.at(from);
-        exchange.headers().set("Braid-Cursor", from.toString());
-        after(query.patience().toMillis() * 1000, this::onPatienceSpent);
-        if (query.format() != Query.Format.PAGE || exchange.isHead()) {
-            after(FIRST_WORD_MICROS, () -> withCursor(answer::progress));
+        if (group == null) {
+            answer.end(place(), finished);
+        } else {
+            group.end(answer, places.values(), finished);
+        }
+    }
+
+    private void begin(StreamFinder found) {
+        if (exchange.hasEnded()) {
+            return;
+        }
+        streams = found;
+        if (places.size() == 1) {
+            exchange.headers().set("Braid-Cursor", place().cursor().toString());
+        }
+        exchange.after(query.patience().toMillis() * 1000, this::onPatienceSpent);
+        if (!query.isPage() || exchange.isHead()) {
+            exchange.after(FIRST_WORD_MICROS, () -> ifWritable(answer::progress));
             exchange.onEnd(
-                    loop.every(HEARTBEAT_MICROS, () -> exchange.attempt(() -> withCursor(answer::heartbeat)))::cancel);
+                    loop.every(HEARTBEAT_MICROS, () -> exchange.attempt(() -> ifWritable(answer::heartbeat)))::cancel);
         } else if (!query.untilNow()) {
             pageEnd = new PageEnd(loop, () -> exchange.attempt(() -> end(false)));
             exchange.onEnd(pageEnd::cancel);
         }
+        exchange.onRefusal(this::onRefusal);
         exchange.onWritable(this::pump);
         reader.onReady(() -> exchange.attempt(this::pump));
     }
 
-    /** Takes one batch or a part of it, and leaves the next to a later task, so that readers take turns. */
+    /** Takes about one excerpt, and leaves the next to a later task, so that readers take turns. */
     private void pump() throws IOException {
-        if (open == null || !exchange.isWritable()) {
+        int turnEnd = answer.unsentBytes() + Excerpts.BYTES;
+        boolean moved = false;
+        while (hasBatch() && exchange.isWritable() && answer.unsentBytes() < turnEnd) {
+            moved |= take(requireNonNull(batch));
+        }
+        if (exchange.hasEnded()) {
             return;
         }
-        if (unfinished != null) {
-            take(unfinished, open);
-            exchange.resume();
-            return;
-        }
-        Batch batch;
-        try {
-            batch = open.source.poll();
-        } catch (BraidException refusal) {
-            if (query.format() == Query.Format.PAGE && count > 0) {
-                end(false); // The next request gets the refusal.
-            } else {
-                answer.fail(refusal);
-            }
-            return;
-        }
-        if (batch != null) {
-            take(new Taking(batch, batch.scan()), open);
-            if (pageEnd != null && count > 0 && !exchange.hasEnded()) {
-                pageEnd.onBatch(batch.completeStamp());
-            }
-            exchange.resume();
-        } else if (open.source.isFinished() && (place == null || place.handOff() == null)) {
+        if (batch == null && reader.isFinished() && !isAtHandOff()) {
             end(true);
+            return;
+        }
+        if (moved) {
+            answer.progress(place());
+            held.onProgress();
+        }
+        // While a batch waits here, the subscription may fill its credit and send one page more.
+        held.set(answer.unsentBytes()
+                + (batch == null ? 0 : query.bufferBytes() + 2L * batch.page().weight()));
+        if (batch != null && exchange.isWritable()) {
+            exchange.resume();
         }
     }
 
-    private void take(Taking taking, Open from) throws IOException {
-        Batch batch = taking.batch;
-        unfinished = null;
-        if (query.format() != Query.Format.PAGE) {
-            held.set(Math.max(held.bytes(), COPIES_OF_A_BATCH * batch.page().rawBytes()));
-            held.onProgress();
+    private boolean hasBatch() {
+        if (batch == null && !exchange.hasEnded()) {
+            batch = reader.poll();
+            taken = batch == null ? taken : batch.after();
         }
-        for (Scan change = taking.change; change.next(); ) {
-            if (isFull()) {
-                end(false);
-                return;
-            }
-            Cursor cursor = change.cursor();
-            answer.change(change, from.streams.streamOf(batch, change), cursor);
-            place = Place.at(cursor);
-            count++;
-            if (query.format() != Query.Format.PAGE && answer.bytes() >= PART_BYTES) {
-                answer.send(query.format());
-                unfinished = taking;
-                return;
-            }
+        return batch != null;
+    }
+
+    /** Returns whether the answer has come any further. */
+    private boolean take(Batch from) throws IOException {
+        Excerpts.Excerpt excerpt =
+                site.excerpts.of(from, taken, query.limit() - answer.changes(), query.format(), streams);
+        if (excerpt != null) {
+            answer.add(excerpt);
+            taken = excerpt.last().position();
         }
-        if (query.format() == Query.Format.PAGE) {
-            held.set(2L * answer.bytes()); // Its buffer doubles as it grows.
-        }
-        HandOff handOff = batch.handOff();
+        batch = excerpt == null || excerpt.endsPage() ? null : from;
+        HandOff handOff = from.handOff();
         if (handOff != null) {
-            onHandOff(batch.cursor(), handOff, from);
-            return;
+            places.put(from.stream(), new Place(from.cursor(), handOff, group == null ? null : handOff.givers()));
+            onHandOff(from.cursor(), handOff);
+            return false;
         }
-        place = Place.at(batch.cursor());
+        places.put(from.stream(), Place.at(excerpt == null || excerpt.endsPage() ? from.cursor() : excerpt.last()));
         if (isFull()) {
-            end(from.source.isFinished());
-        } else {
-            answer.progress(batch.cursor());
+            end(batch == null && reader.isFinished() && !isAtHandOff());
+        } else if (pageEnd != null && answer.changes() > 0) {
+            pageEnd.onBatch(places.values().stream()
+                    .mapToLong(place -> place.cursor().position().completeStamp())
+                    .min()
+                    .orElseThrow());
         }
+        return true;
     }
 
     /**
      * An answer ends at each hand-off that it reaches. So a group can commit its arrival before it waits, and two
      * streams that give to each other cannot deadlock. Only a request that starts at the hand-off is held there.
      */
-    private void onHandOff(Cursor arrival, HandOff handOff, Open from) throws IOException {
-        Gate gate = from.gate;
-        if (exchange.hasEnded()) {
-            return;
-        }
-        if (place == null || place.handOff() == null) {
-            place = new Place(arrival, false, handOff, gate == null ? null : handOff.givers());
-        }
-        if (gate == null || from.source.start().get(0).compareTo(arrival) < 0) {
+    private void onHandOff(Cursor arrival, HandOff handOff) throws IOException {
+        boolean isNew =
+                reader.start().stream().anyMatch(at -> at.stream() == arrival.stream() && at.compareTo(arrival) < 0);
+        if (group == null || isNew) {
             end(false);
             return;
         }
-        when(gate.waitingFor(handOff), givers -> {
+        exchange.when(group.waitingFor(handOff), givers -> {
             if (exchange.hasEnded()) {
                 return;
             }
             if (givers.isEmpty()) {
-                place = Place.at(arrival);
-                from.source.pass(arrival.stream());
+                places.put(arrival.stream(), Place.at(arrival));
+                reader.pass(arrival.stream());
                 exchange.resume();
             } else {
-                place = new Place(arrival, false, handOff, givers);
-                loop.schedule(HELD_MICROS, () -> exchange.attempt(() -> onHandOff(arrival, handOff, from)));
+                places.put(arrival.stream(), new Place(arrival, handOff, givers));
+                exchange.after(HELD_MICROS, () -> onHandOff(arrival, handOff));
             }
         });
+    }
+
+    private void onRefusal(BraidException refusal) throws IOException {
+        if (query.isPage() && answer.changes() > 0) {
+            end(false); // The next request gets the refusal.
+        } else {
+            answer.fail(refusal);
+        }
     }
 
     private void onEvicted() throws IOException {
@@ -216,29 +218,29 @@ final class Readout {
     }
 
     private void onPatienceSpent() throws IOException {
-        if (query.format() == Query.Format.PAGE || (place != null && place.handOff() != null)) {
+        if (query.isPage() || isAtHandOff()) {
             end(false);
         }
     }
 
+    private boolean isAtHandOff() {
+        return places.values().stream().anyMatch(place -> place.handOff() != null);
+    }
+
     private boolean isFull() {
-        int bytes = query.format() == Query.Format.PAGE ? answer.bytes() : 0;
-        return count >= query.limit() || bytes >= PAGE_BYTES || (bytes >= CROWDED_PAGE_BYTES && budget.isCrowded());
+        int bytes = query.isPage() ? answer.unsentBytes() : 0;
+        return answer.changes() >= query.limit()
+                || bytes >= PAGE_BYTES
+                || (bytes >= CROWDED_PAGE_BYTES && site.budget.isCrowded());
     }
 
-    private void withCursor(Exchange.Next<Cursor> send) throws IOException {
-        if (place != null && exchange.isWritable()) {
-            send.take(place.cursor());
+    private void ifWritable(Exchange.Next<Place> send) throws IOException {
+        if (exchange.isWritable()) {
+            send.take(place());
         }
     }
 
-    private void end(boolean finished) throws IOException {
-        if (place != null && !exchange.hasEnded()) {
-            answer.end(finished ? new Place(place.cursor(), true, null, null) : place);
-        }
-    }
-
-    private void after(long micros, Exchange.Step step) {
-        exchange.onEnd(loop.schedule(micros, () -> exchange.attempt(step))::cancel);
+    private Place place() {
+        return places.firstEntry().getValue();
     }
 }

@@ -17,7 +17,7 @@ import java.util.stream.Collectors;
 
 /** Leads each request to the handler of its method and path. */
 final class Routes {
-    /** Answers a request, now or later, on the loop. What it throws becomes the answer. */
+    /** Answers a request, now or later, on the loop. It must take the body at once. What it throws becomes the answer. */
     interface Handler {
         void handle(Exchange exchange) throws IOException;
     }
@@ -56,6 +56,7 @@ final class Routes {
             if (match.matches() && route.method.equals(exchange.method())) {
                 exchange.bind(match.groupCount() > 0 ? match.group(1) : "", route.parameters);
                 route.handler.handle(exchange);
+                exchange.dropBody();
                 return;
             } else if (match.matches()) {
                 atPath.add(route);

@@ -3,15 +3,14 @@ package braid.http;
 import braid.host.Loop;
 import braid.host.real.MemoryBudget;
 import braid.server.FrontendContext;
-import braid.server.Settings;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.zip.Deflater;
 
-/** What the connections of one frontend share. Owned by its loop. */
+/** What the connections of one loop share. */
 final class Site {
     /** How long a request is retried here, before its sender is told to. */
     static final Duration PATIENCE = Duration.ofSeconds(10);
-
-    static final int READERS = 512;
 
     final FrontendContext context;
     final Loop loop;
@@ -19,16 +18,20 @@ final class Site {
     final Routes routes = new Routes();
     final Reception reception = new Reception(this);
     final OriginGuard origins;
-    final Quota connections;
     final MemoryBudget budget;
-    final Quota readers = new Quota(READERS, "HTTP readers");
+    final Excerpts excerpts;
+    final Deflater deflater = new Deflater(Deflater.BEST_SPEED, true);
 
-    Site(FrontendContext context) {
+    /** How many are open on all the node's loops. */
+    final AtomicInteger connections;
+
+    Site(FrontendContext context, AtomicInteger connections) {
         this.context = context;
         this.loop = context.loop();
         this.budget = context.budget();
         this.origins = new OriginGuard(context);
-        this.connections = new Quota(Settings.maxConnectionsIn(context.configuration()), "HTTP connections");
+        this.connections = connections;
+        this.excerpts = new Excerpts(context);
         this.bearers = new Bearers(context);
         routes.addResource("/v1/openapi.json", "openapi.json", Exchange.JSON);
         new WriteRoutes(this).addTo(routes);

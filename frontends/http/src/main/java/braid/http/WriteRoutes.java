@@ -91,8 +91,9 @@ final class WriteRoutes {
         } catch (BraidException full) {
             throw writes.isEmpty() ? full : inDoubt(full.code(), full.getMessage());
         }
-        Runnable giveUp = () -> exchange.fail(inDoubt(ErrorCode.TIMED_OUT, "The write was not acknowledged in time."));
-        exchange.onEnd(site.loop.schedule(PATIENCE_MICROS, giveUp)::cancel);
+        exchange.after(
+                PATIENCE_MICROS,
+                () -> exchange.fail(inDoubt(ErrorCode.TIMED_OUT, "The write was not acknowledged in time.")));
         return Futures.all(writes);
     }
 

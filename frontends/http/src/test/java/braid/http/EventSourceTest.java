@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 
 /** npm's eventsource, which gives up on any status but 200 as browsers do, and forgets an id that has no data. */
 final class EventSourceTest extends FrontendFixture {
-    private static final int CONNECTIONS = Site.READERS + 50;
+    private static final int CONNECTIONS = 50;
     private static final String FOLLOWER = """
             import { EventSource } from "eventsource";
             const source = new EventSource("%s");
@@ -45,22 +45,6 @@ final class EventSourceTest extends FrontendFixture {
             cluster.start(1);
             cluster.awaitReady();
             awaitLine(follower, "open");
-            assertThat(nextChange(follower)).isEqualTo("0");
-        }
-    }
-
-    @Test
-    void aReaderBeyondTheLimitRetriesAndMissesNothing() throws Exception {
-        while (others.size() < Site.READERS) {
-            others.add(curl.connect("GET " + changes + "?format=lines HTTP/1.1\r\nHost: localhost\r\n\r\n"));
-        }
-        for (Socket reader : others) {
-            assertThat(reader.getInputStream().readNBytes(12)).asString().endsWith(" 200");
-        }
-        try (Script follower = follow(curl, "latest")) {
-            awaitLine(follower, "retrying");
-            curl.post(changes, lines(0, 1)).ok();
-            hangUp();
             assertThat(nextChange(follower)).isEqualTo("0");
         }
     }

@@ -4,7 +4,6 @@ import static braid.model.ErrorCode.ALREADY_EXISTS;
 import static braid.model.ErrorCode.FORBIDDEN;
 import static braid.model.ErrorCode.INVALID_ARGUMENT;
 import static braid.model.ErrorCode.NOT_FOUND;
-import static braid.model.ErrorCode.OVERLOADED;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -97,26 +96,24 @@ final class SiteTest extends FrontendFixture {
     }
 
     @Test
-    void readersBeyondTheLimitAreToldToRetryUntilOthersHangUp() throws IOException {
+    void aThousandOpenReadersAllGetTheNextChange() throws IOException {
         List<Socket> readers = new ArrayList<>();
         try {
-            while (readers.size() < Site.READERS) {
-                readers.add(curl.connect("GET " + changes + "?format=lines HTTP/1.0\r\n\r\n"));
+            while (readers.size() < 1_000) {
+                readers.add(curl.connect("GET " + changes + "?format=lines&limit=1 HTTP/1.0\r\n\r\n"));
             }
             for (Socket reader : readers) {
                 assertThat(new String(reader.getInputStream().readNBytes(12), UTF_8))
                         .endsWith(" 200");
             }
-            curl.get(changes).isRefusal(429, OVERLOADED, "readers");
-            curl.post(changes, lines(0, 1)).ok();
+            curl.post(changes, lines(7, 8)).ok();
+            for (Socket reader : readers) {
+                assertThat(reader.getInputStream().readAllBytes()).asString().containsOnlyOnce("\"value\":\"7\"");
+            }
         } finally {
             for (Socket reader : readers) {
                 reader.close();
             }
         }
-        while (curl.get(changes).status() == 429) {
-            Thread.onSpinWait();
-        }
-        assertThat(saved()).hasSize(1);
     }
 }

@@ -1,6 +1,5 @@
 package braid.http;
 
-import static braid.model.ErrorCode.OVERLOADED;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +9,7 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.Socket;
+import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -76,23 +76,18 @@ final class StalledReadersTest extends FrontendFixture {
         }
     }
 
+    /** What they would hold is several times the heap. */
     @Test
-    void aReadCountsAsOpenUntilItsPageIsTaken() throws IOException {
+    void streamsBeyondTheBudgetAreCutOffAndOthersGoOn() throws IOException {
         Curl other = node(1);
-        assertThat(lengthOf(stall(other, page))).isGreaterThan(WHOLE_PAGE_BYTES);
-        List<BufferedReader> idle = new ArrayList<>();
-        while (stalled.size() < Site.READERS) {
-            idle.add(stall(other, changes + "?format=lines&from=latest"));
+        while (stalled.size() < 1_000) {
+            stall(other, changes + "?format=lines");
         }
-        for (BufferedReader reader : idle) {
-            assertThat(reader.readLine()).contains(" 200 ");
-        }
-        other.get(page + "&from=latest").isRefusal(429, OVERLOADED, "readers");
-
-        stalled.get(0).close();
-        while (other.get(page + "&from=latest").status() == 429) {
+        while (!Files.readString(cluster.log(1)).contains("Closing stalled connections")) {
             Thread.onSpinWait();
         }
+        hangUp();
+        assertThat(other.stream(page + "&format=lines")).hasSize(CHANGES);
     }
 
     @ParameterizedTest
