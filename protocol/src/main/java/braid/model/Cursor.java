@@ -1,5 +1,7 @@
 package braid.model;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import braid.wire.ByteReader;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
@@ -87,12 +89,16 @@ public record Cursor(long feedIdentity, int stream, Position position, Lineage l
         if (text.length() != BYTES / 3 * 4 && text.length() != SHORT_BYTES / 3 * 4) {
             throw damaged("it has " + text.length() + " characters instead of " + BYTES / 3 * 4);
         }
-        return fromBytes(Base64.getUrlDecoder().decode(translate(text, TO_BASE64)));
+        return fromBytes(Base64.getUrlDecoder().decode(toBase64(text)));
     }
 
     @Override
     public String toString() {
-        return translate(Base64.getUrlEncoder().encodeToString(toBytes()), TO_SORTED);
+        byte[] digits = Base64.getUrlEncoder().encode(toBytes());
+        for (int i = 0; i < digits.length; i++) {
+            digits[i] = TO_SORTED[digits[i]];
+        }
+        return new String(digits, ISO_8859_1);
     }
 
     /** Orders cursors of one stream. */
@@ -109,16 +115,16 @@ public record Cursor(long feedIdentity, int stream, Position position, Lineage l
         return table;
     }
 
-    private static String translate(String text, byte[] table) {
-        char[] result = new char[text.length()];
-        for (int i = 0; i < result.length; i++) {
+    private static byte[] toBase64(String text) {
+        byte[] digits = new byte[text.length()];
+        for (int i = 0; i < digits.length; i++) {
             char digit = text.charAt(i);
-            if (digit >= table.length || table[digit] == 0) {
+            if (digit >= TO_BASE64.length || TO_BASE64[digit] == 0) {
                 throw damaged("character " + (i + 1) + " cannot be part of one");
             }
-            result[i] = (char) table[digit];
+            digits[i] = TO_BASE64[digit];
         }
-        return new String(result);
+        return digits;
     }
 
     private static BraidException damaged(String why) {

@@ -1,5 +1,6 @@
 package braid.json;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import braid.client.Scan;
@@ -22,6 +23,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a change as one JSON object with no line break. Text stays text; other bytes go in base64 under another name,
@@ -31,6 +33,18 @@ public final class ChangeWriter {
     private static final DateTimeFormatter RFC_3339 =
             DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss.SSSX").withZone(ZoneOffset.UTC);
 
+    private static final SerializableString TABLE = new SerializedString("table");
+    private static final SerializableString PARTITION = new SerializedString("partition");
+    private static final SerializableString SEQUENCE = new SerializedString("sequence");
+    private static final SerializableString STREAM = new SerializedString("stream");
+    private static final SerializableString OP = new SerializedString("op");
+    private static final SerializableString KEY = new SerializedString("key");
+    private static final SerializableString VALUE = new SerializedString("value");
+    private static final SerializableString HEADERS = new SerializedString("headers");
+    private static final SerializableString TIME = new SerializedString("time");
+    private static final SerializableString CURSOR = new SerializedString("cursor");
+
+    private static final long HIGH_BITS = 0x8080_8080_8080_8080L;
     private static final int NOT_TEXT = -1;
     private static final int ONLY_ASCII = 127;
     private static final int ANY_CHARACTER = 0;
@@ -54,30 +68,21 @@ public final class ChangeWriter {
         ChangeFormat bytes = change.bytes();
         Bytes value = bytes.value();
         json.writeStartObject();
-        json.writeStringField("table", change.table().name());
-        json.writeNumberField("partition", change.partition());
-        json.writeNumberField("sequence", change.sequence());
+        field(TABLE).writeString(change.table().name());
+        field(PARTITION).writeNumber(change.partition());
+        field(SEQUENCE).writeNumber(change.sequence());
         if (stream != StreamFinder.UNKNOWN) {
-            json.writeNumberField("stream", stream);
+            field(STREAM).writeNumber(stream);
         }
-        json.writeStringField("op", value == null ? "delete" : "put");
-        if (bytes.hasKey()) {
-            writeBytes("key", "key_base64", bytes.key());
-        } else {
-            json.writeNullField("key");
-        }
-        if (value == null) {
-            json.writeNullField("value");
-        } else {
-            writeBytes("value", "value_base64", value);
-        }
+        field(OP).writeString(value == null ? "delete" : "put");
+        writeBytes(KEY, "key_base64", bytes.hasKey() ? bytes.key() : null);
+        writeBytes(VALUE, "value_base64", value);
         writeHeaders(bytes.headers());
-        json.writeFieldName("time");
-        json.writeString(timeOf(change.stamp()));
+        field(TIME).writeString(timeOf(change.stamp()));
         if (bytes.hasTimestamp()) {
             json.writeNumberField("timestamp", bytes.timestamp());
         }
-        json.writeStringField("cursor", cursor);
+        field(CURSOR).writeRawUTF8String(cursor.getBytes(ISO_8859_1), 0, cursor.length()); // It has nothing to escape.
         json.writeEndObject();
     }
 
@@ -93,6 +98,9 @@ public final class ChangeWriter {
 
     private int charsIn(Bytes bytes) {
         ByteBuffer in = ByteBuffer.wrap(bytes.array(), bytes.offset(), bytes.length());
+        if (isAscii(in)) {
+            return bytes.length();
+        }
         decoder.reset();
         CoderResult result;
         int chars = 0;
@@ -103,7 +111,29 @@ public final class ChangeWriter {
         return result.isError() ? NOT_TEXT : chars;
     }
 
-    private void writeBytes(String textName, String binaryName, Bytes bytes) throws IOException {
+    /** Most text is ASCII, and to find that out costs far less than decoding it. */
+    private static boolean isAscii(ByteBuffer text) {
+        long allBits = 0;
+        int at = text.position();
+        for (; at <= text.limit() - Long.BYTES; at += Long.BYTES) {
+            allBits |= text.getLong(at);
+        }
+        for (; at < text.limit(); at++) {
+            allBits |= text.get(at);
+        }
+        return (allBits & HIGH_BITS) == 0;
+    }
+
+    private JsonGenerator field(SerializableString name) throws IOException {
+        json.writeFieldName(name);
+        return json;
+    }
+
+    private void writeBytes(SerializableString textName, String binaryName, @Nullable Bytes bytes) throws IOException {
+        if (bytes == null) {
+            field(textName).writeNull();
+            return;
+        }
         int chars = charsIn(bytes);
         if (chars != NOT_TEXT) {
             json.writeFieldName(textName);
@@ -143,7 +173,7 @@ public final class ChangeWriter {
 
     /** Writes an object in which a name that repeats has a list of its values. */
     private void writeHeaders(List<Header> headers) throws IOException {
-        json.writeObjectFieldStart("headers");
+        field(HEADERS).writeStartObject();
         if (!headers.isEmpty()) {
             Map<String, List<Bytes>> byName = new LinkedHashMap<>();
             headers.forEach(header -> byName.computeIfAbsent(header.name(), name -> new ArrayList<>())
