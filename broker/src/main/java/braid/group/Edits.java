@@ -44,7 +44,7 @@ final class Edits {
         checkName("worker", member.name());
         require(
                 member.id() != NOBODY
-                        && join.kind() != Kind.KAFKA
+                        && (join.kind() == Kind.CHECKPOINTS || join.kind() == Kind.OWN_CURSORS)
                         && member.sessionMillis() >= GroupProtocol.MIN_SESSION_MILLIS
                         && member.sessionMillis() <= GroupProtocol.MAX_SESSION_MILLIS,
                 "The worker's id, kind or session timeout is not valid.");
@@ -64,30 +64,36 @@ final class Edits {
 
     static GroupRecord advance(@Nullable GroupRecord present, Advance advance, Feed feed, String caller) {
         String name = advance.group();
-        GroupRecord group = present != null ? present : create(name, Kind.CHECKPOINTS, advance.start(), feed, caller);
+        Kind kind = advance.kind();
+        require(kind == Kind.CHECKPOINTS || kind == Kind.WHOLE_FEED, "Only checkpoints can be advanced.");
+        GroupRecord group = present != null ? present : create(name, kind, advance.start(), feed, caller);
         checkOwner(group, name, caller);
-        checkKind(group, name, Kind.CHECKPOINTS);
+        checkKind(group, name, kind);
         checkFeed(group, name, feed.identity());
         List<Seat> seats = group.seatsFor(feed);
         for (Cursor done : advance.done()) {
-            Seat seat = seatOf(done, seats, feed);
+            int number = seatOf(done, group, feed);
+            Seat seat = seats.get(number);
             if (seat.holder() != NOBODY) {
                 throw new BraidException(
                         ErrorCode.CONFLICT,
                         "A worker of group '%s' holds stream %d, so only it can commit there."
                                 .formatted(name, done.stream()));
             }
-            seats.set(done.stream(), seat.position().isBefore(done.position()) ? seat.advancedTo(done) : seat);
+            seats.set(number, seat.position().isBefore(done.position()) ? seat.advancedTo(done) : seat);
         }
         return group.withSeats(seats);
     }
 
-    static Seat seatOf(Cursor cursor, List<Seat> seats, Feed feed) {
-        if (cursor.feedIdentity() != feed.identity() || cursor.stream() < 0 || cursor.stream() >= seats.size()) {
+    static int seatOf(Cursor cursor, GroupRecord group, Feed feed) {
+        int number = group.seatOf(cursor);
+        if (cursor.feedIdentity() != feed.identity()
+                || number < 0
+                || number >= Math.max(group.seats().size(), feed.homes().size())) {
             throw new BraidException(
-                    ErrorCode.CURSOR_FOREIGN, "A cursor is not from a stream of '" + feed.name() + "'.");
+                    ErrorCode.CURSOR_FOREIGN, "A cursor is not from what the group reads of '" + feed.name() + "'.");
         }
-        return seats.get(cursor.stream());
+        return number;
     }
 
     static GroupRecord remove(GroupRecord group, long member) {
@@ -177,7 +183,8 @@ final class Edits {
     static void checkKind(GroupRecord group, String name, Kind wanted) {
         if (group.kind() != wanted) {
             String keeps = switch (group.kind()) {
-                case CHECKPOINTS -> "keeps its checkpoints in the cluster";
+                case CHECKPOINTS -> "keeps its checkpoints in the cluster, one for each stream";
+                case WHOLE_FEED -> "keeps one checkpoint for the whole feed";
                 case OWN_CURSORS -> "keeps its cursors in its workers' own database";
                 case KAFKA -> "is a group of Kafka clients";
             };

@@ -4,6 +4,7 @@ import braid.model.Cursor;
 import braid.model.Feed;
 import braid.model.Lineage;
 import braid.model.Position;
+import braid.model.View;
 import braid.protocol.GroupProtocol.GroupSummary;
 import braid.protocol.GroupProtocol.KafkaGroup;
 import braid.protocol.GroupProtocol.KafkaMember;
@@ -22,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param start where a stream begins that has no checkpoint, or no cursor in the workers' database
  * @param members in the order in which they joined
- * @param seats one for every stream that the feed has ever had, since a rewind needs the retired ones too
+ * @param seats one for every stream that the feed has ever had, since a rewind needs the retired ones too; or one for
+ *     the whole feed
  */
 record GroupRecord(
         Kind kind,
@@ -98,7 +100,7 @@ record GroupRecord(
     /** Returns a copy of the seats, with new ones for the streams that the feed has gained. */
     List<Seat> seatsFor(Feed present) {
         List<Seat> all = new ArrayList<>(seats);
-        while (all.size() < present.homes().size()) {
+        while (all.size() < (kind == Kind.WHOLE_FEED ? 1 : present.homes().size())) {
             all.add(Seat.at(start));
         }
         return all;
@@ -114,8 +116,14 @@ record GroupRecord(
         return members.stream().filter(member -> member.id() == id).findFirst().orElse(null);
     }
 
-    Cursor checkpoint(int stream) {
-        Seat seat = seats.get(stream);
+    /** Returns the number of a cursor's seat, or a negative one if the group has no such kind of seat. */
+    int seatOf(Cursor cursor) {
+        return kind != Kind.WHOLE_FEED ? cursor.stream() : cursor.stream() == View.WHOLE_FEED ? 0 : -1;
+    }
+
+    Cursor checkpoint(int number) {
+        Seat seat = seats.get(number);
+        int stream = kind == Kind.WHOLE_FEED ? View.WHOLE_FEED : number;
         return new Cursor(feed.identity, stream, seat.position, seat.lineage());
     }
 

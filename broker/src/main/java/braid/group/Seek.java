@@ -30,7 +30,8 @@ final class Seek {
             Edits.checkKind(group, seek.group(), Kind.KAFKA);
             return GroupRecord.ofKafka(group.owner(), withOffsets(group.kafka(), seek.offsets()));
         }
-        Edits.checkKind(group, seek.group(), Kind.CHECKPOINTS);
+        boolean whole = group.kind() == Kind.WHOLE_FEED;
+        Edits.checkKind(group, seek.group(), whole ? Kind.WHOLE_FEED : Kind.CHECKPOINTS);
         Edits.checkFeed(group, seek.group(), seek.feedIdentity());
         GroupRecord moved = seek.all() == null ? group : group.movedTo(Edits.checkStart(seek.all()));
         if (seek.cursors().isEmpty()) {
@@ -42,9 +43,13 @@ final class Seek {
         }
         List<Seat> seats = moved.seatsFor(feed);
         for (Cursor cursor : seek.cursors()) {
-            seats.set(cursor.stream(), Edits.seatOf(cursor, seats, feed).advancedTo(cursor));
+            int number = Edits.seatOf(cursor, moved, feed);
+            seats.set(number, seats.get(number).advancedTo(cursor));
         }
-        requireKeysInOrder(seats, seek.cursors().stream().map(Cursor::stream).toList(), feed);
+        if (!whole) {
+            requireKeysInOrder(
+                    seats, seek.cursors().stream().map(Cursor::stream).toList(), feed);
+        }
         return moved.withSeats(seats);
     }
 

@@ -34,7 +34,7 @@ final class Statuses {
             List<Integer> givers = handOff == null ? List.of() : reports.missingAt(group, handOff);
             streams.add(new StreamStatus(
                     group.feed().name(),
-                    stream,
+                    group.checkpoint(stream).stream(),
                     holder == null ? "" : holder.name(),
                     group.checkpoint(stream),
                     -1,

@@ -8,6 +8,7 @@ import braid.model.BraidException;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
 import braid.model.Stamps;
+import braid.model.View;
 import braid.protocol.GroupProtocol.Advance;
 import braid.protocol.GroupProtocol.Checkpoints;
 import braid.protocol.GroupProtocol.DropGroup;
@@ -74,7 +75,17 @@ public final class Groups {
 
     /** Returns a group's checkpoint on every stream, retired ones too. With a start, makes the group if it is new. */
     public CompletableFuture<List<Cursor>> checkpoints(String group, String feed, @Nullable Start ifNew) {
-        return advance(group, feed, ifNew == null ? null : ifNew.forAllStreams(), List.of());
+        return advance(group, feed, Kind.CHECKPOINTS, ifNew, List.of());
+    }
+
+    /** Returns one of those, or with {@link View#WHOLE_FEED} the only checkpoint of a group that reads the whole feed. */
+    public CompletableFuture<Cursor> checkpoint(String group, String feed, int stream, @Nullable Start ifNew) {
+        return advance(group, feed, kindFor(stream), ifNew, List.of())
+                .thenApply(all -> all.stream()
+                        .filter(cursor -> cursor.stream() == stream)
+                        .findAny()
+                        .orElseThrow(() -> new BraidException(
+                                ErrorCode.NOT_FOUND, "The group's streams are 0 to " + (all.size() - 1) + ".")));
     }
 
     /**
@@ -82,7 +93,7 @@ public final class Groups {
      * that a worker holds.
      */
     public CompletableFuture<List<Cursor>> commit(String group, String feed, List<Cursor> done) {
-        return advance(group, feed, null, List.copyOf(done));
+        return advance(group, feed, kindFor(done.isEmpty() ? 0 : done.get(0).stream()), null, List.copyOf(done));
     }
 
     /** Reads what a group would get next, with each key in order, and neither joins nor advances it. */
@@ -91,6 +102,12 @@ public final class Groups {
             List<Cursor> checkpoints = status.streams().stream()
                     .map(stream -> requireNonNull(stream.cursor()))
                     .toList();
+            if (status.group().kind() == Kind.WHOLE_FEED) {
+                ReadOptions options =
+                        ReadOptions.feed(status.group().feeds().get(0)).from(Start.after(checkpoints));
+                return client.openReader(untilNow ? options.untilNow() : options)
+                        .thenApply(reader -> reader);
+            }
             return client.describe(status.group().feeds().get(0)).thenCompose(feed -> {
                 // The group may not have heard of the streams that a resize has just made.
                 ReadOptions options = ReadOptions.feed(feed.name())
@@ -124,12 +141,17 @@ public final class Groups {
                 described, edge -> client.call(new Locate(described.feed().id(), List.of(), edge)));
     }
 
+    private static Kind kindFor(int stream) {
+        return stream == View.WHOLE_FEED ? Kind.WHOLE_FEED : Kind.CHECKPOINTS;
+    }
+
     private CompletableFuture<List<Cursor>> advance(
-            String group, String feed, @Nullable Start ifNew, List<Cursor> done) {
+            String group, String feed, Kind kind, @Nullable Start ifNew, List<Cursor> done) {
+        Start origin = ifNew == null ? null : ifNew.forAllStreams();
         return client.call(new Describe(feed))
                 .thenCompose(described -> makingIfNew(
-                        start -> client.call(new Advance(group, described.feed().id(), start, done)),
-                        ifNew == null ? null : () -> locate(ifNew, described)))
+                        start -> client.call(new Advance(group, described.feed().id(), kind, start, done)),
+                        origin == null ? null : () -> locate(origin, described)))
                 .thenApply(Checkpoints::cursors);
     }
 

@@ -72,6 +72,12 @@ final class SeekPlanner {
         }
         return client.call(new Describe(name)).thenCompose(described -> {
             Feed feed = described.feed();
+            if (group.kind() == Kind.WHOLE_FEED) {
+                require(stream == null, "Group '%s' reads the whole feed, so name no stream.", group.name());
+                if (!cursors.isEmpty()) {
+                    return completedFuture(request(feed, null, cursors));
+                }
+            }
             List<Integer> all = streamsAmong(feed, feed.homes().size());
             if (!cursors.isEmpty()) {
                 List<Cursor> moved = cursorsFor(feed, all);

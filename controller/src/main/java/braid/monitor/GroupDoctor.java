@@ -9,6 +9,7 @@ import static braid.protocol.MonitorProtocol.Severity.WARNING;
 import static java.util.stream.Collectors.joining;
 
 import braid.model.Stamps;
+import braid.model.View;
 import braid.model.Words;
 import braid.monitor.GroupProgress.Stream;
 import braid.protocol.GroupProtocol.Kind;
@@ -180,6 +181,9 @@ final class GroupDoctor {
 
     /** Only a Kafka group can have more than one feed. */
     private static String nameOf(List<Stream> streams) {
+        if (!streams.isEmpty() && streams.get(0).status().stream() == View.WHOLE_FEED) {
+            return "all of '" + streams.get(0).status().feed() + "'";
+        }
         Map<String, List<Integer>> byFeed = new TreeMap<>();
         streams.forEach(stream -> byFeed.computeIfAbsent(stream.status().feed(), feed -> new ArrayList<>())
                 .add(stream.status().stream()));

@@ -31,7 +31,9 @@ public final class GroupProtocol implements Vocabulary.Protocol {
         CHECKPOINTS,
         /** In the workers' own database. The cluster only hears of it. */
         OWN_CURSORS,
-        KAFKA
+        KAFKA,
+        /** In the cluster, as one checkpoint for the whole feed. Such a group has no workers. */
+        WHOLE_FEED
     }
 
     /** A worker's wish: these streams, or those whose number leaves {@code index} when divided by {@code of}. */
@@ -203,10 +205,11 @@ public final class GroupProtocol implements Vocabulary.Protocol {
      * stream that a worker holds. {@code start} is as in {@link Join}.
      */
     @Tag(192)
-    public record Advance(String group, int feed, @Nullable Located start, List<Cursor> done)
+    public record Advance(
+            String group, int feed, Kind kind, @Nullable Located start, List<Cursor> done)
             implements Request<Checkpoints>, ToGroup {}
 
-    /** A group's durable checkpoint on every stream that its feed has ever had. */
+    /** A group's durable checkpoint on every stream that its feed has ever had, or its one on the whole feed. */
     @Tag(193)
     public record Checkpoints(List<Cursor> cursors) implements Message {}
 

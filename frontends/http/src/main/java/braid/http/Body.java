@@ -19,7 +19,16 @@ final class Body {
 
     /** Reads the body of a request, which may have only these fields. */
     Body(Exchange exchange, String... fields) {
-        object = parse(exchange.body());
+        this(parse(exchange.body()), fields);
+    }
+
+    private Body(JsonNode object, String... fields) {
+        this.object = object;
+        allow(fields);
+    }
+
+    /** Refuses any other field. */
+    Body allow(String... fields) {
         String shape = "Send a JSON object with the fields " + String.join(", ", fields) + ".";
         if (!object.isObject()) {
             throw Exchange.invalid(shape);
@@ -29,6 +38,15 @@ final class Body {
                 throw Exchange.invalid("There is no field \"" + name + "\". " + shape);
             }
         });
+        return this;
+    }
+
+    List<Body> objects(String name, String... fields) {
+        return field(name, JsonNode::isArray, "a list")
+                .orElseThrow(() -> missing(name))
+                .valueStream()
+                .map(each -> new Body(each, fields))
+                .toList();
     }
 
     String text(String name) {

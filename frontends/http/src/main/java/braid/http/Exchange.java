@@ -165,6 +165,12 @@ final class Exchange {
         onRefusal = send;
     }
 
+    /** Refuses, and closes the connection, so that a load balancer can choose another node for the next request. */
+    void sendAway(BraidException why) {
+        keepAlive = false;
+        attempt(() -> onRefusal.take(why));
+    }
+
     /** Goes on when a result comes, even after the answer has ended, so that what was opened can be closed. */
     <T> void when(CompletableFuture<T> result, Next<T> next) {
         result.whenComplete((value, failure) -> site.loop.execute(() -> attempt(() -> {
@@ -176,10 +182,6 @@ final class Exchange {
                         : new CompletionException(failure);
             }
         })));
-    }
-
-    <T> void when(CompletableFuture<T> result, Next<T> next, Next<BraidException> shim) {
-        when(result, next);
     }
 
     /** Runs a step later, unless the answer has ended by then. */

@@ -47,8 +47,7 @@ final class MonitorRoutes {
     private void metrics(Exchange exchange) {
         exchange.when(
                 inTime(site.context.metrics(exchange.secret())),
-                metrics -> exchange.reply(OK, Exposition.TYPE, Exposition.of(metrics)),
-                exchange::fail);
+                metrics -> exchange.reply(OK, Exposition.TYPE, Exposition.of(metrics)));
     }
 
     /** Any answer at all shows that the node's loop runs. */
@@ -58,6 +57,9 @@ final class MonitorRoutes {
 
     private void ready(Exchange exchange) {
         exchange.reply(OK, readiness().thenApply(readiness -> {
+            site.context.trouble().ifPresent(trouble -> {
+                throw trouble;
+            });
             if (!readiness.reasons().isEmpty()) {
                 throw new BraidException(ErrorCode.UNAVAILABLE, String.join(" ", readiness.reasons()), RETRY_MILLIS);
             }

@@ -17,11 +17,12 @@ record Query(
         String feed,
         String from,
         Optional<String> group,
+        Optional<Long> worker,
         Optional<Integer> stream,
         Optional<Integer> partition,
         boolean untilNow,
         long limit,
-        Duration patience,
+        long patienceMicros,
         Format format,
         boolean progress) {
 
@@ -64,7 +65,8 @@ record Query(
     }
 
     static String[] parameters() {
-        return new String[] {"from", "group", "stream", "partition", "until_now", "limit", "wait", "format", "progress"
+        return new String[] {
+            "from", "group", "worker", "stream", "partition", "until_now", "limit", "wait", "format", "progress"
         };
     }
 
@@ -98,17 +100,22 @@ record Query(
                         .or(() -> exchange.parameter("from", Query::withZoneSign))
                         .orElse("earliest"),
                 exchange.parameter("group", text -> text),
+                exchange.parameter("worker", Worker::parseId),
                 exchange.parameter("stream", Values.between(0, Limits.STREAMS - 1)),
                 exchange.parameter("partition", Values.between(0, Limits.PARTITIONS - 1)),
                 exchange.parameter("until_now", Values::flag).orElse(wait.isZero()),
                 exchange.parameter("limit", Values.between(1, Integer.MAX_VALUE))
                         .map(Integer::longValue)
                         .orElse(format == Format.PAGE ? DEFAULT_PAGE : Long.MAX_VALUE),
-                wait.isZero() ? Site.PATIENCE : wait,
+                (wait.isZero() ? Site.PATIENCE : wait).toMillis() * 1000,
                 format,
                 exchange.parameter("progress", Values::flag).orElse(false));
         if (query.stream.isPresent() && query.partition.isPresent()) {
             throw Exchange.invalid("Give stream or partition, not both.");
+        }
+        if (query.worker.isPresent() && (query.group.isEmpty() || !query.isPage() || query.hasOwnStart())) {
+            throw Exchange.invalid(
+                    "A worker reads pages of its streams from their checkpoints. Give its group, and no from, stream, partition or other format.");
         }
         return query;
     }
@@ -116,6 +123,10 @@ record Query(
     /** People type a time's zone without escaping its plus sign, which then arrives as a space. */
     private static String withZoneSign(String from) {
         return from.replaceFirst("(:[\\d.]+) (\\d\\d(:?\\d\\d)?)$", "$1+$2");
+    }
+
+    private boolean hasOwnStart() {
+        return !from.equals("earliest") || stream.isPresent() || partition.isPresent();
     }
 
     boolean isPage() {
@@ -127,8 +138,11 @@ record Query(
     }
 
     /** Reads through one node, the frontend's own, so that its readers share each page that comes to it. */
-    ReadOptions readOptions(Start start, String node) {
-        ReadOptions options = ReadOptions.feed(feed).from(start).via(node).bufferBytes(bufferBytes());
+    ReadOptions readOptions(Start start, Site site) {
+        ReadOptions options = ReadOptions.feed(feed)
+                .from(start)
+                .via(site.context.nodeAddress())
+                .bufferBytes(bufferBytes());
         stream.ifPresent(options::streams);
         partition.ifPresent(options::partition);
         return untilNow ? options.untilNow() : options;

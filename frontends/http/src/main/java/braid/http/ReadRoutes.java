@@ -1,7 +1,11 @@
 package braid.http;
 
+import static braid.protocol.GroupProtocol.MAX_SESSION_MILLIS;
+import static braid.protocol.GroupProtocol.MIN_SESSION_MILLIS;
+import static io.netty.handler.codec.http.HttpMethod.DELETE;
 import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.POST;
+import static io.netty.handler.codec.http.HttpResponseStatus.CREATED;
 import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 
 import braid.client.Groups;
@@ -17,15 +21,21 @@ import braid.model.Cursor;
 import braid.model.ErrorCode;
 import braid.model.HandOff;
 import braid.model.Position;
-import java.io.IOException;
-import java.util.Collections;
+import braid.model.View;
+import braid.server.Values;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** Reading a feed or a table, alone or for a group. */
+/** Reading a feed or a table: alone, from a group's checkpoint, or as one of its {@link Worker}s. */
 final class ReadRoutes {
+    private static final Duration DEFAULT_SESSION = Duration.ofSeconds(30);
+
     private final Site site;
 
     ReadRoutes(Site site) {
@@ -35,87 +45,111 @@ final class ReadRoutes {
     void addTo(Routes routes) {
         routes.add(GET, "/v1/feeds/{feed}/changes", this::read, Query.parameters());
         routes.add(GET, "/v1/tables/{table}/changes", this::read, Query.parameters());
-        routes.add(GET, "/v1/groups", ReadRoutes::listGroups);
-        routes.add(GET, "/v1/groups/{group}", ReadRoutes::showGroup);
+        routes.add(GET, "/v1/groups", ReadRoutes::list);
+        routes.add(GET, "/v1/groups/{group}", ReadRoutes::show);
         routes.add(POST, "/v1/groups/{group}/checkpoints", ReadRoutes::commit);
+        routes.add(POST, "/v1/groups/{group}/workers", this::join);
+        routes.add(DELETE, "/v1/groups/{group}/workers", ReadRoutes::leave, "worker");
     }
 
-    private void read(Exchange exchange) throws IOException {
+    /** Says which givers of a hand-off a group has not committed up to it. */
+    static CompletableFuture<List<Integer>> waitingFor(Groups groups, String group, String feed, HandOff handOff) {
+        return groups.checkpoints(group, feed, null)
+                .thenApply(checkpoints -> handOff.givers().stream()
+                        .filter(giver -> giver >= checkpoints.size()
+                                || checkpoints.get(giver).position().isBefore(Position.endOf(handOff.stamp())))
+                        .toList());
+    }
+
+    private void read(Exchange exchange) {
         Query query = Query.of(exchange);
-        if (query.group().isPresent()) {
+        if (query.worker().isPresent()) {
+            new Worker(exchange, query.group().orElseThrow(), query.worker().get()).read(site, query);
+        } else if (query.group().isPresent()) {
             readForGroup(exchange, query, query.group().get());
-            return;
+        } else {
+            exchange.when(
+                    exchange.client().openReader(query.readOptions(Starts.parse(query.from()), site)),
+                    reader -> new Readout(site, exchange, query, reader, null).start());
         }
-        exchange.when(
-                exchange.client().openReader(options(query, Starts.parse(query.from()))),
-                reader -> new Readout(site, exchange, query, reader, null).start());
     }
 
     /** Never starts before the checkpoint: a stream that took partitions from this one may have gone on from there. */
-    private void readForGroup(Exchange exchange, Query query, String group) throws IOException {
+    private void readForGroup(Exchange exchange, Query query, String group) {
         Optional<Start> ifNew = Starts.withoutCursor(query.from());
         Optional<Cursor> given = ifNew.isPresent() ? Optional.empty() : Optional.of(Starts.cursor(query.from()));
-        int stream = query.stream().or(() -> given.map(Cursor::stream)).orElse(-1);
-        if (stream < 0 || query.partition().isPresent()) {
-            throw Exchange.invalid("A group reads one stream in each request. Give stream, or a cursor of one.");
+        int stream = query.stream().or(() -> given.map(Cursor::stream)).orElse(View.WHOLE_FEED);
+        if (stream < View.WHOLE_FEED || query.partition().isPresent()) {
+            throw Exchange.invalid("A group reads one stream or the whole feed, not a partition.");
         }
         Groups groups = exchange.client().groups();
-        CompletableFuture<Reader> opened = groups.checkpoints(group, query.feed(), null)
+        Function<@Nullable Start, CompletableFuture<Cursor>> checkpoint =
+                start -> groups.checkpoint(group, query.feed(), stream, start);
+        CompletableFuture<Reader> opened = checkpoint
+                .apply(null)
                 .exceptionallyCompose(failure -> ifNew.isPresent() && Futures.isRefusal(failure, ErrorCode.NOT_FOUND)
-                        ? createGroup(exchange, query, group, ifNew.get())
+                        // HEAD makes nothing, and gets the start of its one stream.
+                        ? tryStart(exchange, query.readOptions(ifNew.get(), site))
+                                .thenCompose(tried -> exchange.isHead()
+                                        ? CompletableFuture.completedFuture(tried)
+                                        : checkpoint.apply(ifNew.get()))
                         : CompletableFuture.failedFuture(failure))
-                .thenCompose(checkpoints -> {
-                    if (stream >= checkpoints.size()) {
-                        throw new BraidException(
-                                ErrorCode.NOT_FOUND, "The group's streams are 0 to " + (checkpoints.size() - 1) + ".");
-                    }
-                    Cursor checkpoint = checkpoints.get(stream);
-                    Cursor start = given.filter(cursor -> !isBehind(cursor, checkpoint))
-                            .orElse(checkpoint);
-                    return exchange.client().openReader(options(query, Start.after(start)));
-                });
-        Readout.Group gate = handOff ->
-                groups.checkpoints(group, query.feed(), null).thenApply(checkpoints -> late(handOff, checkpoints));
+                .thenApply(saved ->
+                        given.filter(cursor -> !isBehind(cursor, saved)).orElse(saved))
+                .thenCompose(start -> exchange.client().openReader(query.readOptions(Start.after(start), site)));
+        Readout.Group gate = handOff -> waitingFor(groups, group, query.feed(), handOff);
         exchange.when(opened, reader -> new Readout(site, exchange, query, reader, gate).start());
     }
 
+    private void join(Exchange exchange) {
+        Body body = new Body(exchange, "feed", "name", "from", "session");
+        String feed = body.text("feed");
+        Start start = Starts.withoutCursor(body.optionalText("from").orElse("earliest"))
+                .orElseThrow(() -> Exchange.invalid("A new group starts at earliest, latest or a time."));
+        Duration session = body.optionalText("session").map(Values::duration).orElse(DEFAULT_SESSION);
+        Worker worker = new Worker(exchange, exchange.name(), site.loop.random().nextLong(1, Long.MAX_VALUE));
+        Optional<String> name = body.optionalText("name");
+        if (session.toMillis() < MIN_SESSION_MILLIS || session.toMillis() > MAX_SESSION_MILLIS) {
+            throw Exchange.invalid("A session lasts from 2s to 1h.");
+        }
+        Groups groups = exchange.client().groups();
+        exchange.reply(CREATED, exchange.client().describe(feed).thenCompose(described -> {
+            Supplier<CompletableFuture<Map<String, String>>> join =
+                    () -> worker.join(described, name, (int) session.toMillis());
+            return join.get()
+                    .exceptionallyCompose(failure -> Futures.isRefusal(failure, ErrorCode.NOT_FOUND)
+                            ? tryStart(exchange, ReadOptions.feed(feed).from(start))
+                                    .thenCompose(tried -> groups.checkpoints(exchange.name(), feed, start))
+                                    .thenCompose(made -> join.get())
+                            : CompletableFuture.failedFuture(failure));
+        }));
+    }
+
     /**
-     * Tries the read before it makes the group. A group that a refused read left behind would keep that read's start,
-     * and the corrected request would silently begin there. HEAD makes nothing, and gets the start of its one stream.
+     * Gives a start once it has been served from there, or fails as its reader does. A group that a refused read left
+     * behind would keep that read's start, and the corrected request would silently begin there.
      */
-    private CompletableFuture<List<Cursor>> createGroup(Exchange exchange, Query query, String group, Start start) {
-        return exchange.client()
-                .openReader(options(query, start).untilNow())
-                .thenCompose(this::tryAndClose)
-                .thenCompose(tried -> exchange.isHead()
-                        ? CompletableFuture.completedFuture(Collections.nCopies(tried.stream() + 1, tried))
-                        : exchange.client().groups().checkpoints(group, query.feed(), start));
-    }
-
-    /** Gives a reader's start once it has been served from there, or fails as the reader does. */
-    private CompletableFuture<Cursor> tryAndClose(Reader reader) {
-        CompletableFuture<Cursor> served = new CompletableFuture<>();
-        Loop.Timer timeout = site.loop.schedule(
-                Site.PATIENCE.toMillis() * 1000,
-                () -> served.completeExceptionally(new BraidException(
-                        ErrorCode.UNAVAILABLE, "The stream cannot be read now, so the group was not made.")));
-        reader.onReady(() -> {
-            try {
-                if (!served.isDone() && (reader.poll() != null || reader.isFinished())) {
-                    served.complete(reader.start().get(0));
+    private CompletableFuture<Cursor> tryStart(Exchange exchange, ReadOptions options) {
+        return exchange.client().openReader(options.untilNow()).thenCompose(reader -> {
+            CompletableFuture<Cursor> served = new CompletableFuture<>();
+            Loop.Timer timeout = site.loop.schedule(
+                    Site.PATIENCE.toMillis() * 1000,
+                    () -> served.completeExceptionally(new BraidException(
+                            ErrorCode.UNAVAILABLE, "The stream cannot be read now, so the group was not made.")));
+            reader.onReady(() -> {
+                try {
+                    if (!served.isDone() && (reader.poll() != null || reader.isFinished())) {
+                        served.complete(reader.start().get(0));
+                    }
+                } catch (BraidException refusal) {
+                    served.completeExceptionally(refusal);
                 }
-            } catch (BraidException refusal) {
-                served.completeExceptionally(refusal);
-            }
+            });
+            return served.whenComplete((start, failure) -> {
+                timeout.cancel();
+                reader.close();
+            });
         });
-        return served.whenComplete((start, failure) -> {
-            timeout.cancel();
-            reader.close();
-        });
-    }
-
-    private ReadOptions options(Query query, Start start) {
-        return query.readOptions(start, site.context.nodeAddress());
     }
 
     /** A cursor of something else is not behind, so that the reader gets it and refuses it. */
@@ -125,26 +159,32 @@ final class ReadRoutes {
                 && cursor.compareTo(checkpoint) < 0;
     }
 
-    private static List<Integer> late(HandOff handOff, List<Cursor> checkpoints) {
-        return handOff.givers().stream()
-                .filter(giver -> giver >= checkpoints.size()
-                        || checkpoints.get(giver).position().isBefore(Position.endOf(handOff.stamp())))
-                .toList();
-    }
-
-    private static void commit(Exchange exchange) throws IOException {
-        Body body = new Body(exchange, "feed", "cursor");
-        Cursor cursor = Cursor.parse(body.text("cursor"));
+    private static void commit(Exchange exchange) {
+        Body body = new Body(exchange, "feed", "cursor", "worker", "streams");
+        Optional<String> worker = body.optionalText("worker");
+        if (worker.isPresent()) {
+            body.allow("worker", "streams");
+            exchange.reply(OK, new Worker(exchange, exchange.name(), Worker.parseId(worker.get())).commit(body));
+            return;
+        }
+        Cursor cursor = Cursor.parse(body.allow("feed", "cursor").text("cursor"));
         exchange.reply(
                 OK,
                 exchange.client()
                         .groups()
                         .commit(exchange.name(), body.text("feed"), List.of(cursor))
                         .thenApply(checkpoints -> Map.of(
-                                "checkpoint", checkpoints.get(cursor.stream()).toString())));
+                                "checkpoint",
+                                checkpoints.get(Math.max(0, cursor.stream())).toString())));
     }
 
-    private static void listGroups(Exchange exchange) {
+    private static void leave(Exchange exchange) {
+        long id = exchange.parameter("worker", Worker::parseId)
+                .orElseThrow(() -> Exchange.invalid("Give the worker that leaves, as ?worker=ID."));
+        exchange.reply(OK, new Worker(exchange, exchange.name(), id).leave());
+    }
+
+    private static void list(Exchange exchange) {
         exchange.reply(
                 OK,
                 exchange.client()
@@ -155,7 +195,7 @@ final class ReadRoutes {
                                 groups.stream().map(GroupView.Summary::of).toList())));
     }
 
-    private static void showGroup(Exchange exchange) {
+    private static void show(Exchange exchange) {
         exchange.reply(OK, exchange.client().groups().show(exchange.name()).thenApply(GroupView::of));
     }
 }

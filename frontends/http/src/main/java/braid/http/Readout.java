@@ -101,7 +101,7 @@ final class Readout {
         if (places.size() == 1) {
             exchange.headers().set("Braid-Cursor", place().cursor().toString());
         }
-        exchange.after(query.patience().toMillis() * 1000, this::onPatienceSpent);
+        exchange.after(query.patienceMicros(), this::onPatienceSpent);
         if (!query.isPage() || exchange.isHead()) {
             exchange.after(FIRST_WORD_MICROS, () -> ifWritable(answer::progress));
             exchange.onEnd(
@@ -133,9 +133,12 @@ final class Readout {
             answer.progress(place());
             held.onProgress();
         }
-        // While a batch waits here, the subscription may fill its credit and send one page more.
+        // While a batch waits here, each subscription may fill its credit and send one page more.
         held.set(answer.unsentBytes()
-                + (batch == null ? 0 : query.bufferBytes() + 2L * batch.page().weight()));
+                + (batch == null
+                        ? 0
+                        : query.bufferBytes()
+                                + (places.size() + 1L) * batch.page().weight()));
         if (batch != null && exchange.isWritable()) {
             exchange.resume();
         }

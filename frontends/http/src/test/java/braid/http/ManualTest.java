@@ -3,6 +3,7 @@ package braid.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -11,7 +12,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -58,6 +62,31 @@ final class ManualTest extends FrontendFixture {
         }
     }
 
+    @Test
+    void twoWorkersShareAFeedAcrossAResize() throws Exception {
+        String program = examples("python", curl.address(), table).get(1).replace("\"orders\"", '"' + table + '"');
+        try (Script one = Script.start("python", program, folder);
+                Script other = Script.start("python", program, folder)) {
+            while (holders().size() < 2) {
+                Thread.sleep(50);
+            }
+            curl.post(changes, lines(0, 100)).ok();
+            curl.post("/v1/feeds/" + table + "/resize", "{\"streams\": 2}").ok();
+            curl.post(changes, lines(100, 200)).ok();
+            while (curl.get("/v1/groups/billing").ok().get("lag_changes").asInt(-1) != 0) {
+                Thread.sleep(50);
+            }
+
+            List<String> ofOne = one.stop();
+            List<String> ofOther = other.stop();
+            assertThat(ofOne).isNotEmpty();
+            assertThat(ofOther).isNotEmpty();
+            assertThat(Stream.concat(ofOne.stream(), ofOther.stream()))
+                    .map(line -> line.substring(line.indexOf(' ') + 1))
+                    .containsExactlyInAnyOrderElementsOf(numbers(0, 200));
+        }
+    }
+
     /** A tunnel or a proxy may end an answer properly though its source broke off, so HTTP itself shows nothing. */
     @ParameterizedTest
     @ValueSource(strings = {"sh", "js", "java"})
@@ -91,6 +120,13 @@ final class ManualTest extends FrontendFixture {
                 .results()
                 .map(block -> block.group(1).replace("127.0.0.1:7401", address).replace("/orders/", "/" + table + "/"))
                 .toList();
+    }
+
+    private Set<String> holders() {
+        return Curl.json(curl.get("/v1/groups/billing").body()).findValues("worker").stream()
+                .filter(JsonNode::isTextual)
+                .map(JsonNode::asText)
+                .collect(Collectors.toSet());
     }
 
     private String shellExample(String phrase, String address) throws IOException {

@@ -46,6 +46,12 @@ record Script(Process process, BufferedReader output, Path errors) implements Au
         return new Script(process, process.inputReader(UTF_8), errors);
     }
 
+    /** Ends the program, and returns all that it has printed. */
+    List<String> stop() {
+        process.toHandle().destroy(); // Process.destroy would close its output.
+        return output.lines().toList();
+    }
+
     /** Returns the next line of output. A test's timeout can interrupt the wait, which it cannot a read from a pipe. */
     String nextLine() throws IOException, InterruptedException, ExecutionException {
         String line = lines(1).stream().findFirst().orElse(null);

@@ -5,6 +5,7 @@ import braid.client.Groups;
 import braid.json.GroupView;
 import braid.json.SeekView;
 import braid.json.Starts;
+import braid.model.View;
 import braid.model.Words;
 import java.util.ArrayList;
 import java.util.List;
@@ -179,7 +180,8 @@ final class GroupCommand {
     }
 
     private static String label(GroupView group, GroupView.Stream stream) {
-        return (group.feeds().size() > 1 ? stream.feed() + "/" : "") + stream.stream();
+        return (group.feeds().size() > 1 ? stream.feed() + "/" : "")
+                + (stream.stream() == View.WHOLE_FEED ? "all" : stream.stream());
     }
 
     private static String note(GroupView.Stream stream) {

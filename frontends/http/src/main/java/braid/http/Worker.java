@@ -1,0 +1,207 @@
+package braid.http;
+
+import braid.client.Start;
+import braid.model.BraidException;
+import braid.model.Cursor;
+import braid.model.ErrorCode;
+import braid.model.Feed;
+import braid.model.HandOff;
+import braid.model.Stamps;
+import braid.protocol.GroupProtocol.Choice;
+import braid.protocol.GroupProtocol.Grant;
+import braid.protocol.GroupProtocol.Join;
+import braid.protocol.GroupProtocol.Kind;
+import braid.protocol.GroupProtocol.Member;
+import braid.protocol.GroupProtocol.Purpose;
+import braid.protocol.GroupProtocol.Report;
+import braid.protocol.GroupProtocol.Sync;
+import braid.protocol.GroupProtocol.Synced;
+import braid.protocol.GroupProtocol.Tenure;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * One request of a group's member. The coordinator has all of the member's state, so each of its requests may go to
+ * another node, and each is also its heartbeat.
+ *
+ * <p>A read starts at the checkpoints of all the worker's streams. So it also says that the worker is done with earlier
+ * pages, and that is when streams go to other workers. A commit counts only under the epochs of its page.
+ */
+final class Worker {
+    /** A request that its client has given up may still be listening, and each of the two would wake the other. */
+    private static final long LISTEN_AFTER_MICROS = 250_000;
+
+    /** What a page has after its changes. */
+    private record PageEnding(Commit commit, boolean finished) {}
+
+    private record Commit(String worker, List<Progress> streams) {}
+
+    /** An epoch is text, since JavaScript would round it. */
+    private record Progress(int stream, String epoch, String cursor) {}
+
+    private final Exchange exchange;
+    private final String group;
+    private final long id;
+
+    Worker(Exchange exchange, String group, long id) {
+        this.exchange = exchange;
+        this.group = group;
+        this.id = id;
+    }
+
+    static long parseId(String text) {
+        if (!text.matches("[0-9a-f]{16}")) {
+            throw Exchange.invalid("Not a worker's id. Pass it as POST /v1/groups/{group}/workers returned it.");
+        }
+        return HexFormat.fromHexDigitsToLong(text);
+    }
+
+    CompletableFuture<Map<String, String>> join(Feed feed, Optional<String> name, int sessionMillis) {
+        Member member = new Member(id, name.orElse("http-" + this), Choice.AUTOMATIC, sessionMillis);
+        return exchange.client()
+                .call(new Join(group, feed.id(), Kind.CHECKPOINTS, member, null))
+                .thenApply(joined -> Map.of("worker", toString()));
+    }
+
+    CompletableFuture<?> leave() {
+        return sync(Purpose.LEAVE, List.of()).thenApply(left -> Map.of("left", true));
+    }
+
+    CompletableFuture<?> commit(Body body) {
+        List<Report> reports = body.objects("streams", "stream", "epoch", "cursor").stream()
+                .map(each -> report(
+                        each.number("stream"),
+                        parseEpoch(each.text("epoch")),
+                        Tenure.HELD,
+                        Cursor.parse(each.text("cursor"))))
+                .toList();
+        return sync(Purpose.COMMIT, reports).thenApply(synced -> {
+            if (!synced.committed()) {
+                throw new BraidException(
+                        ErrorCode.FENCED, "The worker has lost a stream of this page, whose checkpoint did not move.");
+            }
+            return Map.of("committed", true);
+        });
+    }
+
+    void read(Site site, Query query) {
+        read(site, query, List.of());
+    }
+
+    @Override
+    public String toString() {
+        return HexFormat.of().toHexDigits(id);
+    }
+
+    private void read(Site site, Query query, List<Report> released) {
+        exchange.when(sync(Purpose.COMMIT, released), synced -> {
+            List<Report> revoked = reports(synced, Grant::revoked, Tenure.RELEASED);
+            if (exchange.hasEnded()) {
+                return; // The client may be at work on the answer to a later request.
+            } else if (!revoked.isEmpty() && !exchange.isHead()) {
+                read(site, query, revoked);
+            } else if (synced.grants().isEmpty()) {
+                awaitStreams(query, synced);
+            } else {
+                open(site, query, synced);
+            }
+        });
+    }
+
+    private void open(Site site, Query query, Synced synced) {
+        List<Cursor> checkpoints = synced.grants().stream().map(Grant::start).toList();
+        var options = query.readOptions(Start.after(checkpoints), site)
+                .streams(checkpoints.stream().map(Cursor::stream).toList());
+        exchange.when(exchange.client().openReader(options), reader -> {
+            Readout readout = new Readout(site, exchange, query, reader, new Holding(query, synced));
+            readout.start();
+            listen(synced, () -> readout.end(false));
+        });
+    }
+
+    private void awaitStreams(Query query, Synced synced) {
+        Exchange.Next<Boolean> end =
+                finished -> new Holding(query, synced).end(Answer.in(query, exchange), List.of(), finished);
+        boolean finished = query.untilNow() && !synced.moreToCome();
+        exchange.after(finished ? 0 : query.patienceMicros(), () -> end.take(finished));
+        listen(synced, () -> end.take(false));
+    }
+
+    /** Keeps the worker in its group while its page waits, and says when it has gained a stream or must give one up. */
+    private void listen(Synced known, Exchange.Step onNews) {
+        List<Report> held = reports(known, grant -> true, Tenure.HELD);
+        exchange.after(
+                LISTEN_AFTER_MICROS,
+                () -> exchange.when(sync(Purpose.LISTEN, held), now -> {
+                    if (epochs(now).equals(epochs(known))
+                            && now.grants().stream().noneMatch(Grant::revoked)) {
+                        listen(known, onNews);
+                    } else {
+                        onNews.run();
+                    }
+                }));
+    }
+
+    /** It names no revision, since a worker that asks before each page cannot be ahead of its coordinator. */
+    private CompletableFuture<Synced> sync(Purpose purpose, List<Report> reports) {
+        return exchange.client().call(new Sync(group, id, purpose, 0, 0, reports));
+    }
+
+    private static Map<Integer, Long> epochs(Synced synced) {
+        return synced.grants().stream().collect(Collectors.toMap(Grant::stream, Grant::epoch));
+    }
+
+    private static List<Report> reports(Synced synced, Predicate<Grant> which, Tenure tenure) {
+        return synced.grants().stream()
+                .filter(which)
+                .map(grant -> report(grant.stream(), grant.epoch(), tenure, grant.start()))
+                .toList();
+    }
+
+    private static Report report(int stream, long epoch, Tenure tenure, Cursor done) {
+        return new Report(stream, epoch, tenure, done, null, Stamps.NONE);
+    }
+
+    private static long parseEpoch(String text) {
+        try {
+            return Long.parseLong(text);
+        } catch (NumberFormatException e) {
+            throw Exchange.invalid("Not an epoch. Send a page's \"commit\" as it is.");
+        }
+    }
+
+    /** The streams that the worker had when its read began. */
+    private final class Holding implements Readout.Group {
+        private final Query query;
+        private final Synced synced;
+
+        Holding(Query query, Synced synced) {
+            this.query = query;
+            this.synced = synced;
+        }
+
+        @Override
+        public CompletableFuture<List<Integer>> waitingFor(HandOff handOff) {
+            return ReadRoutes.waitingFor(exchange.client().groups(), group, query.feed(), handOff);
+        }
+
+        @Override
+        public void end(Answer answer, Collection<Place> places, boolean finished) throws IOException {
+            Map<Integer, Long> epochs = epochs(synced);
+            List<Progress> streams = places.stream()
+                    .map(Place::cursor)
+                    .map(at -> new Progress(at.stream(), String.valueOf(epochs.get(at.stream())), at.toString()))
+                    .toList();
+            ((Answer.Page) answer)
+                    .endWith(new PageEnding(
+                            new Commit(Worker.this.toString(), streams), finished && !synced.moreToCome()));
+        }
+    }
+}
