@@ -16,7 +16,7 @@ final class Site {
     final Loop loop;
     final Bearers bearers;
     final Routes routes = new Routes();
-    final Reception reception = new Reception(this);
+    final Reception reception;
     final OriginGuard origins;
     final MemoryBudget budget;
     final Excerpts excerpts;
@@ -32,6 +32,7 @@ final class Site {
         this.origins = new OriginGuard(context);
         this.connections = connections;
         this.excerpts = new Excerpts(context);
+        this.reception = new Reception(this);
         this.bearers = new Bearers(context);
         routes.addResource("/v1/openapi.json", "openapi.json", Exchange.JSON);
         new WriteRoutes(this).addTo(routes);

@@ -91,6 +91,7 @@ final class WriteRoutes {
         } catch (BraidException full) {
             throw writes.isEmpty() ? full : inDoubt(full.code(), full.getMessage());
         }
+        exchange.onRefusal(why -> exchange.fail(why.isRetryable() ? inDoubt(why.code(), why.getMessage()) : why));
         exchange.after(
                 PATIENCE_MICROS,
                 () -> exchange.fail(inDoubt(ErrorCode.TIMED_OUT, "The write was not acknowledged in time.")));

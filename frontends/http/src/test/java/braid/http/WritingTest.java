@@ -3,8 +3,8 @@ package braid.http;
 import static braid.model.ErrorCode.CONFLICT;
 import static braid.model.ErrorCode.INVALID_ARGUMENT;
 import static braid.model.ErrorCode.NOT_FOUND;
-import static braid.model.ErrorCode.TIMED_OUT;
 import static braid.model.ErrorCode.TOO_LARGE;
+import static braid.model.ErrorCode.UNAVAILABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.model.Limits;
@@ -77,7 +77,7 @@ final class WritingTest extends FrontendFixture {
         cluster.pause(1);
         cluster.pause(2);
         try {
-            curl.post(changes, lines(1, 2)).isRefusal(503, TIMED_OUT, "may be saved");
+            curl.post(changes, lines(1, 2)).isRefusal(503, UNAVAILABLE, "may be saved");
         } finally {
             cluster.resume(1);
             cluster.resume(2);
