@@ -15,6 +15,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Shares out what a node has for its readers: places for flows, memory for rings, and the pace of history. A subscriber
@@ -31,6 +32,9 @@ final class Flows {
     private static final long MAX_TRAILING_RING_BYTES = 1 << 20;
     private static final long TURN_MICROS = 1_000_000;
     private static final long SWEEP_MICROS = 250_000;
+
+    /** Readers that come in a crowd wait this long for the rest of it, so that the hindmost is known. */
+    private static final long CROWD_MICROS = 20_000;
 
     /** Makes the source of a new flow. */
     interface Sources {
@@ -56,6 +60,7 @@ final class Flows {
     private int laggards;
 
     private boolean placingSoon;
+    private Loop.@Nullable Timer crowdTimer;
 
     Flows(NodeContext context, Openings openings, Sources sources) {
         this.openings = openings;
@@ -80,8 +85,17 @@ final class Flows {
             board(subscriber, covering);
         } else if (!sharedRead.isPast(position)) {
             start(subscriber, sharedRead);
-        } else if (hasPlaceFor(subscriber.topic) && !waitsForSharedRead(subscriber)) {
-            start(isCrowded(sharedRead) ? sharedRead.hindmostFrom(subscriber) : subscriber, sharedRead);
+        } else if (!hasPlaceFor(subscriber.topic) || waitsForSharedRead(subscriber)) {
+            return;
+        } else if (!isCrowded(sharedRead)) {
+            start(subscriber, sharedRead);
+        } else if (now() - subscriber.openedAt >= CROWD_MICROS) {
+            start(sharedRead.hindmostFrom(subscriber), sharedRead);
+        } else if (crowdTimer == null) {
+            crowdTimer = loop().schedule(CROWD_MICROS, () -> {
+                crowdTimer = null;
+                placeQueuedSoon();
+            });
         }
     }
 
@@ -118,10 +132,14 @@ final class Flows {
         }
     }
 
-    void endAll(BraidException reason) {
+    List<Subscriber> subscribers() {
         List<Subscriber> subscribers = new ArrayList<>(queued);
         all.forEach(flow -> subscribers.addAll(flow.subscribers()));
-        subscribers.forEach(subscriber -> subscriber.end(reason));
+        return subscribers;
+    }
+
+    void endAll(BraidException reason) {
+        subscribers().forEach(subscriber -> subscriber.end(reason));
         unattended().forEach(Flow::close);
     }
 

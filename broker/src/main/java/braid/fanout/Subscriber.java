@@ -21,6 +21,7 @@ final class Subscriber extends OutgoingSubscription {
     Topic topic;
 
     final long subscribedAt;
+    final long openedAt;
     private final Flows flows;
     private Position position;
     private Lineage lineage;
@@ -40,6 +41,7 @@ final class Subscriber extends OutgoingSubscription {
         this.lineage = request.lineage().at(request.after());
         this.topic = new Topic(request.view(), lineage.earliestAt(), link.node() == LinkProtocol.CLIENT);
         this.subscribedAt = flows.dispatcher.wallMicros();
+        this.openedAt = flows.now();
         this.position = request.after();
     }
 
