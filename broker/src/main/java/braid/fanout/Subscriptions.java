@@ -18,6 +18,7 @@ import braid.peer.OutgoingSubscriptions;
 import braid.protocol.ReadProtocol.Deliver;
 import braid.protocol.ReadProtocol.Describe;
 import braid.protocol.ReadProtocol.Described;
+import braid.protocol.ReadProtocol.Relocate;
 import braid.protocol.ReadProtocol.Subscribe;
 import java.util.concurrent.CompletableFuture;
 
@@ -28,6 +29,7 @@ public final class Subscriptions {
     private final IncomingSubscriptions incomingSubscriptions;
     private final Flows flows;
     private int recoveries;
+    private boolean avoided;
 
     public Subscriptions(
             NodeContext context,
@@ -65,6 +67,7 @@ public final class Subscriptions {
                         link, deliver.id(), Upstream.class, up -> up.onPage(deliver.page())));
         recoveries = catalog.recoveries().size();
         catalog.onChange(this::onCatalogChanged);
+        catalog.onChange(this::sendReadersAwayIfSlow);
     }
 
     private CompletableFuture<Described> describe(Describe request) {
@@ -116,6 +119,18 @@ public final class Subscriptions {
             throw new BraidException(ErrorCode.INVALID_ARGUMENT, "A position cannot be negative.");
         }
         flows.check.requireOutsideRecoveries(feed, view, request.after(), request.lineage());
+    }
+
+    private void sendReadersAwayIfSlow() {
+        boolean before = avoided;
+        avoided = context.catalog().isAvoided(context.self());
+        if (avoided && !before) {
+            flows.subscribers().stream()
+                    .filter(subscriber -> subscriber.topic.relayed())
+                    .map(Subscriber::link)
+                    .distinct()
+                    .forEach(link -> link.send(new Relocate()));
+        }
     }
 
     /** After a forced recovery every subscriber must come back and have its position checked. */

@@ -45,9 +45,6 @@ public final class Merger implements PageSource {
      */
     private static final long REST_MICROS_A_SHARD = 150;
 
-    /** No more shards than a district has are asked without a rest. */
-    private static final int MOST_ASKED_FREELY = 96;
-
     private static final int TABLES_A_MICROSECOND = 2;
 
     static final long HEARTBEAT_MICROS = 1_000_000;
@@ -274,7 +271,7 @@ public final class Merger implements PageSource {
         for (ShardSubscription subscription : subscriptions) {
             asked += subscription.askToClose(stamp) ? 1 : 0;
         }
-        if (asked > 0 && subscriptions.size() > MOST_ASKED_FREELY) {
+        if (asked > 0 && subscriptions.size() > NodeContext.MOST_SHARDS_IF_NARROW) {
             resting = true;
             context.loop().schedule(asked * REST_MICROS_A_SHARD, () -> {
                 resting = false;

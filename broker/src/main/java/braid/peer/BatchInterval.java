@@ -14,7 +14,7 @@ final class BatchInterval {
     private static final long LONGEST_MICROS = 20_000;
 
     /** One write to a socket, and waking its reader. */
-    private static final long MESSAGE_MICROS = 25;
+    static final long MESSAGE_MICROS = 25;
 
     /** Passing on, checking, remembering and answering one writer's batch for one shard. */
     private static final long BATCH_MICROS = 6;

@@ -21,8 +21,8 @@ public record NodeContext(
         Beat beat,
         RoundMeter rounds,
         Counters counters) {
-    /** Up to this many shards, a writer's message to each district costs less than more stops for every batch. */
-    private static final int MOST_SHARDS_IF_SMALL = 192;
+    /** A merger that hears from more shards than this is wide. */
+    public static final int MOST_SHARDS_IF_NARROW = 96;
 
     public Loop loop() {
         return host.loop();
@@ -30,11 +30,6 @@ public record NodeContext(
 
     public int self() {
         return config.id();
-    }
-
-    /** Returns whether writes pass through entrances and junctions. */
-    public boolean isLarge() {
-        return catalog.shards() > MOST_SHARDS_IF_SMALL;
     }
 
     /**
@@ -62,6 +57,6 @@ public record NodeContext(
 
     /** Returns whether a stream's merger may hear from hundreds of shards. */
     private boolean isWide(int stream) {
-        return stream == View.WHOLE_FEED && isLarge();
+        return stream == View.WHOLE_FEED && catalog.shards() > MOST_SHARDS_IF_NARROW;
     }
 }

@@ -5,20 +5,26 @@ import braid.host.Host;
 import braid.host.Host.CpuTime;
 import braid.link.Beat;
 import braid.link.LinkProtocol.Load;
+import braid.link.LinkProtocol.Time;
 import braid.link.Links;
 import java.util.HashMap;
 import java.util.Map;
 
 /**
  * Measures what a round costs this node, and adds what the nodes that follow its {@link Beat} report. The sums go up with
- * each reading of the beat, and the node at the top applies the rule of {@link BatchInterval}.
+ * each reading of the beat, and the node at the top applies the rules of {@link BatchInterval} and {@link ProxyCount}.
  */
 public final class RoundMeter {
-    private static final long PERIOD_MICROS = 1_000_000;
-    private static final long REPORTS_LAST_MICROS = 3 * PERIOD_MICROS;
+    /** Short, so that a sudden load is met soon. */
+    private static final long PERIOD_MICROS = 250_000;
+
+    private static final long REPORTS_LAST_MICROS = 3_000_000;
 
     /** So many periods are averaged, so that a burst of compiling or collecting does not count as load. */
-    private static final int SMOOTHING = 3;
+    private static final int SMOOTHING = 12;
+
+    /** A loop that is this busy for a whole period is behind, and that counts at once. */
+    private static final double FULL_LOOP = 0.85;
 
     private record Report(Load load, long heardAt) {}
 
@@ -32,6 +38,8 @@ public final class RoundMeter {
     private CpuTime used;
     private double busy;
     private long batches;
+    private long proxyMicros;
+    private final ProxyCount proxyCount = new ProxyCount();
     private Load own = Load.NONE;
 
     /** Makes a meter. With a {@code fixedTickMicros} above 0, that is the node's tick whatever the load. */
@@ -54,12 +62,25 @@ public final class RoundMeter {
         return beat.tickMicros() > 0 ? beat.tickMicros() : suiting(Load.NONE);
     }
 
-    public void onBatches(int count) {
-        batches += count;
+    /** Returns how many proxies each level of the routing tree uses. */
+    public int proxies() {
+        return beat.proxies() > 0 ? beat.proxies() : ProxyCount.atFirst(catalog.nodes());
+    }
+
+    /** Returns what this node tells those who follow it. */
+    public Time time() {
+        return new Time(beat.micros(), tickMicros(), proxies());
+    }
+
+    /** Counts a writer's message, with the bytes that this node must pass on. */
+    public void onWrite(int batchCount, long bytes) {
+        batches += batchCount;
+        proxyMicros += ProxyCount.costMicros(batchCount, bytes);
     }
 
     public void onReport(int node, Load load) {
         reports.put(node, new Report(load, host.loop().nowMicros()));
+        hurryIfOverrun();
     }
 
     /** Returns the load of this node and of all that report to it. */
@@ -69,9 +90,20 @@ public final class RoundMeter {
         return reports.values().stream().map(Report::load).reduce(own, Load::plus);
     }
 
-    /** Returns the tick that the whole cluster should take up, if this node is at the top. */
-    public long chooseTick() {
-        return fixedTickMicros > 0 ? fixedTickMicros : BatchInterval.next(tickMicros(), suiting(load()));
+    /** Returns what the whole cluster should take up, if this node is at the top. */
+    public Time decide() {
+        Load load = load();
+        return new Time(
+                host.loop().wallMicros(),
+                fixedTickMicros > 0 ? fixedTickMicros : BatchInterval.next(tickMicros(), suiting(load)),
+                proxyCount.next(proxies(), load.proxyMicros(), catalog.nodes()));
+    }
+
+    /** News goes up at once if even this part of the load needs a much longer tick. */
+    private void hurryIfOverrun() {
+        if (fixedTickMicros == 0 && suiting(load()) > tickMicros() * 3 / 2) {
+            beat.hurry();
+        }
     }
 
     private long suiting(Load load) {
@@ -83,13 +115,23 @@ public final class RoundMeter {
         CpuTime before = used;
         measuredAt += period;
         used = host.cpuTime();
-        long work = Math.max(used.loopMicros() - before.loopMicros(), used.perCoreMicros() - before.perCoreMicros());
-        busy += ((double) work / period - busy) / SMOOTHING;
+        double loopBusy = (double) (used.loopMicros() - before.loopMicros()) / period;
+        busy += (Math.max(loopBusy, (double) (used.perCoreMicros() - before.perCoreMicros()) / period) - busy)
+                / SMOOTHING;
+        if (loopBusy >= FULL_LOOP) {
+            busy = Math.max(busy, loopBusy);
+        }
         long rounds = Math.max(1, period / tickMicros());
-        own = new Load(links.takeMessagesInARound(rounds), (int) (batches / rounds), (int) (100 * busy));
+        own = new Load(
+                links.takeMessagesInARound(rounds),
+                (int) (batches / rounds),
+                (int) (100 * busy),
+                proxyMicros * 1_000_000 / period);
         batches = 0;
+        proxyMicros = 0;
         if (own.messages() > 0) {
             beat.keepUp();
+            hurryIfOverrun();
         }
     }
 }

@@ -24,34 +24,34 @@ final class Onward {
     private static final int MESSAGE_BYTES = 2 << 20;
 
     private final NodeContext context;
-    private final int span;
+    private final IntUnaryOperator firstOfRun;
     private final IntUnaryOperator nextStop;
     private final Function<List<Batch>, Message> envelope;
     private final Consumer<Batch> stranded;
     private final Consumer<Ack> refusals;
 
-    /** By the first shard of a span. */
+    /** By the first shard of a run. */
     private final Int2ObjectHashMap<List<Batch>> waiting = new Int2ObjectHashMap<>();
 
-    /** By node, the spans that went there. One that has turned to another node since may still have lost a batch. */
+    /** By node, the shards whose batches went there. One that has turned to another node since may still have lost some. */
     private final Int2ObjectHashMap<BitSet> sentTo = new Int2ObjectHashMap<>();
 
     /**
      * Makes a way on.
      *
-     * @param span how many shards in a row share their next stop
+     * @param firstOfRun gives the first of the shards in a row that share their next stop with a shard
      * @param nextStop gives the node for a shard, or {@link Leaders#UNKNOWN}
      * @param stranded takes the batches that have no next stop
      */
     Onward(
             NodeContext context,
-            int span,
+            IntUnaryOperator firstOfRun,
             IntUnaryOperator nextStop,
             Function<List<Batch>, Message> envelope,
             Consumer<Batch> stranded,
             Consumer<Ack> refusals) {
         this.context = context;
-        this.span = span;
+        this.firstOfRun = firstOfRun;
         this.nextStop = nextStop;
         this.envelope = envelope;
         this.stranded = stranded;
@@ -59,8 +59,12 @@ final class Onward {
     }
 
     void add(Batch batch) {
-        waiting.computeIfAbsent(batch.shard() - batch.shard() % span, first -> new ArrayList<>())
+        waiting.computeIfAbsent(firstOfRun.applyAsInt(batch.shard()), first -> new ArrayList<>())
                 .add(batch);
+    }
+
+    boolean isEmpty() {
+        return waiting.isEmpty();
     }
 
     void flush() {
@@ -68,7 +72,10 @@ final class Onward {
         waiting.forEachInt((first, batches) -> {
             int node = nextStop.applyAsInt(first);
             if (node != Leaders.UNKNOWN) {
-                sentTo.computeIfAbsent(node, key -> new BitSet()).set(first);
+                BitSet shards = sentTo.computeIfAbsent(node, key -> new BitSet());
+                for (Batch batch : batches) {
+                    shards.set(batch.shard());
+                }
             }
             byNode.computeIfAbsent(node, key -> new ArrayList<>()).addAll(batches);
         });
@@ -78,10 +85,8 @@ final class Onward {
 
     /** Returns the shards whose batches went to a node, and forgets that they did. */
     IntStream takeShardsSentTo(int node) {
-        BitSet firsts = sentTo.remove(node);
-        return firsts == null
-                ? IntStream.empty()
-                : firsts.stream().flatMap(first -> IntStream.range(first, first + span));
+        BitSet shards = sentTo.remove(node);
+        return shards == null ? IntStream.empty() : shards.stream();
     }
 
     private void send(int node, List<Batch> batches) {

@@ -1,5 +1,7 @@
 package braid.proxy;
 
+import static braid.protocol.WriteProtocol.WRITERS_LEVEL;
+
 import braid.link.Dispatcher;
 import braid.link.Gather;
 import braid.link.Link;
@@ -7,6 +9,7 @@ import braid.link.LinkProtocol;
 import braid.link.LinkProtocol.Failure;
 import braid.link.LinkProtocol.ReadBeat;
 import braid.link.LinkProtocol.Time;
+import braid.link.Pacer;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Limits;
@@ -25,6 +28,7 @@ import braid.protocol.WriteProtocol.Write;
 import braid.protocol.WriteProtocol.Written;
 import braid.shard.ShardProtocol.ReadSessionStart;
 import braid.shard.Shards;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,69 +38,62 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Every {@link Stop} between a writer and a leader. Any node can be any of them; {@link Districts} says which few are
- * best. A batch that finds no node for its next stop skips it.
+ * Takes batches from writers and from other proxies, passes them on where the {@link Router} says, and passes the answers
+ * back. Any node can do so at any level. A batch that finds no proxy at the next level skips that.
  */
 public final class Proxy {
     private static final long KEEP_OPENINGS_MICROS = 2_000_000;
 
+    /** Most of the last tick's batches have arrived by then, and clocks that differ a little still give one stamp. */
+    private static final int TO_LEADERS_AT_PERCENT = 5;
+
     private final NodeContext context;
-    private final Districts districts;
-    private final Ways ways;
+    private final Router router;
     private final Shards shards;
     private final Gather forwarding;
+    private final Pacer timetable;
     private final Senders senders;
     private final DetourStop detourStop;
     private final Onward toLeaders;
     private final Onward aroundCuts;
-    private final Onward toProxies;
-    private final Onward toJunctions;
+
+    /** By the level of the proxies that they lead to. */
+    private final List<Onward> toProxies = new ArrayList<>();
+
     /** Every writer opens a session to every shard, and any recent stamp of the shard will do for all of them. */
     private final Map<Integer, SessionOpened> recentOpenings = new HashMap<>();
 
     private Consumer<Ack> ownAnswers = ack -> {};
     private long batchesForwarded;
 
-    public Proxy(NodeContext context, Districts districts, Shards shards) {
+    public Proxy(NodeContext context, Router router, Shards shards) {
         this.context = context;
-        this.districts = districts;
-        this.ways = new Ways(context, districts);
+        this.router = router;
         this.shards = shards;
         this.forwarding = new Gather(context.loop(), context::tickMicros, this::forward);
+        this.timetable = new Pacer(context.loop(), context.beat()::micros, this::forwardToLeaders);
         this.senders = new Senders(context);
         this.detourStop = new DetourStop(context.loop());
-        this.toLeaders = new Onward(context, 1, context.leaders()::of, Write::new, this::refuse, this::answer);
+        Leaders leaders = context.leaders();
+        this.toLeaders = new Onward(context, shard -> shard, leaders::of, Write::new, this::refuse, this::answer);
         this.aroundCuts =
-                new Onward(context, 1, context.leaders()::detourTo, PassBatches::new, toLeaders::add, this::answer);
-        this.toProxies = new Onward(
-                context,
-                Districts.SHARDS,
-                ways::proxyTo,
-                part -> new Pass(part, false),
-                this::sendToLeader,
-                this::answer);
-        this.toJunctions = new Onward(
-                context,
-                Districts.SHARDS,
-                ways::junctionTo,
-                part -> new Pass(part, true),
-                toProxies::add,
-                this::answer);
+                new Onward(context, shard -> shard, leaders::detourTo, PassBatches::new, toLeaders::add, this::answer);
     }
 
     public void start() {
         Dispatcher dispatcher = context.dispatcher();
-        dispatcher.serve(GetRoutes.class, (link, request) -> CompletableFuture.completedFuture(districts.routes()));
+        dispatcher.serve(
+                GetRoutes.class, (link, request) -> CompletableFuture.completedFuture(router.routesFor(request)));
         dispatcher.serve(OpenSession.class, this::open);
         dispatcher.serve(ReadBeat.class, this::tellBeat);
         dispatcher.on(Write.class, (link, write) -> {
             if (link.node() == LinkProtocol.CLIENT) {
-                accept(link, Stop.ENTRANCE, write.batches());
+                accept(link, WRITERS_LEVEL, write.batches());
             } else {
                 shards.write(link, write.batches()); // From a proxy, which takes this node for the leader.
             }
         });
-        dispatcher.on(Pass.class, (link, pass) -> accept(link, sentTo(link, pass.toJunction()), pass.batches()));
+        dispatcher.on(Pass.class, (link, pass) -> accept(link, levelOf(link, pass.level()), pass.batches()));
         dispatcher.on(PassBatches.class, (link, pass) -> passOn(link, pass.batches()));
         dispatcher.on(Written.class, (from, written) -> written.acks().forEach(ack -> onAnswer(from.node(), ack)));
         dispatcher.on(Resend.class, this::onResend);
@@ -111,7 +108,7 @@ public final class Proxy {
 
     /** Passes a batch on with the next tick. A part of this node calls it for a permanent session. */
     public void submit(Batch batch) {
-        sendToLeader(batch);
+        sendOn(0, batch);
         batchesForwarded++;
         forwarding.heard(this);
     }
@@ -120,17 +117,13 @@ public final class Proxy {
         if (asker.node() != LinkProtocol.CLIENT) {
             context.rounds().onReport(asker.node(), read.load());
         }
-        return CompletableFuture.completedFuture(new Time(context.beat().micros(), context.tickMicros()));
+        return CompletableFuture.completedFuture(context.rounds().time());
     }
 
     private CompletableFuture<SessionOpened> open(Link sender, OpenSession open) {
         int shard = open.shard();
-        Stop stop = ways.stopFor(shard, sentTo(sender, open.toJunction()));
-        int next = switch (stop) {
-            case ENTRANCE -> ways.junctionTo(shard);
-            case JUNCTION -> ways.proxyTo(shard);
-            case PROXY -> Leaders.UNKNOWN;
-        };
+        int level = router.levelFor(shard, levelOf(sender, open.level()));
+        int next = level == 0 ? Leaders.UNKNOWN : router.proxyTo(shard, level - 1);
         if (next == Leaders.UNKNOWN) {
             return context.leaders().callOnce(new ReadSessionStart(shard));
         }
@@ -138,9 +131,7 @@ public final class Proxy {
         if (recent != null) {
             return CompletableFuture.completedFuture(recent);
         }
-        return context.peers()
-                .call(next, new OpenSession(shard, stop == Stop.ENTRANCE))
-                .thenApply(opened -> keep(shard, opened));
+        return context.peers().call(next, new OpenSession(shard, level - 1)).thenApply(opened -> keep(shard, opened));
     }
 
     private SessionOpened keep(int shard, SessionOpened opened) {
@@ -151,7 +142,7 @@ public final class Proxy {
         return opened;
     }
 
-    private void accept(Link sender, Stop sentTo, List<Batch> batches) {
+    private void accept(Link sender, int sentAt, List<Batch> batches) {
         for (Batch batch : batches) {
             if (batch.shard() < 0 || batch.changes().length() > Limits.BATCH_BYTES) {
                 throw new BraidException(ErrorCode.INVALID_ARGUMENT, "A batch has no shard, or is over the limit.");
@@ -161,29 +152,42 @@ public final class Proxy {
                         ErrorCode.INVALID_ARGUMENT, "Producer session " + batch.session() + " belongs to the nodes.");
             }
         }
-        senders.heard(sender, sentTo, batches);
+        senders.heard(sender, sentAt, batches);
+        long bytes = 0;
         for (Batch batch : batches) {
-            sendOn(ways.stopFor(batch.shard(), sentTo), batch);
+            sendOn(router.levelFor(batch.shard(), sentAt), batch);
+            bytes += batch.changes().length();
         }
         batchesForwarded += batches.size();
-        context.rounds().onBatches(batches.size());
+        if (sentAt == WRITERS_LEVEL) {
+            context.rounds().onWrite(batches.size(), bytes);
+        }
         forwarding.heard(sender);
     }
 
-    private static Stop sentTo(Link sender, boolean toJunction) {
-        return sender.node() == LinkProtocol.CLIENT ? Stop.ENTRANCE : toJunction ? Stop.JUNCTION : Stop.PROXY;
+    private static int levelOf(Link sender, int named) {
+        return sender.node() == LinkProtocol.CLIENT ? WRITERS_LEVEL : named;
     }
 
-    private void sendOn(Stop from, Batch batch) {
-        switch (from) {
-            case ENTRANCE -> toJunctions.add(batch);
-            case JUNCTION -> toProxies.add(batch);
-            case PROXY -> sendToLeader(batch);
+    private void sendOn(int level, Batch batch) {
+        if (level == 0) {
+            (context.leaders().detourTo(batch.shard()) == Leaders.UNKNOWN ? toLeaders : aroundCuts).add(batch);
+            return;
         }
+        while (toProxies.size() < level) {
+            toProxies.add(wayTo(toProxies.size()));
+        }
+        toProxies.get(level - 1).add(batch);
     }
 
-    private void sendToLeader(Batch batch) {
-        (context.leaders().detourTo(batch.shard()) == Leaders.UNKNOWN ? toLeaders : aroundCuts).add(batch);
+    private Onward wayTo(int level) {
+        return new Onward(
+                context,
+                shard -> router.firstShardOf(shard, level),
+                shard -> router.proxyTo(shard, level),
+                part -> new Pass(part, level),
+                batch -> sendOn(level, batch),
+                this::answer);
     }
 
     /** Is the one stop of another node's detour. */
@@ -194,9 +198,23 @@ public final class Proxy {
         forwarding.heard(sender);
     }
 
+    /**
+     * Behind other proxies, batches straggle in all through a tick, and each message to a leader costs a sync and a
+     * round of pages. So there they go once a tick, at the same point on every node.
+     */
     private void forward() {
-        toJunctions.flush(); // In this order, since each hands what it cannot send to the next.
-        toProxies.flush();
+        for (int level = toProxies.size() - 1; level >= 0; level--) {
+            toProxies.get(level).flush(); // From the top, since each hands what it cannot send to the next.
+        }
+        if (!router.isDeep()) {
+            forwardToLeaders();
+        } else if (!toLeaders.isEmpty() || !aroundCuts.isEmpty()) {
+            timetable.setTick(context.tickMicros(), context.tickMicros() * TO_LEADERS_AT_PERCENT / 100);
+            timetable.request();
+        }
+    }
+
+    private void forwardToLeaders() {
         aroundCuts.flush();
         toLeaders.flush();
     }
@@ -229,12 +247,12 @@ public final class Proxy {
     }
 
     private void onResend(Link from, Resend resend) {
-        senders.tell(resend.secondHand() ? Stop.ENTRANCE : Stop.JUNCTION, new Resend(resend.shards(), true));
+        senders.tell(resend.secondHand() ? WRITERS_LEVEL : 1, new Resend(resend.shards(), true));
         askToResend(aroundCuts.takeShardsSentTo(from.node()));
     }
 
     private void onLost(int node) {
-        askToResend(Stream.of(toLeaders, aroundCuts, toProxies, toJunctions)
+        askToResend(Stream.concat(Stream.of(toLeaders, aroundCuts), toProxies.stream())
                 .flatMapToInt(onward -> onward.takeShardsSentTo(node)));
     }
 
@@ -242,7 +260,7 @@ public final class Proxy {
         List<Integer> affected = shards.boxed().toList();
         if (!affected.isEmpty()) {
             detourStop.onLost(affected);
-            senders.tell(Stop.PROXY, new Resend(affected, false));
+            senders.tell(0, new Resend(affected, false));
         }
     }
 }

@@ -13,6 +13,7 @@ import braid.peer.NodeContext;
 import braid.protocol.ReadProtocol.FindRelays;
 import braid.protocol.ReadProtocol.Relay;
 import braid.protocol.ReadProtocol.Relays;
+import braid.proxy.ProxyTree.Branch;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -22,28 +23,30 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Shows a reader to one relay in each district that it reads. Sending to readers is the heaviest work in a cluster, so it
- * goes to the followers, and evenly: chance alone would give the fullest relay twice its share. One node of each district
- * therefore keeps its {@link Seating}. If that node does not answer, any other does the job, only less evenly.
+ * Shows a reader to one relay in each lowest branch of the {@link ProxyTree} that it reads, and in its own zone if it
+ * names one. Sending to readers is the heaviest work in a cluster, so it goes to the followers, and evenly: chance alone
+ * would give the fullest relay twice its share. The head of each branch therefore keeps its {@link Seating}. If that node
+ * does not answer, any other does the job, only less evenly.
  */
 public final class RelayAssigner {
     private static final long LULL_MICROS = 60_000_000;
 
     private final NodeContext context;
-    private final Districts districts;
+    private final Router router;
     private @Nullable Seating seating;
     private long seatedAt;
 
-    private RelayAssigner(NodeContext context, Districts districts) {
+    private RelayAssigner(NodeContext context, Router router) {
         this.context = context;
-        this.districts = districts;
+        this.router = router;
     }
 
-    public static void start(NodeContext context, Districts districts) {
-        context.dispatcher().serve(FindRelays.class, new RelayAssigner(context, districts)::find);
+    public static void start(NodeContext context, Router router) {
+        context.dispatcher().serve(FindRelays.class, new RelayAssigner(context, router)::find);
     }
 
     private CompletableFuture<Relays> find(Link asker, FindRelays request) {
@@ -55,49 +58,62 @@ public final class RelayAssigner {
         }
         return context.catalog()
                 .requireFeed(request.feed())
-                .thenCompose(feed -> Futures.all(byDistrict(feed, request.streams()).stream()
+                .thenCompose(feed -> Futures.all(byBranch(feed, request.streams()).stream()
                         .map(streams -> asker.node() == LinkProtocol.CLIENT
-                                ? askDistrict(feed, streams)
-                                : CompletableFuture.completedFuture(seat(feed, streams)))
+                                ? askHead(feed, streams, request.zone())
+                                : CompletableFuture.completedFuture(seat(feed, streams, request.zone())))
                         .toList()))
                 .thenApply(parts -> new Relays(
                         parts.stream().flatMap(part -> part.relays().stream()).toList()));
     }
 
-    private CompletableFuture<Relays> askDistrict(Feed feed, List<Integer> streams) {
+    private CompletableFuture<Relays> askHead(Feed feed, List<Integer> streams, String zone) {
         return context.peers()
-                .call(districts.headOf(districtOf(feed, streams.get(0))), new FindRelays(feed.id(), streams))
-                .exceptionally(unanswered -> seat(feed, streams));
+                .call(router.headOf(branchOf(feed, streams.get(0))), new FindRelays(feed.id(), streams, zone))
+                .exceptionally(unanswered -> seat(feed, streams, zone));
     }
 
-    /** Names the chosen relay, and then those to fall back on, in other zones first. */
-    private Relays seat(Feed feed, List<Integer> streams) {
+    /** Names the chosen relay, and then those to fall back on, with the zones taking turns. */
+    private Relays seat(Feed feed, List<Integer> streams, String zone) {
         long now = context.loop().nowMicros();
         if (seating == null || now - seatedAt > LULL_MICROS) {
             seating = new Seating(context.config().tuning().readersTogether());
         }
         seatedAt = now;
-        List<Integer> relays = new ArrayList<>(
-                districts.rolesOf(districtOf(feed, streams.get(0))).relays());
+        Branch branch = branchOf(feed, streams.get(0));
+        List<Integer> relays = new ArrayList<>(router.relaysOf(branch));
         if (relays.isEmpty()) {
             return new Relays(List.of(new Relay(streams, List.of())));
         }
         Collections.rotate(relays, context.loop().random().nextInt(relays.size()));
         Set<Integer> mergers = mergersOf(feed, streams);
+        List<Integer> candidates = Stream.of(
+                        fitFor(zone, relays), fitFor(zone, branch.helpers()), fitFor("", relays), relays)
+                .filter(nodes -> !nodes.isEmpty())
+                .findFirst()
+                .orElseThrow();
         int chosen = seating.seat(
                 ((long) feed.id() << 32) + streams.stream().sorted().toList().hashCode(),
                 streams.contains(View.WHOLE_FEED) ? 1 : (double) streams.size() / feed.streams(),
-                mergers.size() == 1 ? List.copyOf(mergers) : List.of(),
-                relays);
+                mergers.size() == 1 ? fitFor(zone, mergers) : List.of(),
+                candidates);
         Set<Integer> order = new LinkedHashSet<>(List.of(chosen));
         if (mergers.equals(order)) {
             // These learn of the merger's loss as soon as the reader does. Any other relay would wait for it again.
             order.addAll(context.catalog().replicasOf(homeOf(feed, streams.get(0))));
         }
-        relays.stream().filter(node -> !districts.shareZone(node, chosen)).forEach(order::add);
         order.addAll(relays);
         order.addAll(mergers);
-        return new Relays(List.of(new Relay(streams, districts.addresses(order))));
+        return new Relays(List.of(new Relay(
+                streams, router.addresses(router.lastIfAvoided(router.tree().inTurnsOfZones(List.copyOf(order)))))));
+    }
+
+    /** Returns the nodes that are not avoided and are in a zone, or if none is named in any. */
+    private List<Integer> fitFor(String zone, Collection<Integer> nodes) {
+        return nodes.stream()
+                .filter(node -> !context.catalog().isAvoided(node))
+                .filter(node -> zone.isEmpty() || router.tree().zoneOf(node).equals(zone))
+                .toList();
     }
 
     private Set<Integer> mergersOf(Feed feed, List<Integer> streams) {
@@ -110,18 +126,17 @@ public final class RelayAssigner {
         return mergers;
     }
 
-    private Collection<List<Integer>> byDistrict(Feed feed, List<Integer> streams) {
-        Map<Integer, List<Integer>> byDistrict = new TreeMap<>();
+    private Collection<List<Integer>> byBranch(Feed feed, List<Integer> streams) {
+        Map<Integer, List<Integer>> byBranch = new TreeMap<>();
         for (int stream : streams) {
-            byDistrict
-                    .computeIfAbsent(districtOf(feed, stream), key -> new ArrayList<>())
+            byBranch.computeIfAbsent(branchOf(feed, stream).firstShard(), key -> new ArrayList<>())
                     .add(stream);
         }
-        return byDistrict.values();
+        return byBranch.values();
     }
 
-    private int districtOf(Feed feed, int stream) {
-        return Districts.of(homeOf(feed, stream));
+    private Branch branchOf(Feed feed, int stream) {
+        return router.tree().branchOf(homeOf(feed, stream), 0);
     }
 
     private int homeOf(Feed feed, int stream) {

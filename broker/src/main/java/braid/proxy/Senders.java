@@ -1,5 +1,7 @@
 package braid.proxy;
 
+import static braid.protocol.WriteProtocol.WRITERS_LEVEL;
+
 import braid.link.Link;
 import braid.link.Pacer;
 import braid.peer.NodeContext;
@@ -17,6 +19,11 @@ import org.agrona.collections.Long2ObjectHashMap;
 final class Senders {
     private static final long FORGET_SESSIONS_MICROS = 30_000_000;
 
+    /** When in a tick answers leave: for writers just before their next batches, and for proxies in time for that. */
+    private static final int TO_WRITERS_PERCENT = 90;
+
+    private static final int TO_PROXIES_PERCENT = 50;
+
     private final NodeContext context;
     private final Pacer pacer;
     private final Map<Link, Sender> byLink = new LinkedHashMap<>();
@@ -26,8 +33,8 @@ final class Senders {
 
     private static final class Sender {
         final Link link;
-        /** The first stop that this node has been for it. */
-        Stop stop = Stop.PROXY;
+        /** The highest level at which it has sent. */
+        int level;
 
         List<Ack> answers = new ArrayList<>();
 
@@ -46,9 +53,9 @@ final class Senders {
     }
 
     /** Notes that the answers on these batches' sessions go to this link from now on. */
-    void heard(Link link, Stop stop, List<Batch> batches) {
+    void heard(Link link, int level, List<Batch> batches) {
         Sender sender = byLink.computeIfAbsent(link, this::follow);
-        sender.stop = stop.compareTo(sender.stop) < 0 ? stop : sender.stop;
+        sender.level = Math.max(sender.level, level);
         for (Batch batch : batches) {
             long key = key(batch.session(), batch.shard());
             if (bySession.get(key) != sender) { // Storing what is there already would make work for the collector.
@@ -56,7 +63,7 @@ final class Senders {
             }
         }
         long tick = context.tickMicros();
-        pacer.setTick(tick, tick * stop.answersAtPercent / 100);
+        pacer.setTick(tick, tick * (level == WRITERS_LEVEL ? TO_WRITERS_PERCENT : TO_PROXIES_PERCENT) / 100);
     }
 
     void answer(Ack ack) {
@@ -73,11 +80,9 @@ final class Senders {
         sender.answers.add(ack);
     }
 
-    /** Tells those for whom this node is this stop, or an earlier one. */
-    void tell(Stop last, Message message) {
-        byLink.values().stream()
-                .filter(sender -> sender.stop.compareTo(last) <= 0)
-                .forEach(sender -> sender.link.send(message));
+    /** Tells those who send at this level or a higher one. */
+    void tell(int lowest, Message message) {
+        byLink.values().stream().filter(sender -> sender.level >= lowest).forEach(sender -> sender.link.send(message));
     }
 
     private Sender follow(Link link) {

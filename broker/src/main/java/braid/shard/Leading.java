@@ -3,7 +3,6 @@ package braid.shard;
 import braid.link.Futures;
 import braid.link.Gather;
 import braid.link.Link;
-import braid.link.Pacer;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Stamps;
@@ -19,22 +18,16 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * What the leaders on one node share: the moment at which they propose, the stamp of that moment, and their answers.
- *
- * <p>In a small cluster that moment comes when all proxies have been heard. In a large one batches make three stops on
- * the way, and straggle in all through a tick. Each proposal costs a sync and a round of pages, so there it comes once a
- * tick, at the same point on every node.
+ * What the leaders on one node share: the moment at which they propose, which comes when all proxies have been heard, the
+ * stamp of that moment, and their answers.
  */
 final class Leading {
-    /** Most of the last tick's batches have arrived by then, and clocks that differ a little still give one stamp. */
-    private static final int PROPOSES_AT_PERCENT = 10;
-
     /** A block of at least this part of a window is made off the loop. For less, the trip costs more. */
     private static final int OFF_LOOP_DIVISOR = 16;
 
     private final NodeContext context;
     private final Gather gather;
-    private final Pacer timetable;
+
     private final Set<Proposer> due = new LinkedHashSet<>();
     private final Map<Link, List<Ack>> answers = new LinkedHashMap<>();
 
@@ -44,19 +37,12 @@ final class Leading {
     Leading(NodeContext context) {
         this.context = context;
         this.gather = new Gather(context.loop(), context::tickMicros, this::flush);
-        this.timetable = new Pacer(context.loop(), context.beat()::micros, this::flush);
     }
 
     /** Flushes a proposer along with what the other proxies bring. */
     void flushAfterProxies(Proposer proposer, Link proxy) {
         due.add(proposer);
-        if (context.isLarge()) {
-            long tick = context.tickMicros();
-            timetable.setTick(tick, tick * PROPOSES_AT_PERCENT / 100);
-            timetable.request();
-        } else {
-            gather.heard(proxy);
-        }
+        gather.heard(proxy);
     }
 
     /** Flushes a proposer that has enough for an entry. */
@@ -77,7 +63,7 @@ final class Leading {
     /** Flushes a proposer with the batches now being gathered, or at once if there are none. */
     void flushSoon(Proposer proposer) {
         due.add(proposer);
-        if (!gather.isPending() && !timetable.isPending()) {
+        if (!gather.isPending()) {
             gather.flushSoon();
         }
     }

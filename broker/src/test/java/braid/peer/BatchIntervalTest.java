@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 class BatchIntervalTest {
     @Test
     void theTickGrowsWithTheMessagesOfARoundUpToALimit() {
-        assertThat(IntStream.of(0, 300, 1_000, 50_000).mapToLong(sent -> suiting(new Load(sent, 0, 0), 12, 3)))
+        assertThat(IntStream.of(0, 300, 1_000, 50_000).mapToLong(sent -> suiting(new Load(sent, 0, 0, 0), 12, 3)))
                 .isSorted()
                 .doesNotHaveDuplicates()
                 .startsWith(2_000L)
@@ -25,12 +25,12 @@ class BatchIntervalTest {
 
     @Test
     void halfAsMuchToSpareDoublesTheTick() {
-        assertThat(suiting(new Load(340, 0, 50), 12, 3)).isEqualTo(2 * suiting(new Load(340, 0, 0), 12, 3));
+        assertThat(suiting(new Load(340, 0, 50, 0), 12, 3)).isEqualTo(2 * suiting(new Load(340, 0, 0, 0), 12, 3));
     }
 
     @Test
     void onlyManyShardsForEachNodeLengthenItBeyondTwentyMilliseconds() {
-        Load crowd = new Load(50_000, 500_000, 100);
+        Load crowd = new Load(50_000, 500_000, 100, 0);
         assertThat(IntStream.of(3, 48, 1_000).mapToLong(nodes -> suiting(crowd, Math.max(12, 2 * nodes), nodes)))
                 .containsOnly(20_000L);
         assertThat(suiting(crowd, 960, 48)).isEqualTo(40_000);
@@ -58,7 +58,7 @@ class BatchIntervalTest {
                 long then = measured.remove();
                 int messages = (int) (clients * Math.min(1, messagesASecond * then / 1e6));
                 busy += (Math.min(100, busyWithChanges + 100.0 * loopMicrosARound / then) - busy) / 3;
-                tick = next(tick, suiting(new Load(messages, 2 * messages, (int) busy), 12, 3));
+                tick = next(tick, suiting(new Load(messages, 2 * messages, (int) busy, 0), 12, 3));
                 measured.add(tick);
                 ticks.add(tick);
             }

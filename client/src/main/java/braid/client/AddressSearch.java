@@ -45,7 +45,8 @@ final class AddressSearch {
                 pauseMicros,
                 () -> Futures.whenDone(
                         nodes.loop,
-                        nodes.callOnce(new GetRoutes()),
+                        nodes.callOnce(
+                                new GetRoutes(nodes.zone, nodes.loop.random().nextLong(), 0, false)),
                         routes -> {
                             List<String> addresses = addressesIn(routes);
                             nodes.learn(addresses);
@@ -58,8 +59,8 @@ final class AddressSearch {
     }
 
     private static List<String> addressesIn(Routes routes) {
-        return routes.districts().stream()
-                .flatMap(district -> district.proxies().stream())
+        return routes.routes().stream()
+                .flatMap(route -> route.addresses().stream())
                 .toList();
     }
 }

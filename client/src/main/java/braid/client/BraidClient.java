@@ -37,6 +37,8 @@ import org.slf4j.LoggerFactory;
  * }</pre>
  */
 public final class BraidClient implements AutoCloseable {
+    public static final String ZONE_VARIABLE = "BRAID_ZONE";
+
     private static final Logger LOG = LoggerFactory.getLogger(BraidClient.class);
 
     private final @Nullable NettyLoop ownLoop;
@@ -51,7 +53,7 @@ public final class BraidClient implements AutoCloseable {
         this.ownLoop = ownLoop;
         this.timeoutMicros = TimeUnit.MICROSECONDS.convert(builder.timeout);
         this.gate = new LoopGate(loop);
-        this.nodes = new Nodes(loop, network, builder.servers, builder.token, timeoutMicros);
+        this.nodes = new Nodes(loop, network, builder.servers, builder.token, builder.zone, timeoutMicros);
         this.switchboard = new Switchboard(nodes);
         this.writer =
                 new Writer(gate, nodes, builder.writeBufferBytes, builder.waitsWhenFull, builder.waitsForDiskSpace);
@@ -60,12 +62,14 @@ public final class BraidClient implements AutoCloseable {
 
     /**
      * Returns a client of the cluster that has any of these nodes: {@code host:port,...}. It dials on first use, with the
-     * {@linkplain Credentials#from credentials that the environment names}.
+     * {@linkplain Credentials#from credentials that the environment names}, and the {@linkplain Builder#zone zone} in
+     * {@value #ZONE_VARIABLE}.
      */
     public static BraidClient connect(String servers) {
         return builder()
                 .servers(servers)
                 .credentials(Credentials.from(System.getenv()))
+                .zone(System.getenv().getOrDefault(ZONE_VARIABLE, ""))
                 .build();
     }
 
@@ -182,6 +186,7 @@ public final class BraidClient implements AutoCloseable {
         private List<String> servers = List.of();
         private Credentials credentials = Credentials.NONE;
         private String token = "";
+        private String zone = "";
         private Duration timeout = Duration.ofSeconds(15);
         private long writeBufferBytes = 64 << 20;
         private boolean waitsWhenFull = true;
@@ -210,6 +215,15 @@ public final class BraidClient implements AutoCloseable {
         /** Sets the token alone, for a {@linkplain #loop shared loop} whose network has TLS. */
         public Builder token(String credential) {
             token = credential;
+            return this;
+        }
+
+        /**
+         * Names the zone that the client runs in, as the nodes' {@code zone} setting does. It then reads from nodes
+         * there, and from others only while those fail or if the zone has none.
+         */
+        public Builder zone(String name) {
+            zone = name;
             return this;
         }
 

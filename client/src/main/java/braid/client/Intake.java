@@ -2,6 +2,7 @@ package braid.client;
 
 import braid.host.Loop;
 import braid.link.Futures;
+import braid.link.Link;
 import braid.model.BraidException;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
@@ -9,6 +10,7 @@ import braid.model.Feed;
 import braid.model.View;
 import braid.protocol.ReadProtocol.FindRelays;
 import braid.protocol.ReadProtocol.Relay;
+import braid.protocol.ReadProtocol.Relays;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -82,6 +84,22 @@ final class Intake {
     /** Finds a node for the streams that have been opened, all together so that they share a connection. */
     void connect() {
         gate.execute(this::place);
+    }
+
+    /** Takes the streams that come on a link to where they are best read now, unless the caller has named the nodes. */
+    void leave(Link link) {
+        List<Subscription> leaving =
+                subscriptions.stream().filter(each -> each.isOn(link)).toList();
+        if (via.isEmpty() && !leaving.isEmpty()) {
+            Futures.whenDone(
+                    switchboard.nodes.loop,
+                    findRelays(leaving),
+                    found -> found.relays().stream()
+                            .filter(relay -> !relay.addresses().isEmpty())
+                            .forEach(relay ->
+                                    servedBy(relay, leaving).forEach(each -> each.relocate(relay.addresses()))),
+                    refusal -> {});
+        }
     }
 
     /** Stops reading a stream. None of its batches is taken after this call. */
@@ -162,23 +180,34 @@ final class Intake {
             return;
         }
         Nodes nodes = switchboard.nodes;
-        List<Integer> streams = current.stream().map(Subscription::stream).toList();
         Futures.whenDone(
                 nodes.loop,
-                nodes.call(new FindRelays(feed.id(), streams)),
+                findRelays(current),
                 found -> found.relays().forEach(relay -> follow(relay, current)),
                 // Any node can serve any stream, and will say so if the trouble is final.
-                refusal -> follow(new Relay(streams, nodes.known()), current));
+                refusal -> follow(new Relay(streamsOf(current), nodes.known()), current));
+    }
+
+    private CompletableFuture<Relays> findRelays(List<Subscription> wanted) {
+        return switchboard.nodes.call(new FindRelays(feed.id(), streamsOf(wanted), switchboard.nodes.zone));
+    }
+
+    private static List<Integer> streamsOf(List<Subscription> some) {
+        return some.stream().map(Subscription::stream).toList();
+    }
+
+    private static List<Subscription> servedBy(Relay relay, List<Subscription> candidates) {
+        Set<Integer> streams = new HashSet<>(relay.streams());
+        return candidates.stream()
+                .filter(each -> streams.contains(each.stream()))
+                .toList();
     }
 
     private void follow(Relay relay, List<Subscription> candidates) {
         Nodes nodes = switchboard.nodes;
         nodes.learn(relay.addresses());
         List<String> addresses = new ArrayList<>(relay.addresses().isEmpty() ? nodes.known() : relay.addresses());
-        Set<Integer> streams = new HashSet<>(relay.streams());
-        List<Subscription> together = candidates.stream()
-                .filter(each -> streams.contains(each.stream()))
-                .toList();
+        List<Subscription> together = servedBy(relay, candidates);
         // New streams join the old ones, if those are on a node that is still good.
         together.stream()
                 .map(each -> addresses.indexOf(each.firstChoice()))

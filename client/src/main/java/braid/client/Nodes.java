@@ -44,6 +44,7 @@ final class Nodes {
 
     final Loop loop;
     final long timeoutMicros;
+    final String zone;
     final Dispatcher dispatcher = new Dispatcher();
     private final Network network;
     private final String token;
@@ -56,7 +57,8 @@ final class Nodes {
     private @Nullable BraidException closed;
     private long cluster;
 
-    Nodes(Loop loop, Network network, List<String> seeds, String token, long timeoutMicros) {
+    Nodes(Loop loop, Network network, List<String> seeds, String token, String zone, long timeoutMicros) {
+        this.zone = zone;
         this.loop = loop;
         this.network = network;
         this.token = token;

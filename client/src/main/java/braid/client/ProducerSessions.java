@@ -3,24 +3,19 @@ package braid.client;
 import braid.link.Link;
 import braid.model.BraidException;
 import braid.model.Limits;
+import braid.protocol.WriteProtocol;
 import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;
-import braid.protocol.WriteProtocol.District;
 import braid.protocol.WriteProtocol.Resend;
-import braid.protocol.WriteProtocol.Routes;
 import braid.protocol.WriteProtocol.Write;
 import braid.protocol.WriteProtocol.Written;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A writer's producer sessions, whose batches travel together: one message to each proxy a tick. Owned by the loop. */
@@ -43,7 +38,8 @@ final class ProducerSessions {
 
     private boolean watching;
     private boolean closed;
-    private long dice;
+    private List<WriteProtocol.Route> routes = List.of();
+    private long bytesSent;
 
     ProducerSessions(Nodes nodes, Outcomes outcomes, Runnable wantsToSend) {
         this.nodes = nodes;
@@ -57,14 +53,15 @@ final class ProducerSessions {
         nodes.onLost((link, why) -> all.forEach(session -> session.onLost(link, why)));
     }
 
-    void follow(Routes routes) {
-        if (proxiesFromShard.isEmpty()) {
-            dice = nodes.loop.random().nextLong();
+    void follow(List<WriteProtocol.Route> named) {
+        if (named.equals(routes)) {
+            return;
         }
+        routes = named;
         proxiesFromShard.clear();
-        for (District district : routes.districts()) {
-            nodes.learn(district.proxies());
-            proxiesFromShard.put(district.firstShard(), inOrder(district));
+        for (WriteProtocol.Route route : named) {
+            nodes.learn(route.addresses());
+            proxiesFromShard.put(route.firstShard(), route.addresses().isEmpty() ? nodes.known() : route.addresses());
         }
         for (int shard = 0; shard < byShard.size(); shard++) {
             ProducerSession session = byShard.get(shard);
@@ -99,36 +96,26 @@ final class ProducerSessions {
 
     void send() {
         Map<Link, List<Batch>> byProxy = new LinkedHashMap<>();
-        BiConsumer<Link, Batch> out = (link, batch) ->
-                byProxy.computeIfAbsent(link, unused -> new ArrayList<>()).add(batch);
+        BiConsumer<Link, Batch> out = (link, batch) -> {
+            byProxy.computeIfAbsent(link, unused -> new ArrayList<>()).add(batch);
+            bytesSent += batch.changes().length();
+        };
         forgetIdle();
         busy.forEach(session -> session.send(out));
         byProxy.forEach(ProducerSessions::send);
         keepWatching();
     }
 
+    /** Returns how many bytes of changes were sent since the last call. */
+    long takeBytesSent() {
+        long bytes = bytesSent;
+        bytesSent = 0;
+        return bytes;
+    }
+
     void close(BraidException why) {
         closed = true;
         all.forEach(session -> session.fail(why));
-    }
-
-    /**
-     * Returns a district's proxies in the order in which to try them: at random, but the same again when the routes
-     * have not changed. The zones take turns, so that the loss of one costs one silence.
-     */
-    private List<String> inOrder(District district) {
-        List<String> named = district.proxies().isEmpty() ? nodes.known() : district.proxies();
-        List<Integer> places =
-                new ArrayList<>(IntStream.range(0, named.size()).boxed().toList());
-        Collections.shuffle(places, new Random(dice));
-        Map<String, Integer> turnsOfZone = new HashMap<>();
-        int[] turns = new int[named.size()];
-        for (int place : places) {
-            String zone = place < district.zones().size() ? district.zones().get(place) : "";
-            turns[place] = turnsOfZone.merge(zone, 1, Integer::sum);
-        }
-        places.sort(Comparator.comparingInt(place -> turns[place]));
-        return places.stream().map(named::get).toList();
     }
 
     private static void send(Link proxy, List<Batch> batches) {

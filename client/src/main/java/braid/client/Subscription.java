@@ -70,6 +70,19 @@ final class Subscription {
         subscribe();
     }
 
+    /** Goes to other nodes at once. */
+    void relocate(List<String> addresses) {
+        route = Route.preferring(switchboard.nodes, addresses);
+        if (link != null) {
+            unsubscribe();
+            subscribe();
+        }
+    }
+
+    boolean isOn(Link other) {
+        return link == other;
+    }
+
     /** Keeps the link in use, and ends a detour that is no longer needed. */
     void review() {
         if (route != null && link != null) {

@@ -6,6 +6,7 @@ import braid.protocol.ReadProtocol.Deliver;
 import braid.protocol.ReadProtocol.Describe;
 import braid.protocol.ReadProtocol.Described;
 import braid.protocol.ReadProtocol.Ended;
+import braid.protocol.ReadProtocol.Relocate;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -36,6 +37,8 @@ final class Switchboard {
                 subscription.onEnded(ended.failure().toException());
             }
         });
+        nodes.dispatcher.on(
+                Relocate.class, (link, relocate) -> List.copyOf(intakes).forEach(intake -> intake.leave(link)));
         nodes.onLost(this::onLost);
     }
 

@@ -2,7 +2,7 @@ package braid.client;
 
 import braid.link.Beat;
 import braid.link.Futures;
-import braid.link.LinkProtocol.ReadBeat;
+import braid.link.LinkProtocol.Time;
 import braid.link.Pacer;
 import braid.model.BraidException;
 import braid.model.ChangeFormat;
@@ -12,6 +12,7 @@ import braid.model.Header;
 import braid.model.Table;
 import braid.protocol.ReadProtocol.Describe;
 import braid.protocol.WriteProtocol.GetRoutes;
+import braid.protocol.WriteProtocol.Routes;
 import braid.wire.Bytes;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -30,7 +31,14 @@ import org.jspecify.annotations.Nullable;
  * so what is chained to them must be quick.
  */
 public final class Writer {
+    /** How often a writer that is not busy asks for its routes. A busy one gets them with each reading of its beat. */
     private static final long ROUTES_MICROS = 30_000_000;
+
+    /** One that sends this often reads its beat even if it never waits for a tick, since that tick may be out of date. */
+    private static final int SENDS_FOR_A_READING = 20;
+
+    /** A burst counts as spread over at least this long. */
+    private static final long RATE_MICROS = 500_000;
 
     private final LoopGate gate;
     private final WriteBuffer buffer;
@@ -39,22 +47,28 @@ public final class Writer {
 
     // The rest belongs to the loop.
     private final Nodes nodes;
+
     private final Outcomes outcomes;
     private final Beat beat;
     private final Pacer pacer;
     private final ProducerSessions sessions;
     private final Map<String, List<PendingWrites>> awaitingTable = new LinkedHashMap<>();
     private int shards;
-    private long routesTickMicros;
+    private long dice;
+    private long askedAt;
+    private int sendsSinceAsked;
+    private boolean direct;
+    private long tickMicros;
     private long routesDue = Long.MAX_VALUE;
 
     Writer(LoopGate gate, Nodes nodes, long bufferBytes, boolean waitsWhenFull, boolean waitsForDiskSpace) {
         this.gate = gate;
         this.nodes = nodes;
+
         this.waitsWhenFull = waitsWhenFull;
         this.buffer = new WriteBuffer(bufferBytes);
         this.outcomes = new Outcomes(buffer, waitsForDiskSpace);
-        this.beat = new Beat(nodes.loop, () -> nodes.callOnce(new ReadBeat()));
+        this.beat = new Beat(nodes.loop, () -> nodes.callOnce(askForRoutes()).thenApply(this::follow));
         this.pacer = new Pacer(nodes.loop, beat::micros, this::onTick);
         this.sessions = new ProducerSessions(nodes, outcomes, pacer::request);
     }
@@ -118,8 +132,10 @@ public final class Writer {
     }
 
     private void onTick() {
-        // The beat is not read until the pacer has a tick to wait for, so the first one comes with the routes.
-        pacer.setTick(beat.tickMicros() > 0 ? beat.tickMicros() : routesTickMicros, 0);
+        pacer.setTick(tickMicros, 0);
+        if (++sendsSinceAsked >= SENDS_FOR_A_READING) {
+            beat.keepUp();
+        }
         boolean busy = WriteBuffer.isBusy(takeNewWrites());
         sessions.send();
         if (busy) {
@@ -186,11 +202,25 @@ public final class Writer {
     }
 
     private CompletableFuture<Void> fetchRoutes() {
-        return nodes.call(new GetRoutes()).thenAccept(routes -> {
-            sessions.follow(routes);
-            routesTickMicros = routes.tickMicros();
+        return nodes.call(askForRoutes()).thenApply(this::follow).thenRun(() -> {
             routesDue = nodes.loop.nowMicros() + ROUTES_MICROS;
         });
+    }
+
+    private GetRoutes askForRoutes() {
+        dice = dice != 0 ? dice : nodes.loop.random().nextLong();
+        long now = nodes.loop.nowMicros();
+        long bytesInATick = sessions.takeBytesSent() * tickMicros / Math.max(RATE_MICROS, now - askedAt);
+        askedAt = now;
+        sendsSinceAsked = 0;
+        return new GetRoutes(nodes.zone, dice, (int) Math.min(Integer.MAX_VALUE, bytesInATick), direct);
+    }
+
+    private Time follow(Routes routes) {
+        sessions.follow(routes.routes());
+        direct = routes.direct();
+        tickMicros = routes.time().tickMicros();
+        return routes.time();
     }
 
     private static Table tableOf(Feed feed) {

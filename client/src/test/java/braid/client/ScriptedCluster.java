@@ -6,8 +6,6 @@ import braid.link.Dispatcher;
 import braid.link.Futures;
 import braid.link.Link;
 import braid.link.LinkProtocol.Hello;
-import braid.link.LinkProtocol.ReadBeat;
-import braid.link.LinkProtocol.Time;
 import braid.link.Links;
 import braid.model.ErrorCode;
 import braid.model.Feed;
@@ -55,9 +53,7 @@ final class ScriptedCluster {
             case "changes" -> completedFuture(new Described(CHANGES, 0, true));
             default -> Futures.<Described>refused(ErrorCode.NOT_FOUND, "No such table.");
         });
-        dispatcher.serve(
-                ReadBeat.class,
-                (link, read) -> completedFuture(new Time(host.loop().wallMicros(), 0)));
+
         script.accept(node, dispatcher);
         try {
             new Links(host.loop(), host.network(), dispatcher, () -> Hello.of(id, 0, "")).listen(node + ":1");

@@ -6,13 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.link.Dispatcher;
 import braid.link.Link;
+import braid.link.LinkProtocol.Time;
 import braid.model.BraidException;
 import braid.model.ChangeFormat;
 import braid.model.ErrorCode;
 import braid.model.Limits;
+import braid.protocol.WriteProtocol;
 import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;
-import braid.protocol.WriteProtocol.District;
 import braid.protocol.WriteProtocol.GetRoutes;
 import braid.protocol.WriteProtocol.OpenSession;
 import braid.protocol.WriteProtocol.Resend;
@@ -281,8 +282,10 @@ class WriterTest {
     private void script(String node, Dispatcher dispatcher) {
         dispatcher.serve(
                 GetRoutes.class,
-                (link, get) -> completedFuture(
-                        new Routes(List.of(new District(0, ScriptedCluster.ADDRESSES, List.of())), TICK_MICROS)));
+                (link, get) -> completedFuture(new Routes(
+                        List.of(new WriteProtocol.Route(0, ScriptedCluster.ADDRESSES)),
+                        false,
+                        new Time(world.host(node).loop().wallMicros(), TICK_MICROS, 1))));
         dispatcher.serve(OpenSession.class, (link, open) -> completedFuture(new SessionOpened(1, 0)));
         dispatcher.on(Write.class, (link, write) -> {
             received.add(new Received(node, link, write));

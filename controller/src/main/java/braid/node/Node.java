@@ -27,9 +27,9 @@ import braid.peer.Reach;
 import braid.peer.RoundMeter;
 import braid.protocol.StatsProtocol.GetStats;
 import braid.protocol.StatsProtocol.Stats;
-import braid.proxy.Districts;
 import braid.proxy.Proxy;
 import braid.proxy.RelayAssigner;
+import braid.proxy.Router;
 import braid.shard.DropSweeper;
 import braid.shard.Fences;
 import braid.shard.ShardProtocol.ReadClosedStamp;
@@ -46,7 +46,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Node {
     private final NodeContext context;
-    private final Districts districts;
+    private final Router router;
     private final Shards shards;
     private final Access access;
     private final Control control;
@@ -59,7 +59,7 @@ public final class Node {
         CatalogCopy catalog = new CatalogCopy(host, config);
         Links links = new Links(loop, host.network(), dispatcher, () -> Hello.of(catalog.cluster(), config.id(), ""));
         Peers peers = new Peers(loop, links, catalog, config.id());
-        Beat beat = new Beat(loop, () -> districts().readBeat(shards().all()));
+        Beat beat = new Beat(loop, () -> router().readBeat(shards().all()));
         RoundMeter rounds =
                 new RoundMeter(host, catalog, links, beat, config.tuning().tickMicros());
         context = new NodeContext(
@@ -75,14 +75,14 @@ public final class Node {
 
         context.leaders().serve(dispatcher);
         reach = new Reach(context, ReadClosedStamp::new);
-        districts = new Districts(context);
+        router = new Router(context);
         Storage storage = new Storage(host, config.tuning().windowsPerFile());
         Upkeep upkeep = new Upkeep(context);
         OutgoingSubscriptions outgoingSubscriptions = new OutgoingSubscriptions(dispatcher, host.heapBytes());
         IncomingSubscriptions incomingSubscriptions = new IncomingSubscriptions(context);
         new Locator(context);
         shards = new Shards(context, storage, upkeep, outgoingSubscriptions);
-        Proxy proxy = new Proxy(context, districts, shards);
+        Proxy proxy = new Proxy(context, router, shards);
         proxy.start();
         TopicService.start(context, shards, proxy);
         new Subscriptions(
@@ -91,7 +91,7 @@ public final class Node {
                         incomingSubscriptions,
                         new Mergers(context, incomingSubscriptions))
                 .start();
-        RelayAssigner.start(context, districts);
+        RelayAssigner.start(context, router);
         upkeep.start(shards);
         DropSweeper.start(context, shards, shard -> Fences.sweep(shard, catalog));
         access = Access.start(context, security);
@@ -149,7 +149,7 @@ public final class Node {
         return shards;
     }
 
-    private Districts districts() {
-        return districts;
+    private Router router() {
+        return router;
     }
 }

@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The time that ticks follow: this machine's clock, nudged to agree with another's, so that batches line up across
@@ -28,7 +29,7 @@ public final class Beat {
     private final Supplier<CompletableFuture<Time>> reference;
     private final ArrayDeque<Reading> readings = new ArrayDeque<>();
     private long nudge;
-    private long tickMicros;
+    private @Nullable Time last;
     private long nextReadingAt = Long.MIN_VALUE;
 
     /** Makes a beat that follows whoever {@code reference} asks with {@link LinkProtocol.ReadBeat}. */
@@ -52,9 +53,20 @@ public final class Beat {
         }
     }
 
+    /** Reads the reference now, because there is news for it. */
+    public void hurry() {
+        nextReadingAt = Long.MIN_VALUE;
+        keepUp();
+    }
+
     /** Returns the tick that the reference last named, or 0. */
     public long tickMicros() {
-        return tickMicros;
+        return last == null ? 0 : last.tickMicros();
+    }
+
+    /** Returns the number of proxies that the reference last named, or 0. */
+    public int proxies() {
+        return last == null ? 0 : last.proxies();
     }
 
     private void read() {
@@ -64,7 +76,7 @@ public final class Beat {
 
     /** Trusts the quickest of the last readings, and stays put while its own clock is within that one's error. */
     private void onReading(long roundTrip, Time time) {
-        tickMicros = time.tickMicros();
+        last = time;
         if (readings.size() == READINGS) {
             readings.removeFirst();
         }

@@ -81,17 +81,21 @@ public final class LinkProtocol implements Vocabulary.Protocol {
      * @param messages how many they send in a tick, counting one at most for each connection
      * @param batches how many writers' batches they pass on in a tick
      * @param busyPercent how much of its loop or of its cores the busiest uses
+     * @param proxyMicros how long they take in a second to pass on what writers send them
      */
-    public record Load(int messages, int batches, int busyPercent) {
-        public static final Load NONE = new Load(0, 0, 0);
+    public record Load(int messages, int batches, int busyPercent, long proxyMicros) {
+        public static final Load NONE = new Load(0, 0, 0, 0);
 
         public Load plus(Load other) {
             return new Load(
-                    messages + other.messages, batches + other.batches, Math.max(busyPercent, other.busyPercent));
+                    messages + other.messages,
+                    batches + other.batches,
+                    Math.max(busyPercent, other.busyPercent),
+                    proxyMicros + other.proxyMicros);
         }
     }
 
-    /** A node's {@link Beat}: its time, and the length of its tick. */
+    /** A node's {@link Beat}: its time, the length of its tick, and how many proxies each level of routing uses. */
     @Tag(6)
-    public record Time(long micros, long tickMicros) implements Message {}
+    public record Time(long micros, long tickMicros, int proxies) implements Message {}
 }

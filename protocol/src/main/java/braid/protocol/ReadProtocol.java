@@ -46,9 +46,13 @@ public final class ReadProtocol implements Vocabulary.Protocol {
     @Tag(31)
     public record Described(Feed feed, int recoveries, boolean atRest) implements Message {}
 
-    /** Asks where these streams (see {@link View#stream()}) are best read. Any node can serve any of them. */
+    /** Asks where these streams (see {@link View#stream()}) are best read from a zone, or with none from anywhere. Any node can serve any of them. */
     @Tag(32)
-    public record FindRelays(int feed, List<Integer> streams) implements Request<Relays> {}
+    public record FindRelays(int feed, List<Integer> streams, String zone) implements Request<Relays> {
+        public FindRelays(int feed, List<Integer> streams) {
+            this(feed, streams, "");
+        }
+    }
 
     @Tag(33)
     public record Relays(List<Relay> relays) implements Message {}
@@ -135,4 +139,8 @@ public final class ReadProtocol implements Vocabulary.Protocol {
     /** The node has ended a subscription. If the failure is retryable, another node may do better. */
     @Tag(41)
     public record Ended(int id, Failure failure) implements Message {}
+
+    /** The node has become slow, so its readers should ask anew where to read. It serves those who stay. */
+    @Tag(42)
+    public record Relocate() implements Message {}
 }

@@ -1,6 +1,7 @@
 package braid.protocol;
 
 import braid.link.LinkProtocol.Failure;
+import braid.link.LinkProtocol.Time;
 import braid.link.Request;
 import braid.model.BraidException;
 import braid.wire.ByteReader;
@@ -24,33 +25,41 @@ import org.jspecify.annotations.Nullable;
  * and in order, through any proxy; the shard saves each once.
  */
 public final class WriteProtocol implements Vocabulary.Protocol {
+    /** The level at which a writer's batches come to a node, above that of every proxy. */
+    public static final int WRITERS_LEVEL = Integer.MAX_VALUE;
+
+    /**
+     * Asks where and when to send. A busy writer asks about once a second.
+     *
+     * @param zone the writer's, or empty
+     * @param dice a random number that the writer keeps, by which writers are spread over proxies
+     * @param bytesInATick how much it has lately sent
+     * @param direct what the last answer said
+     */
     @Tag(10)
-    public record GetRoutes() implements Request<Routes> {}
+    public record GetRoutes(String zone, long dice, int bytesInATick, boolean direct) implements Request<Routes> {}
 
     /**
      * Where and when to send.
      *
-     * @param districts rising by first shard, from 0
-     * @param tickMicros the tick for a writer's {@link braid.link.Pacer}, at phase 0
+     * @param routes rising by first shard, from 0
+     * @param direct whether they lead straight to the leaders
+     * @param time has the tick for a writer's {@link braid.link.Pacer}, at phase 0
      */
     @Tag(11)
-    public record Routes(List<District> districts, long tickMicros) implements Message {}
+    public record Routes(List<Route> routes, boolean direct, Time time) implements Message {}
 
-    /**
-     * The shards from {@code firstShard} up to the next district's, and the addresses of their best proxies.
-     *
-     * @param zones the zone of each proxy
-     */
-    public record District(int firstShard, List<String> proxies, List<String> zones) {}
+    /** The addresses to try, in order, for the shards from {@code firstShard} up to the next route's. */
+    public record Route(int firstShard, List<String> addresses) {}
 
     /**
      * Asks for the stamp that a new session's batches must carry. Nodes pass it on by the way that a {@link Pass}
      * takes.
      */
     @Tag(12)
-    public record OpenSession(int shard, boolean toJunction) implements Request<SessionOpened> {
+    public record OpenSession(int shard, int level) implements Request<SessionOpened> {
         public OpenSession(int shard) {
-            this(shard, false);
+            this(shard, WRITERS_LEVEL);
         }
     }
 
@@ -194,7 +203,7 @@ public final class WriteProtocol implements Vocabulary.Protocol {
     @Tag(16)
     public record Resend(List<Integer> shards, boolean secondHand) implements Message {}
 
-    /** Writers' batches from another node, which a junction or a proxy takes and answers as if it were one writer. */
+    /** Writers' batches from another proxy, for one at this level, which answers as if they came from one writer. */
     @Tag(27)
-    public record Pass(List<Batch> batches, boolean toJunction) implements Message {}
+    public record Pass(List<Batch> batches, int level) implements Message {}
 }

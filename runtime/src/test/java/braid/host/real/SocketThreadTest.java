@@ -41,7 +41,7 @@ final class SocketThreadTest {
                                         envelope -> {
                                             assertThat(loop.isCurrentThread()).isTrue();
                                             connection.send(envelope);
-                                            if (envelope.message().equals(new Time(MESSAGES - 1, 0))) {
+                                            if (envelope.message().equals(new Time(MESSAGES - 1, 0, 0))) {
                                                 connection.close();
                                             }
                                         },
@@ -52,7 +52,7 @@ final class SocketThreadTest {
                                 new Heard(
                                         envelope -> echoed.add(((Time) envelope.message()).micros()),
                                         () -> closed.complete(null)));
-                IntStream.range(0, MESSAGES).forEach(i -> client.send(new Envelope(0, new Time(i, 0))));
+                IntStream.range(0, MESSAGES).forEach(i -> client.send(new Envelope(0, new Time(i, 0, 0))));
             });
             closed.join();
         }

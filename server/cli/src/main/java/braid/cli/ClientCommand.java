@@ -32,6 +32,7 @@ abstract class ClientCommand extends BraidCommand {
         BraidClient client = BraidClient.builder()
                 .credentials(credentials())
                 .servers(listening(servers()))
+                .zone(variable(BraidClient.ZONE_VARIABLE).orElse(""))
                 .failOnFullDisk()
                 .build();
         try {

@@ -25,53 +25,73 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Who carries changes for whom, which is what keeps a node's work and links the same in a larger cluster. */
-class DistrictsTest extends Story {
-    private static final int DISTRICTS = 3;
-    private static final int SHARDS = DISTRICTS * 96;
+class RoutingTest extends Story {
+    /** The smallest cluster with more leaders than one proxy may send to, and one shard for each. */
+    private static final int DEEP_NODES = 102;
+
+    private static final int DEEP_SHARDS = DEEP_NODES / 3;
+
+    /** More than a merger hears from unless it is wide. */
+    private static final int SHARDS = 288;
 
     private record Watch(Class<?> kind, Map<String, Set<String>> receivers) {}
 
     private final List<Watch> watches = new ArrayList<>();
 
     enum Stop {
-        ENTRANCE,
-        JUNCTION,
-        PROXY,
+        UPPER_PROXY,
+        LOWER_PROXY,
         LEADER
     }
 
     @Test
-    void aWriterSendsToOneNodeAndEachNodeToOneDistrictsLeaders() {
+    void aWriterSendsToOneProxyAndThatToEveryLeaderHoweverManyShardsTheyHave() {
         start(36, SHARDS, 5_000, 12);
         Map<String, Set<String>> writes = watch(WriteProtocol.Write.class);
         Map<String, Set<String>> passes = watch(WriteProtocol.Pass.class);
         save(2_000, i -> "key" + i);
 
-        Set<String> entrances = writes.remove(writer.host.name());
-        assertThat(entrances).hasSize(1);
-        String junction = only(passes, entrances.iterator().next());
-        assertThat(passes).hasSize(2).containsEntry(junction, writes.keySet());
-        assertThat(writes.values())
-                .hasSize(DISTRICTS)
-                .allSatisfy(leaders -> assertThat(leaders).hasSize(4));
+        assertThat(writes).hasSize(2);
+        assertThat(writes.get(only(writes, writer.host.name()))).hasSize(12);
+        assertThat(passes).isEmpty();
     }
 
     @Test
-    void anEntranceSendsToOneJunctionOfEachProvinceAndThatToItsDistricts() {
-        start(84, 7 * 96, 5_000, 12);
+    void withMoreLeadersThanAProxyMaySendToABatchMakesOneMoreStop() {
+        startDeep();
         Map<String, Set<String>> writes = watch(WriteProtocol.Write.class);
         Map<String, Set<String>> passes = watch(WriteProtocol.Pass.class);
-        save(4_000, i -> "key" + i);
+        save(2_000, i -> "key" + i);
 
-        Set<String> junctions = passes.remove(only(writes, writer.host.name()));
-        assertThat(passes.keySet()).isEqualTo(junctions);
-        assertThat(passes.values()).map(Set::size).containsExactlyInAnyOrder(5, 2);
+        String upper = only(writes, writer.host.name());
+        writes.remove(writer.host.name());
+        assertThat(passes).isEqualTo(Map.of(upper, writes.keySet()));
+        assertThat(writes.values()).map(Set::size).containsExactly(17, 17);
+    }
+
+    @Test
+    void writersGatherOnOneProxyWhileTheyAreFewAndSpreadWhenTheyAreMany() {
+        start(new Plan(12, 12, Policy.DEFAULT, Tuning.DEFAULT), 12, 1);
+        List<SimWriter> writers =
+                IntStream.range(0, 400).mapToObj(i -> new SimWriter(cluster)).toList();
+        assertThat(proxiesUsedBy(writers.subList(0, 12), 15)).hasSize(1);
+        assertThat(proxiesUsedBy(writers, 4).size()).isGreaterThan(3);
+    }
+
+    @Test
+    void aWriterWithMuchForEachLeaderSendsToThemUntilItHasLittle() {
+        start(new Plan(12, 12, Policy.DEFAULT, withTickOf(20_000, Tuning.DEFAULT)), 100, 1);
+        pass(5);
+        Set<String> leaders = new TreeSet<>(
+                IntStream.range(0, 12).mapToObj(shard -> leaderOf(shard).name()).toList());
+
+        assertThat(receiversOfWritesOf(8_000)).isEqualTo(leaders);
+        assertThat(receiversOfWritesOf(10)).hasSize(1).doesNotContainAnyElementsOf(leaders);
     }
 
     @Test
     void aReaderGetsOnePageATickHoweverBatchesStraggleIn() {
-        Tuning tickOf20Millis = new Tuning(20_000, 4_096, 4, 1_024, 64 << 10, 400 << 20, 32, 5_000_000, 1 << 20);
-        start(new Plan(36, SHARDS, Policy.DEFAULT, tickOf20Millis), 5_000, 12);
+        start(new Plan(DEEP_NODES, DEEP_SHARDS, Policy.DEFAULT, withTickOf(20_000, SMALL)), 5_000, DEEP_SHARDS);
         List<SimWriter> writers =
                 IntStream.range(0, 20).mapToObj(i -> new SimWriter(cluster)).toList();
         String key = keyOfStream(4);
@@ -151,7 +171,7 @@ class DistrictsTest extends Story {
     }
 
     @Test
-    void aBusyWriterKeepsToItsEntranceWhileALeaderIsReplaced() {
+    void aBusyWriterKeepsToItsProxyWhileALeaderIsReplaced() {
         start(36, SHARDS, 5_000, 12);
         List<String> keys = List.of(keyIn(0), keyIn(100));
         keys.forEach(this::save);
@@ -169,21 +189,19 @@ class DistrictsTest extends Story {
     @ParameterizedTest
     @EnumSource
     void writesGoOnWhenAStopOnTheirWayFallsSilent(Stop stop) {
-        start(36, SHARDS, 5_000, 12);
+        startDeep();
         SimReader team = team().open();
         Map<String, Set<String>> writes = watch(WriteProtocol.Write.class);
         Map<String, Set<String>> passes = watch(WriteProtocol.Pass.class);
-        String key = keyIn(100);
+        String key = keyIn(20);
         save(key);
-        String entrance = only(writes, writer.host.name());
-        String junction = only(passes, entrance);
-        String proxy = only(passes, junction);
+        String upper = only(writes, writer.host.name());
+        String lower = only(passes, upper);
         network.isolate(
                 switch (stop) {
-                    case ENTRANCE -> entrance;
-                    case JUNCTION -> junction;
-                    case PROXY -> proxy;
-                    case LEADER -> only(writes, proxy);
+                    case UPPER_PROXY -> upper;
+                    case LOWER_PROXY -> lower;
+                    case LEADER -> only(writes, lower);
                 });
 
         Write late = writer.write(orders, key, "value");
@@ -196,7 +214,7 @@ class DistrictsTest extends Story {
         String key = keyIn(100);
         List<SimWriter> writers =
                 IntStream.range(0, 60).mapToObj(i -> new SimWriter(cluster)).toList();
-        for (int second = 0; second < 20; second++) { // Until each has no link but that to its entrance.
+        for (int second = 0; second < 20; second++) { // Until each has no link but that to its proxy.
             writers.forEach(each -> each.write(orders, key, "value"));
             pass(1);
         }
@@ -207,7 +225,7 @@ class DistrictsTest extends Story {
     }
 
     @Test
-    void aWriterSettlesWhenEveryEntranceIsSlowToGreet() {
+    void aWriterSettlesWhenEveryProxyIsSlowToGreet() {
         start(36, SHARDS, 5_000, 12);
         String key = keyIn(100);
         SimWriter fresh = new SimWriter(cluster);
@@ -223,7 +241,7 @@ class DistrictsTest extends Story {
     }
 
     @Test
-    void aSessionThatWasIdleThroughTheLossOfItsEntranceDoesNotWaitForIt() {
+    void aSessionThatWasIdleThroughTheLossOfItsProxyDoesNotWaitForIt() {
         start(36, SHARDS, 5_000, 12);
         Map<String, Set<String>> writes = watch(WriteProtocol.Write.class);
         save(keyIn(0));
@@ -261,22 +279,25 @@ class DistrictsTest extends Story {
     }
 
     @Test
-    void aDistrictTakesWritesWithAllItsProxiesDead() {
-        start(36, SHARDS, 5_000, 12);
+    void aBranchTakesWritesWithAllItsProxiesDead() {
+        startDeep();
         Map<String, Set<String>> writes = watch(WriteProtocol.Write.class);
         Map<String, Set<String>> passes = watch(WriteProtocol.Pass.class);
-        String key = keyIn(100);
-        for (int dead = 0; dead < 3; dead++) {
+        String key = keyIn(20);
+        for (int dead = 0; dead < 6; dead++) {
             save(key);
             writes.clear();
             passes.clear();
             save(key);
-            String proxy = only(passes, only(passes, only(writes, writer.host.name())));
-            cluster.nodes.stream().filter(node -> node.name().equals(proxy)).forEach(node -> node.host.kill());
+            Set<String> lower = passes.getOrDefault(only(writes, writer.host.name()), Set.of());
+            cluster.nodes.stream().filter(node -> lower.contains(node.name())).forEach(node -> node.host.kill());
         }
         Write late = writer.write(orders, key, "value");
         assertThat(await(writer::isDone)).isLessThan(Duration.ofSeconds(1));
-        assertThat(readToEnd(team()).changes).endsWith(late);
+        passes.clear();
+        save(key);
+        assertThat(passes).isEmpty();
+        assertThat(readToEnd(team()).changes).contains(late);
     }
 
     @Test
@@ -295,6 +316,52 @@ class DistrictsTest extends Story {
                 .doesNotContainKeys(IntStream.range(0, 48)
                         .mapToObj(shard -> leaderOf(shard).name())
                         .toArray(String[]::new));
+    }
+
+    private void startDeep() {
+        start(DEEP_NODES, DEEP_SHARDS, 5_000, 12);
+    }
+
+    private static Tuning withTickOf(long micros, Tuning other) {
+        return new Tuning(
+                micros,
+                other.windowBytes(),
+                other.windowsPerFile(),
+                other.pageBytes(),
+                other.ringBytes(),
+                other.historyBytesPerSecond(),
+                other.readersTogether(),
+                other.headStartMicros(),
+                other.catalogBytesBeforePruning());
+    }
+
+    /** Has each writer write every 20 ms for so many seconds, and returns where they sent in the last tenth. */
+    private Set<String> proxiesUsedBy(List<SimWriter> writers, int seconds) {
+        Map<String, Set<String>> writes = watch(WriteProtocol.Write.class);
+        for (int left = 50 * seconds; left > 0; left--) {
+            if (left == 5) {
+                writes.clear();
+            }
+            writers.forEach(each -> each.write(orders, "key", "value"));
+            world.runFor(20_000);
+        }
+        Set<String> proxies = new TreeSet<>();
+        writers.forEach(each -> proxies.addAll(writes.get(each.host.name())));
+        return proxies;
+    }
+
+    /** Writes 20 values of a size in each tick for 3 s, and returns where the last were sent. */
+    private Set<String> receiversOfWritesOf(int valueBytes) {
+        Map<String, Set<String>> writes = watch(WriteProtocol.Write.class);
+        String value = "v".repeat(valueBytes);
+        for (int left = 150; left > 0; left--) {
+            if (left == 10) {
+                writes.clear();
+            }
+            IntStream.range(0, 20).forEach(i -> writer.write(orders, "key" + i, value));
+            world.runFor(20_000);
+        }
+        return writes.get(writer.host.name());
     }
 
     private void openTeams(int count) {

@@ -1,0 +1,226 @@
+package braid.proxy;
+
+import static braid.proxy.ProxyTree.divideUp;
+
+import braid.catalog.Catalog;
+import braid.link.LinkProtocol.ReadBeat;
+import braid.link.LinkProtocol.Time;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.peer.Leaders;
+import braid.peer.NodeContext;
+import braid.protocol.WriteProtocol.GetRoutes;
+import braid.protocol.WriteProtocol.Route;
+import braid.protocol.WriteProtocol.Routes;
+import braid.proxy.ProxyTree.Branch;
+import braid.shard.Shard;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The one rule for routing. A writer with enough for each leader sends to the leaders. Any other sends to one proxy at
+ * the top of the {@link ProxyTree}, where its batches join those of other writers on their way down.
+ *
+ * <p>Each level uses as many proxies as the measured load needs, from the front of its branches' helpers. The other
+ * followers are the relays. A sender prefers its own zone, and a node that the cluster avoids comes last.
+ */
+public final class Router {
+    /** The most nodes that a proxy sends to. */
+    private static final int FAN_OUT = 32;
+
+    /** Passing on this many bytes costs as much as a message and its answer. */
+    private static final int WORTH_A_MESSAGE_BYTES = 32 << 10;
+
+    /** A sender knows of this many proxies beyond those in use: one for each zone. */
+    private static final int STANDBYS = 3;
+
+    private static final int MOST_CHOICES = 9;
+
+    /** The proxies of one branch, in use or standing by, and the order in which this node tries them. */
+    private record Proxies(List<Integer> inUse, List<Integer> all, List<Integer> ownOrder) {}
+
+    private final NodeContext context;
+    private final Catalog catalog;
+    private final IdentityHashMap<Branch, Proxies> proxies = new IdentityHashMap<>();
+    private @Nullable ProxyTree tree;
+    private int proxiesOfALevel;
+
+    public Router(NodeContext context) {
+        this.context = context;
+        this.catalog = context.catalog();
+        catalog.onChange(() -> {
+            tree = null;
+            proxies.clear();
+        });
+    }
+
+    /** Reads the beat that this node follows: that of its branch's head, and so on up the tree. */
+    public CompletableFuture<Time> readBeat(List<Shard> held) {
+        int shard = held.isEmpty() ? 0 : Math.max(0, held.get(held.size() - 1).id());
+        for (int level = 0; knows(shard) && level <= tree().top(); level++) {
+            int head = headOf(tree().branchOf(shard, level));
+            if (head != context.self()) {
+                return context.peers().call(head, new ReadBeat(context.rounds().load()));
+            }
+        }
+        return CompletableFuture.completedFuture(context.rounds().decide());
+    }
+
+    /** Throws until the cluster has formed. */
+    ProxyTree tree() {
+        if (tree == null) {
+            if (catalog.shards() == 0) {
+                throw new BraidException(ErrorCode.UNAVAILABLE, "The cluster is still waiting for its nodes.", 200);
+            }
+            tree = new ProxyTree(catalog, FAN_OUT);
+        }
+        return tree;
+    }
+
+    /** Returns whether a batch passes several proxies. */
+    boolean isDeep() {
+        return knows(0) && tree().top() > 0;
+    }
+
+    /**
+     * Returns the node that keeps a branch's beat and deals out its readers, or this node if none of three candidates
+     * can be reached. Many have links to it, so it is among the last to become a proxy.
+     */
+    int headOf(Branch branch) {
+        List<Integer> followers = followersOf(tree().branchOf(branch.firstShard(), 0));
+        return lastIfAvoided(followers.subList(Math.max(0, followers.size() - STANDBYS), followers.size())).stream()
+                .filter(context.peers()::isReachable)
+                .findFirst()
+                .orElse(context.self());
+    }
+
+    Routes routesFor(GetRoutes writer) {
+        Branch root = tree().root();
+        // One that has just enough does not change its way with every reading.
+        long enough = (long) root.leaders().size() * WORTH_A_MESSAGE_BYTES / (writer.direct() ? 2 : 1);
+        boolean direct = writer.bytesInATick() >= enough;
+        List<Route> routes = direct
+                ? routesToLeaders()
+                : List.of(new Route(0, addresses(inOrder(proxiesOf(root), writer.dice(), writer.zone()))));
+        return new Routes(routes, direct, context.rounds().time());
+    }
+
+    /**
+     * Returns the level at which this node passes on a batch that came to it at this one. It is lower if the batch could
+     * otherwise come back, or if the leader is here.
+     */
+    int levelFor(int shard, int sentAt) {
+        if (sentAt <= 0 || !isDeep() || !knows(shard) || leaderOf(shard) == context.self()) {
+            return 0;
+        }
+        int level = 0;
+        while (level < Math.min(sentAt, tree().top())
+                && !proxiesOf(tree().branchOf(shard, level)).all.contains(context.self())) {
+            level++;
+        }
+        return level;
+    }
+
+    /** Returns the first shard of the branch at a level, all of which this node sends to the same proxy. */
+    int firstShardOf(int shard, int level) {
+        return level > tree().top() ? shard : tree().branchOf(shard, level).firstShard();
+    }
+
+    /** Returns the proxy at a level on the way to a shard, or {@link Leaders#UNKNOWN} if none answers. */
+    int proxyTo(int shard, int level) {
+        for (int node : level > tree().top() ? List.<Integer>of() : proxiesOf(tree().branchOf(shard, level)).ownOrder) {
+            if (node != context.self() && context.peers().isReachable(node)) {
+                return node;
+            }
+        }
+        return Leaders.UNKNOWN;
+    }
+
+    /** Returns the nodes that should send a branch's streams to readers: those with no other work, if there are enough. */
+    List<Integer> relaysOf(Branch branch) {
+        List<Integer> free = new ArrayList<>(followersOf(branch));
+        for (int level = 0; level <= tree().top(); level++) {
+            free.removeAll(proxiesOf(tree().branchOf(branch.firstShard(), level)).inUse);
+        }
+        free.removeAll(branch.leaders());
+        return free.size() < branch.leaders().size() ? branch.helpers() : free;
+    }
+
+    List<Integer> lastIfAvoided(Collection<Integer> nodes) {
+        return nodes.stream().sorted(Comparator.comparing(catalog::isAvoided)).toList();
+    }
+
+    List<String> addresses(Collection<Integer> nodes) {
+        return nodes.stream().map(catalog::addressOf).filter(Objects::nonNull).toList();
+    }
+
+    private boolean knows(int shard) {
+        return shard >= 0 && shard < catalog.shards();
+    }
+
+    private int leaderOf(int shard) {
+        List<Integer> replicas = catalog.replicasOf(shard);
+        return replicas.isEmpty() ? Leaders.UNKNOWN : replicas.get(0);
+    }
+
+    private List<Route> routesToLeaders() {
+        List<Route> routes = new ArrayList<>();
+        for (int shard = 0; shard < catalog.shards(); shard++) {
+            if (shard == 0 || !catalog.replicasOf(shard).equals(catalog.replicasOf(shard - 1))) {
+                routes.add(new Route(shard, addresses(lastIfAvoided(catalog.replicasOf(shard)))));
+            }
+        }
+        return routes;
+    }
+
+    /** In a small cluster every node leads, and then all count. */
+    private static List<Integer> followersOf(Branch branch) {
+        List<Integer> followers = branch.helpers().stream()
+                .filter(node -> !branch.leaders().contains(node))
+                .toList();
+        return followers.size() < STANDBYS ? branch.helpers() : followers;
+    }
+
+    private Proxies proxiesOf(Branch branch) {
+        if (proxiesOfALevel != context.rounds().proxies()) {
+            proxiesOfALevel = context.rounds().proxies();
+            proxies.clear();
+        }
+        Proxies known = proxies.get(branch);
+        if (known == null) {
+            List<Integer> helpers = lastIfAvoided(branch.helpers());
+            int sound = (int)
+                    helpers.stream().filter(node -> !catalog.isAvoided(node)).count();
+            int inUse = Math.min(divideUp(proxiesOfALevel, branch.siblings()), sound > 0 ? sound : helpers.size());
+            known = new Proxies(
+                    helpers.subList(0, inUse),
+                    helpers.subList(0, Math.min(helpers.size(), inUse + STANDBYS)),
+                    List.of());
+            known = new Proxies(known.inUse, known.all, inOrder(known, context.self(), tree().zoneOf(context.self())));
+            proxies.put(branch, known);
+        }
+        return known;
+    }
+
+    /**
+     * Returns the order in which a sender tries proxies. Its dice rank each node by itself, so senders spread evenly,
+     * also over the stand-ins for a lost node, and one proxy more or less moves only that one's senders.
+     */
+    private List<Integer> inOrder(Proxies choices, long dice, String zone) {
+        List<Integer> ranked = choices.all.stream()
+                .sorted(Comparator.<Integer, Boolean>comparing(node -> !choices.inUse.contains(node))
+                        .thenComparing(node -> !tree().zoneOf(node).equals(zone))
+                        .thenComparingLong(node -> new SplittableRandom(dice + ((long) node << 32)).nextLong()))
+                .toList();
+        return lastIfAvoided(tree().inTurnsOfZones(ranked)).stream()
+                .limit(MOST_CHOICES)
+                .toList();
+    }
+}

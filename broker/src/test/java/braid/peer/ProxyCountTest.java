@@ -1,0 +1,41 @@
+package braid.peer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashSet;
+import java.util.Random;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class ProxyCountTest {
+    @Test
+    void itRisesAtOnceAndFallsOnlyAfterALongLullToWhatTheClustersSizeAsks() {
+        ProxyCount count = new ProxyCount();
+        int proxies = count.next(3, 6_000_000, 96);
+        assertThat(proxies).isEqualTo(20);
+        assertThat(count.next(proxies, 0, 96)).isEqualTo(20);
+        for (int second = 0; second < 30; second++) {
+            proxies = count.next(proxies, 0, 96);
+        }
+        assertThat(proxies).isEqualTo(4);
+    }
+
+    @Test
+    void aLoadThatWaversByATenthDoesNotMoveTheWriters() {
+        Random random = new Random(1);
+        for (int run = 0; run < 1_000; run++) {
+            ProxyCount count = new ProxyCount();
+            double load = 5_000_000 * random.nextDouble();
+            int proxies = 3;
+            Set<Integer> falls = new HashSet<>();
+            for (int second = 0; second < 200; second++) {
+                int next = count.next(proxies, (long) (load * (1 + random.nextDouble() / 10)), 3);
+                if (next < proxies && second > 60) {
+                    falls.add(second);
+                }
+                proxies = next;
+            }
+            assertThat(falls).as("run %d", run).hasSizeLessThanOrEqualTo(1);
+        }
+    }
+}
