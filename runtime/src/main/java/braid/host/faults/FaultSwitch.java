@@ -8,29 +8,39 @@ import braid.host.Disk;
 import braid.host.Host;
 import braid.host.Loop;
 import braid.host.Network;
+import braid.host.SlowUplink;
 import braid.host.Worker;
 import braid.host.faults.FaultProtocol.Cut;
+import braid.host.faults.FaultProtocol.Direction;
 import braid.host.faults.FaultProtocol.FillDisk;
+import braid.host.faults.FaultProtocol.SlowDisk;
+import braid.host.faults.FaultProtocol.SlowLink;
 import braid.link.LinkProtocol;
 import braid.link.LinkProtocol.Done;
 import braid.link.LinkProtocol.Hello;
 import braid.wire.Envelope;
+import braid.wire.Message;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A node's network, which can be told to {@link Cut} itself off. Nothing crosses a cut, not even the news that a
- * connection has closed. A connection that has lost anything stays silent, and is reset when the cut ends.
+ * A node's network, which can be told to {@link Cut} itself off or to be slow. Nothing crosses a cut, not even the news that a
+ * connection has closed. A connection that has lost anything stays silent in that direction, and is reset when the cut ends.
  */
 public final class FaultSwitch implements Network {
     private final Loop loop;
     private final Network network;
-    private final FillableDisk disk;
+    private final FaultyDisk disk;
     private final List<Cut> cuts = new ArrayList<>();
     private final List<Wire> broken = new ArrayList<>();
+    private @Nullable SlowUplink uplink;
+    private Loop.Timer linkMended = () -> {};
+    private Loop.Timer diskMended = () -> {};
 
     private record Switched(Host host, FaultSwitch network) implements Host {
         @Override
@@ -41,6 +51,16 @@ public final class FaultSwitch implements Network {
         @Override
         public Disk disk() {
             return network.disk;
+        }
+
+        @Override
+        public long heapBytes() {
+            return host.heapBytes();
+        }
+
+        @Override
+        public CpuTime cpuTime() {
+            return host.cpuTime();
         }
 
         @Override
@@ -57,7 +77,7 @@ public final class FaultSwitch implements Network {
     private FaultSwitch(Host host) {
         this.loop = host.loop();
         this.network = host.network();
-        this.disk = new FillableDisk(host.disk());
+        this.disk = new FaultyDisk(host.disk());
     }
 
     /** Returns the same host, with a switch in its network and its disk. Anyone who can connect can then work the switch. */
@@ -69,7 +89,7 @@ public final class FaultSwitch implements Network {
     public Connection connect(String address, Connection.Listener listener) {
         Wire wire = new Wire(address);
         wire.listener = listener;
-        wire.connection = network.connect(address, wire);
+        wire.attach(network.connect(address, wire));
         return wire;
     }
 
@@ -77,17 +97,44 @@ public final class FaultSwitch implements Network {
     public void listen(String address, Function<Connection, Connection.Listener> acceptor) throws IOException {
         network.listen(address, connection -> {
             Wire wire = new Wire(null);
-            wire.connection = connection;
+            wire.attach(connection);
             wire.listener = acceptor.apply(wire);
             return wire;
         });
+    }
+
+    /** Carries out a message if it is an order for the switch, and returns whether it was. */
+    private boolean obey(Message message, Runnable confirm) {
+        if (message instanceof Cut cut) {
+            confirm.run();
+            begin(cut);
+        } else if (message instanceof SlowLink slow) {
+            confirm.run();
+            uplink = new SlowUplink(
+                    slow.delayMicros(), slow.lossPerMillion() / 1e6, slow.bytesPerSecond(), loop.random());
+            linkMended.cancel();
+            linkMended = loop.schedule(slow.micros(), () -> uplink = null);
+        } else if (message instanceof SlowDisk slow) {
+            confirm.run();
+            disk.setSlow(slow);
+            diskMended.cancel();
+            diskMended = loop.schedule(slow.micros(), () -> disk.setSlow(null));
+        } else if (message instanceof FillDisk fill) {
+            confirm.run();
+            disk.setFull(fill.full());
+        } else {
+            return false;
+        }
+        return true;
     }
 
     private void begin(Cut cut) {
         cuts.add(cut);
         loop.schedule(cut.micros(), () -> {
             cuts.remove(cut);
-            List<Wire> healed = broken.stream().filter(wire -> !wire.isCut()).toList();
+            List<Wire> healed = broken.stream()
+                    .filter(wire -> !wire.isCut(Direction.IN) && !wire.isCut(Direction.OUT))
+                    .toList();
             broken.removeAll(healed);
             healed.forEach(Wire::reset);
         });
@@ -101,18 +148,22 @@ public final class FaultSwitch implements Network {
         private @Nullable Connection connection;
         private @Nullable Listener listener;
         private @Nullable Hello caller;
-        private boolean isBroken;
+        private final Set<Direction> lost = EnumSet.noneOf(Direction.class);
         private boolean isClosed;
 
         Wire(@Nullable String dialled) {
             this.dialled = dialled;
         }
 
+        void attach(Connection real) {
+            connection = new SlowConnection(loop, real, () -> uplink, this::onWritable);
+        }
+
         @Override
         public void send(Envelope envelope) {
             if (dialled == null && caller == null && !(cuts.isEmpty() && held.isEmpty())) {
                 held.add(envelope);
-            } else if (passes()) {
+            } else if (passes(Direction.OUT)) {
                 requireNonNull(connection).send(envelope);
             }
         }
@@ -124,7 +175,7 @@ public final class FaultSwitch implements Network {
 
         @Override
         public long bytesRead() {
-            return isBroken ? 0 : requireNonNull(connection).bytesRead();
+            return lost.contains(Direction.IN) ? 0 : requireNonNull(connection).bytesRead();
         }
 
         @Override
@@ -135,7 +186,7 @@ public final class FaultSwitch implements Network {
         @Override
         public void close() {
             isClosed = true;
-            if (passes()) {
+            if (passes(Direction.OUT)) {
                 requireNonNull(connection).close();
             }
         }
@@ -147,16 +198,9 @@ public final class FaultSwitch implements Network {
                 held.forEach(this::send);
                 held.clear();
             }
-            if (!passes()) {
-                return;
-            }
-            if (envelope.message() instanceof Cut cut) {
-                send(new Envelope(-envelope.call(), new Done()));
-                begin(cut);
-            } else if (envelope.message() instanceof FillDisk fill) {
-                disk.setFull(fill.full());
-                send(new Envelope(-envelope.call(), new Done()));
-            } else {
+            if (passes(Direction.IN)
+                    && !isClosed
+                    && !obey(envelope.message(), () -> send(new Envelope(-envelope.call(), new Done())))) {
                 requireNonNull(listener).onMessage(envelope);
             }
         }
@@ -170,22 +214,22 @@ public final class FaultSwitch implements Network {
 
         @Override
         public void onClosed(String reason) {
-            if (passes()) {
+            if (passes(Direction.IN)) {
                 requireNonNull(listener).onClosed(reason);
             }
         }
 
         /** Returns whether something may cross now. If not, nothing ever will again. */
-        private boolean passes() {
-            if (!isBroken && !cuts.isEmpty() && isCut()) {
-                isBroken = true;
+        private boolean passes(Direction way) {
+            if (!cuts.isEmpty() && isCut(way) && lost.add(way) && lost.size() == 1) {
                 broken.add(this);
             }
-            return !isBroken;
+            return !lost.contains(way);
         }
 
-        private boolean isCut() {
-            return cuts.stream().anyMatch(this::crosses);
+        private boolean isCut(Direction way) {
+            return cuts.stream()
+                    .anyMatch(cut -> (cut.direction() == way || cut.direction() == Direction.BOTH) && crosses(cut));
         }
 
         private boolean crosses(Cut cut) {

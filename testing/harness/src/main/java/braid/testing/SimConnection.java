@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** One end of a simulated connection, with what it has sent that has not arrived. Messages travel encoded. */
 final class SimConnection implements Connection {
 
-    /** Whatever is sent in one instant arrives in one. */
+    /** Whatever is sent in one instant arrives in one, unless the uplink is slow. */
     private record Packet(long sentAt, long dueAt, List<Runnable> arrivals) {}
 
     private final SimNetwork network;
@@ -46,8 +46,10 @@ final class SimConnection implements Connection {
         network.track(this);
         network.track(far);
         if (target.acceptor(address) != null) {
-            enqueue(() ->
-                    far.listener = requireNonNull(target.acceptor(address)).apply(far));
+            enqueue(
+                    0,
+                    () -> far.listener =
+                            requireNonNull(target.acceptor(address)).apply(far));
         } else if (target.host.isPowered()) {
             far.hangUp("connection refused");
         }
@@ -124,7 +126,7 @@ final class SimConnection implements Connection {
         world.record(frame.checksum());
         unreadBytes += frame.length();
         writable &= unreadBytes < network.bufferBytes();
-        enqueue(() -> {
+        enqueue(network.hindranceMicros(process.host, other().process.host, this, frame.length()), () -> {
             onRead(frame.length());
             Listener receiver = other().listener;
             if (receiver != null) {
@@ -148,7 +150,7 @@ final class SimConnection implements Connection {
     private void hangUp(String reason) {
         if (sending) {
             sending = false;
-            enqueue(() -> other().onHungUp(reason));
+            enqueue(0, () -> other().onHungUp(reason));
             retireIfDone();
         }
     }
@@ -162,14 +164,14 @@ final class SimConnection implements Connection {
     }
 
     /** Has something happen in the other process, after all that was sent before. */
-    private void enqueue(Runnable arrival) {
+    private void enqueue(long extraMicros, Runnable arrival) {
         if (swallowing) {
             return;
         }
         long now = world.nowMicros();
-        if (inFlight.isEmpty() || inFlight.getLast().sentAt != now) {
+        if (inFlight.isEmpty() || inFlight.getLast().sentAt != now || extraMicros > 0) {
             long latency = network.latencyMicros(process.host, other().process.host);
-            inFlight.add(new Packet(now, now + latency, new ArrayList<>(2)));
+            inFlight.add(new Packet(now, now + latency + extraMicros, new ArrayList<>(2)));
         }
         inFlight.getLast().arrivals.add(arrival);
         transmit();

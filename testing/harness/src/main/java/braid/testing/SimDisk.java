@@ -49,6 +49,7 @@ public final class SimDisk implements Disk {
     private long maxSyncMicros = 1_000;
     private int operationsLeft = NEVER;
     private boolean stalled;
+    private int slowness = 1;
     private boolean syncFails;
     private long busyMicros;
     private long bytesRead;
@@ -118,6 +119,11 @@ public final class SimDisk implements Disk {
 
     public void makeRoom() {
         capacity = ROOMY;
+    }
+
+    /** Makes each sync take so many times as long. */
+    public void setSlowness(int times) {
+        slowness = times;
     }
 
     /** While stalled, no worker of this machine begins a job. */
@@ -255,7 +261,7 @@ public final class SimDisk implements Disk {
             throw new SyncFailure();
         }
         syncs++;
-        busyMicros += random.nextLong(maxSyncMicros / 10, maxSyncMicros + 1);
+        busyMicros += slowness * random.nextLong(maxSyncMicros / 10, maxSyncMicros + 1);
     }
 
     private final class Handle implements File {

@@ -1,6 +1,7 @@
 package braid.testing;
 
 import braid.host.Connection;
+import braid.host.SlowUplink;
 import braid.wire.ByteWriter;
 import braid.wire.Envelope;
 import braid.wire.Message;
@@ -34,6 +35,7 @@ public final class SimNetwork {
     private final Set<Route> cuts = new HashSet<>();
     private final Set<String> isolated = new HashSet<>();
     private final Map<String, Long> delays = new HashMap<>();
+    private final Map<String, SlowUplink> uplinks = new HashMap<>();
     private @Nullable Interceptor interceptor;
     private long minLatencyMicros = 50;
     private long maxLatencyMicros = 400;
@@ -61,6 +63,11 @@ public final class SimNetwork {
         delays.put(host, World.micros(extra));
     }
 
+    /** Makes a machine lose a share of the packets that it sends, and caps what it sends unless the rate is 0. */
+    public void hinder(String host, double lossShare, long bytesPerSecond) {
+        uplinks.put(host, new SlowUplink(0, lossShare, bytesPerSecond, random));
+    }
+
     /** Holds back what one machine sends to another. As with TCP, it arrives after the cut if the connection lives. */
     public void cutOneWay(String from, String to) {
         cuts.add(new Route(from, to));
@@ -76,19 +83,21 @@ public final class SimNetwork {
         isolated.add(host);
     }
 
-    /** Ends the cuts and the delay of one machine. */
+    /** Ends the cuts, the delay and the hindrance of one machine. */
     public void heal(String host) {
         cuts.removeIf(route -> route.from.equals(host) || route.to.equals(host));
         isolated.remove(host);
         delays.remove(host);
+        uplinks.remove(host);
         List.copyOf(ends).forEach(SimConnection::transmit);
     }
 
-    /** Ends every cut and delay. */
+    /** Ends every cut, delay and hindrance. */
     public void heal() {
         cuts.clear();
         isolated.clear();
         delays.clear();
+        uplinks.clear();
         List.copyOf(ends).forEach(SimConnection::transmit);
     }
 
@@ -182,6 +191,11 @@ public final class SimNetwork {
     long latencyMicros(SimHost from, SimHost to) {
         long extra = delays.isEmpty() ? 0 : delays.getOrDefault(from.name(), 0L) + delays.getOrDefault(to.name(), 0L);
         return random.nextLong(minLatencyMicros, maxLatencyMicros + 1) + extra;
+    }
+
+    long hindranceMicros(SimHost from, SimHost to, Connection connection, int bytes) {
+        SlowUplink uplink = from == to || uplinks.isEmpty() ? null : uplinks.get(from.name());
+        return uplink == null ? 0 : uplink.delayOf(connection, bytes, world.nowMicros());
     }
 
     private List<SimConnection> endsOf(String host) {

@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -37,6 +38,10 @@ final class Faults {
         ONE_WAY_CUT,
         SPLIT,
         DELAY,
+        LOSSY_LINK,
+        CAPPED_LINK,
+        SLOW_DISK,
+        STUTTER,
         RESETS,
         BLACK_HOLE,
         MANGLED_REPLICATION,
@@ -238,6 +243,10 @@ final class Faults {
             case SPLIT -> until(this::split, network::heal);
             case DELAY ->
                 until(() -> network.delay(host.name(), Duration.ofMillis(1L << random.nextInt(11))), reconnect);
+            case LOSSY_LINK -> until(() -> network.hinder(host.name(), random.nextDouble(0.01, 0.3), 0), reconnect);
+            case CAPPED_LINK -> until(() -> network.hinder(host.name(), 0, 1L << random.nextInt(13, 20)), reconnect);
+            case SLOW_DISK -> until(() -> disk.setSlowness(random.nextInt(10, 300)), () -> disk.setSlowness(1));
+            case STUTTER -> stutter(host, random.nextLong(30_000, 400_000));
             case RESETS -> until(() -> network.resetConnections(host.name()), network::resetOneConnection);
             case BLACK_HOLE -> until(() -> network.blackHoleConnections(host.name()), reconnect);
             case MANGLED_REPLICATION ->
@@ -263,6 +272,24 @@ final class Faults {
     private static Runnable until(Runnable fault, Runnable remedy) {
         fault.run();
         return remedy;
+    }
+
+    /** Pauses a machine for half of the time. */
+    private Runnable stutter(SimHost host, long pauseMicros) {
+        AtomicBoolean over = new AtomicBoolean();
+        stutterUntil(over, host, pauseMicros);
+        return () -> {
+            over.set(true);
+            host.resume();
+        };
+    }
+
+    private void stutterUntil(AtomicBoolean over, SimHost host, long pauseMicros) {
+        if (!over.get()) {
+            host.pause();
+            world.schedule(pauseMicros, host::resume);
+            world.schedule(2 * pauseMicros, () -> stutterUntil(over, host, pauseMicros));
+        }
     }
 
     private void startAllRaggedly() {

@@ -1,7 +1,6 @@
 package braid.bench.cluster;
 
 import braid.bench.load.Keys;
-import braid.bench.load.Schedule;
 import braid.bench.system.Assignment;
 import braid.bench.system.Logs;
 import braid.bench.system.Processes;
@@ -16,7 +15,6 @@ import braid.client.Admin;
 import braid.client.BraidClient;
 import braid.client.Saved;
 import braid.client.Writer;
-import braid.host.faults.FaultProtocol;
 import braid.host.real.Address;
 import braid.host.real.NettyLoop;
 import braid.host.real.NetworkOptions;
@@ -189,9 +187,8 @@ public final class BraidTarget implements Target {
     }
 
     @Override
-    public void cut(List<Integer> nodes, Event.Cut cut) {
-        List<String> addresses = nodes.stream().map(owned()::address).toList();
-        var request = new FaultProtocol.Cut(nodes, addresses, cut.clients(), Schedule.micros(cut.seconds()));
+    public void inflict(List<Integer> nodes, Event.Switched fault) {
+        var request = owned().orderFor(nodes, fault);
         client.await(Futures.all(nodes.stream()
                 .filter(node -> owned().pid(node).isPresent())
                 .map(node -> nodeCalls.call(owned().address(node), request, 0))

@@ -3,7 +3,10 @@ package braid.bench.cluster;
 import braid.bench.system.Processes;
 import braid.bench.workload.Event;
 import braid.bench.workload.Workload;
+import braid.host.faults.FaultProtocol;
 import braid.host.tls.Credentials;
+import braid.link.LinkProtocol.Done;
+import braid.link.Request;
 import braid.local.ClusterPlan;
 import braid.local.Folders;
 import braid.local.LocalCluster;
@@ -21,6 +24,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A cluster on this machine that lasts for one run. */
@@ -49,7 +53,7 @@ public final class LocalNodes implements Processes, AutoCloseable {
     public LocalNodes(Workload workload, Options options) throws IOException {
         Map<String, String> settings = new LinkedHashMap<>();
         settings.put(Settings.RETENTION.name(), Math.round(workload.retention() * 1000) + "ms");
-        if (workload.has(Event.Cut.class)) {
+        if (workload.has(Event.Switched.class)) {
             settings.put(Settings.FAULT_SWITCH.name(), "true");
         }
         settings.putAll(options.settings);
@@ -141,6 +145,30 @@ public final class LocalNodes implements Processes, AutoCloseable {
 
     String address(int node) {
         return cluster.address(node);
+    }
+
+    /** Returns what tells each of these nodes to begin a fault. */
+    Request<Done> orderFor(List<Integer> nodes, Event.Switched fault) {
+        long micros = Math.round(fault.seconds() * 1e6);
+        if (fault instanceof Event.SlowLink link) {
+            return new FaultProtocol.SlowLink(
+                    Math.round(link.delayMillis() * 1000),
+                    (int) Math.round(link.lossShare() * 1e6),
+                    Math.round(link.megabits() * 1e6 / 8),
+                    micros);
+        } else if (fault instanceof Event.SlowDisk disk) {
+            return new FaultProtocol.SlowDisk(
+                    Math.round(disk.syncMillis() * 1000), Math.round(disk.mebibytes() * (1 << 20)), micros);
+        }
+        Event.Cut cut = (Event.Cut) fault;
+        List<Integer> side =
+                Stream.concat(nodes.stream(), cut.spared().stream()).toList();
+        return new FaultProtocol.Cut(
+                side,
+                side.stream().map(this::address).toList(),
+                cut.clients(),
+                micros,
+                FaultProtocol.Direction.valueOf(cut.direction().name()));
     }
 
     /** Starts empty nodes, and returns their numbers. */

@@ -89,15 +89,19 @@ final class Events {
             nodes.forEach(node -> steps.add(enqueue(each.step(), node)));
             return CompletableFuture.allOf(steps.toArray(CompletableFuture<?>[]::new))::get;
         } else if (action instanceof Event.Pause pause) {
+            return () -> pause(nodes, pause.seconds());
+        } else if (action instanceof Event.Stutter stutter) {
             return () -> {
-                setPaused(nodes, true);
-                stage.clock().sleepUntilSecond(stage.clock().seconds() + pause.seconds());
-                setPaused(nodes, false);
+                double start = stage.clock().seconds();
+                for (int i = 0; i * stutter.everySeconds() < stutter.seconds(); i++) {
+                    stage.clock().sleepUntilSecond(start + i * stutter.everySeconds());
+                    pause(nodes, stutter.pauseSeconds());
+                }
             };
-        } else if (action instanceof Event.Cut cut) {
+        } else if (action instanceof Event.Switched fault) {
             return () -> {
-                retrying(progress, () -> stage.target().cut(nodes, cut));
-                stage.clock().sleepUntilSecond(stage.clock().seconds() + cut.seconds());
+                retrying(progress, () -> stage.target().inflict(nodes, fault));
+                stage.clock().sleepUntilSecond(stage.clock().seconds() + fault.seconds());
             };
         } else if (action instanceof Event.Move move) {
             return () -> retrying(progress, () -> stage.target().move(move));
@@ -144,6 +148,12 @@ final class Events {
             }
             stage.clock().sleepUntilSecond(asked + 1);
         }
+    }
+
+    private void pause(List<Integer> nodes, double seconds) throws InterruptedException {
+        setPaused(nodes, true);
+        stage.clock().sleepUntilSecond(stage.clock().seconds() + seconds);
+        setPaused(nodes, false);
     }
 
     private void setPaused(List<Integer> nodes, boolean paused) {

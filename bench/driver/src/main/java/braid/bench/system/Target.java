@@ -54,9 +54,9 @@ public interface Target extends AutoCloseable {
         return Map.of();
     }
 
-    /** Silently parts these nodes from the others, and perhaps from the clients. Returns when that has begun. */
-    default void cut(List<Integer> nodes, Event.Cut cut) {
-        throw new UnsupportedOperationException("cut");
+    /** Cuts these nodes off, or makes them slow. Returns when that has begun. */
+    default void inflict(List<Integer> nodes, Event.Switched fault) {
+        throw new UnsupportedOperationException("cuts and slow nodes");
     }
 
     /** Moves partitions between streams. This and the calls below return when done, and throw if refused. */

@@ -19,6 +19,9 @@ final class EventOrder {
     }
 
     private void apply(Event event) {
+        if (event.action() instanceof Event.Cut cut) {
+            requireBelow(event, "node", cut.spared(), nodes);
+        }
         if (event.action() instanceof Event.Fault fault) {
             requireBelow(event, "node", fault.nodes().listed(), nodes);
         } else if (event.action() instanceof Event.RemoveNodes remove) {

@@ -32,6 +32,7 @@ public final class WorkloadFile {
     public static final int MAX_SECONDS = 8000;
 
     public static final int MIN_VALUE_BYTES = 48;
+    private static final int MAX_MILLIS = 60_000;
     private static final int MAX_NODES = 10_000;
     private static final double MAX_RATE = 1e8;
     private static final ObjectMapper JSON = JsonMapper.builder()
@@ -203,7 +204,32 @@ public final class WorkloadFile {
             case "kill", "restart", "wipe_disk", "copy_disk", "restore_disk" ->
                 new Event.OnNodes(Event.Step.valueOf(name.toUpperCase(Locale.ROOT)), nodes(in));
             case "pause" -> new Event.Pause(nodes(in), in.get("for_s").number(0, MAX_SECONDS));
-            case "cut" -> new Event.Cut(nodes(in), in.get("for_s").number(0, MAX_SECONDS), in.flag("clients"));
+            case "stutter" ->
+                new Event.Stutter(
+                        nodes(in),
+                        in.get("for_s").number(0, MAX_SECONDS),
+                        in.get("pause_ms").number(1, MAX_MILLIS) / 1000,
+                        in.get("every_ms").number(1, MAX_MILLIS) / 1000);
+            case "cut" ->
+                new Event.Cut(
+                        nodes(in),
+                        in.get("for_s").number(0, MAX_SECONDS),
+                        in.flag("clients"),
+                        in.has("direction") ? direction(in.get("direction")) : Event.Direction.BOTH,
+                        in.has("spared") ? in.get("spared").list(node -> node.whole(0, MAX_NODES - 1)) : List.of());
+            case "slow_link" ->
+                new Event.SlowLink(
+                        nodes(in),
+                        in.get("for_s").number(0, MAX_SECONDS),
+                        in.number("delay_ms", 0, MAX_MILLIS, 0),
+                        in.number("loss_share", 0, 1, 0),
+                        in.number("megabits", 0.01, 1e6, 0));
+            case "slow_disk" ->
+                new Event.SlowDisk(
+                        nodes(in),
+                        in.get("for_s").number(0, MAX_SECONDS),
+                        in.number("sync_ms", 0, MAX_MILLIS, 0),
+                        in.number("mebibytes", 0.01, 1e6, 0));
             case "move" ->
                 new Event.Move(
                         in.get("from").whole(0, Limits.STREAMS - 1),
@@ -213,8 +239,10 @@ public final class WorkloadFile {
             case "add_nodes" -> new Event.AddNodes(in.get("count").whole(1, MAX_NODES));
             case "remove_nodes" -> new Event.RemoveNodes(nodes(in));
             default ->
-                throw invalid("The workload has an event \"" + name + "\". The events are kill, restart, pause, cut, "
-                        + "wipe_disk, copy_disk, restore_disk, move, set_streams, add_nodes and remove_nodes.");
+                throw invalid("The workload has an event \"" + name
+                        + "\". The events are kill, restart, pause, stutter, cut, "
+                        + "slow_link, slow_disk, wipe_disk, copy_disk, restore_disk, move, set_streams, add_nodes "
+                        + "and remove_nodes.");
         };
     }
 
@@ -232,5 +260,10 @@ public final class WorkloadFile {
 
     static BraidException invalid(String message) {
         return new BraidException(ErrorCode.INVALID_ARGUMENT, message);
+    }
+
+    private static Event.Direction direction(Fields in) {
+        in.require(List.of("both", "in", "out").contains(in.text()), "must be both, in or out");
+        return Event.Direction.valueOf(in.text().toUpperCase(Locale.ROOT));
     }
 }

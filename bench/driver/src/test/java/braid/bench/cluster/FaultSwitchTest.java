@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.host.Host;
 import braid.host.faults.FaultProtocol.Cut;
+import braid.host.faults.FaultProtocol.Direction;
+import braid.host.faults.FaultProtocol.SlowLink;
 import braid.host.faults.FaultSwitch;
 import braid.link.Dispatcher;
 import braid.link.Link;
 import braid.link.LinkProtocol;
 import braid.link.LinkProtocol.Hello;
 import braid.link.Links;
+import braid.protocol.ReadProtocol.Credit;
 import braid.protocol.StatsProtocol.GetStats;
 import braid.protocol.StatsProtocol.Stats;
 import braid.testing.World;
@@ -20,13 +23,16 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
-/** What the event {@code cut} does to three nodes and a client. */
+/** What the events {@code cut} and {@code slow_link} do to three nodes and a client. */
 class FaultSwitchTest {
     private static final long CUT_MICROS = 30_000_000;
 
     private final World world = new World(1);
     private final List<Links> nodes = new ArrayList<>();
+    private final List<Integer> reached = new ArrayList<>();
     private final Links client = links(world.host("client"), LinkProtocol.CLIENT);
 
     @BeforeEach
@@ -72,6 +78,53 @@ class FaultSwitchTest {
         assertThat(link.isOpen()).isFalse();
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"IN", "OUT"})
+    void aCutInOneDirectionLetsTheOtherPass(Direction direction) {
+        Link out = nodes.get(0).dial(address(1));
+        Link in = nodes.get(2).dial(address(0));
+        world.runFor(10_000);
+        world.await(
+                client.dial(address(0)).call(new Cut(List.of(0), List.of(address(0)), false, CUT_MICROS, direction)));
+
+        out.send(new Credit(0, 0));
+        in.send(new Credit(0, 0));
+        world.runFor(10_000);
+        assertThat(reached).containsExactly(direction == Direction.IN ? 1 : 0);
+    }
+
+    @Test
+    void aSlowLinkDelaysWhatItsNodeSendsUntilItEnds() {
+        world.await(client.dial(address(0)).call(new SlowLink(100_000, 0, 0, 1_000_000)));
+        assertThat(microsOfACallTo(0)).isBetween(100_000L, 105_000L);
+        assertThat(microsOfACallTo(1)).isLessThan(5_000);
+
+        world.runFor(1_000_000);
+        assertThat(microsOfACallTo(0)).isLessThan(5_000);
+    }
+
+    @Test
+    void aLostPacketCostsARetransmission() {
+        world.await(client.dial(address(0)).call(new SlowLink(0, 1_000_000, 0, CUT_MICROS)));
+        assertThat(microsOfACallTo(0)).isBetween(200_000L, 205_000L);
+    }
+
+    @Test
+    void aCapHoldsForAllConnectionsTogether() {
+        world.await(client.dial(address(0)).call(new SlowLink(0, 0, 1_000, CUT_MICROS)));
+        for (Link link : List.of(nodes.get(0).dial(address(1)), nodes.get(0).dial(address(2)))) {
+            world.host("ticker").loop().every(1_000, () -> link.send(new Credit(0, 0)));
+        }
+        world.runFor(800_000);
+        assertThat(reached.size()).isBetween(100, 160); // Each has five bytes.
+    }
+
+    private long microsOfACallTo(int node) {
+        long start = world.nowMicros();
+        assertThat(reaches(client, node)).isTrue();
+        return world.nowMicros() - start;
+    }
+
     private void cut(List<Integer> side, boolean clients) {
         Cut cut = new Cut(side, side.stream().map(FaultSwitchTest::address).toList(), clients, CUT_MICROS);
         side.forEach(node -> world.await(client.dial(address(node)).call(cut)));
@@ -81,10 +134,11 @@ class FaultSwitchTest {
         return world.await(from.dial(address(node)).call(new GetStats()).handle((reply, failure) -> failure == null));
     }
 
-    private static Links links(Host host, int node) {
+    private Links links(Host host, int node) {
         Dispatcher dispatcher = new Dispatcher();
         dispatcher.serve(
                 GetStats.class, (link, request) -> CompletableFuture.completedFuture(new Stats(node, List.of())));
+        dispatcher.on(Credit.class, (link, credit) -> reached.add(node));
         return new Links(host.loop(), host.network(), dispatcher, () -> Hello.of(1, node, ""));
     }
 
