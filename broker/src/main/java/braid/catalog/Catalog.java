@@ -55,7 +55,7 @@ public interface Catalog {
 
     int nodes();
 
-    /** Returns the nodes that hold a shard, the preferred leader first; empty if unknown. Also for {@link #SHARD}. */
+    /** Returns the nodes that hold a shard, the preferred leader first and slow nodes last; empty if unknown. Also for {@link #SHARD}. */
     List<Integer> replicasOf(int shard);
 
     @Nullable
@@ -108,9 +108,7 @@ public interface Catalog {
     }
 
     /** Returns whether a node is so slow that any other should do its work. {@link #onChange} tells of changes. */
-    default boolean isAvoided(int node) {
-        return get(Schema.SLOW, node) != null;
-    }
+    boolean isAvoided(int node);
 
     default @Nullable Table table(int id) {
         Feed feed = feed(id);

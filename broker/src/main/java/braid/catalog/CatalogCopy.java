@@ -31,9 +31,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +58,7 @@ public final class CatalogCopy implements Catalog {
     private final Map<Integer, Feed> feedsById = new HashMap<>();
     private final Map<String, Feed> feedsByName = new TreeMap<>();
     private @Nullable Map<Integer, Table> tables;
+    private Set<Integer> slow = Set.of();
     private List<Recovery> recoveries = List.of();
     private Charter charter = Charter.NONE;
 
@@ -94,7 +97,19 @@ public final class CatalogCopy implements Catalog {
     @Override
     public List<Integer> replicasOf(int shard) {
         Holding holding = holdings.get(shard);
-        return holding == null ? List.of() : holding.nodes();
+        return holding == null ? List.of() : slowLast(holding.nodes());
+    }
+
+    @Override
+    public boolean isAvoided(int node) {
+        return slow.contains(node);
+    }
+
+    /** Returns the same nodes, with those that are to be avoided moved to the end. */
+    public List<Integer> slowLast(List<Integer> nodes) {
+        return slow.isEmpty() || Collections.disjoint(slow, nodes)
+                ? nodes
+                : nodes.stream().sorted(Comparator.comparing(slow::contains)).toList();
     }
 
     @Override
@@ -310,6 +325,7 @@ public final class CatalogCopy implements Catalog {
     private void clear() {
         List.of(facts, members, holdings, feedsById, feedsByName).forEach(Map::clear);
         tables = null;
+        slow = Set.of();
         recoveries = List.of();
         bytes = 0;
         drops++;
@@ -345,6 +361,8 @@ public final class CatalogCopy implements Catalog {
         } else if (key.startsWith(Schema.FEED.prefix())) {
             drops += fact.isRemoved() ? 1 : 0;
             indexFeed(Integer.parseInt(key.substring(Schema.FEED.prefix().length())));
+        } else if (key.startsWith(Schema.SLOW.prefix())) {
+            slow = all(Schema.SLOW, "").stream().map(Schema.Slow::node).collect(Collectors.toSet());
         } else if (key.startsWith(Schema.RECOVERY.prefix())) {
             recoveries = all(Schema.RECOVERY, "").stream()
                     .sorted(Comparator.comparingInt(Forced::number))

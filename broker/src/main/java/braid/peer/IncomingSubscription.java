@@ -115,6 +115,18 @@ public abstract class IncomingSubscription {
         }
     }
 
+    /** Goes back to the first choice, which nodes that have become slow or well again may have changed. */
+    final void chooseAgain() {
+        NodeContext context = incomingSubscriptions.context;
+        List<Integer> replicas = context.catalog().replicasOf(shard);
+        if (!replicas.isEmpty() && replicas.get(firstChoice(context, replicas) % replicas.size()) != node) {
+            send(new Unsubscribe(id));
+            detach();
+            node = Leaders.UNKNOWN;
+            attach();
+        }
+    }
+
     /** Leaves a replica that may still be sending. */
     final void leave(BraidException reason) {
         send(new Unsubscribe(id));

@@ -2,6 +2,7 @@ package braid.peer;
 
 import static java.util.Objects.requireNonNull;
 
+import braid.catalog.Schema;
 import braid.link.Link;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -18,6 +19,7 @@ public final class IncomingSubscriptions {
     final NodeContext context;
     private final Map<Integer, IncomingSubscription> byId = new LinkedHashMap<>();
     private int lastId;
+    private List<Schema.Slow> slow = List.of();
 
     public IncomingSubscriptions(NodeContext context) {
         this.context = context;
@@ -30,6 +32,7 @@ public final class IncomingSubscriptions {
                                 IncomingSubscription.class,
                                 incoming -> incoming.refused(ended.failure().toException())));
         context.peers().onLost(this::onLost);
+        context.catalog().onChange(this::onCatalogChanged);
         context.loop()
                 .every(
                         KEEP_LINKS_MICROS,
@@ -51,6 +54,14 @@ public final class IncomingSubscriptions {
 
     void unregister(int id) {
         byId.remove(id);
+    }
+
+    private void onCatalogChanged() {
+        List<Schema.Slow> now = context.catalog().all(Schema.SLOW, "");
+        if (!now.equals(slow)) {
+            slow = now;
+            List.copyOf(byId.values()).forEach(IncomingSubscription::chooseAgain);
+        }
     }
 
     private void onLost(int node) {

@@ -110,6 +110,10 @@ public final class Peers {
                 : Futures.refused(ErrorCode.UNAVAILABLE, "Node " + node + " is unreachable.");
     }
 
+    public long wrongDoubts() {
+        return links.wrongDoubts();
+    }
+
     /** Returns the nodes in use that have been lost, and have not answered since. */
     List<Integer> lost() {
         return nodesWhere(Peer::isLost);

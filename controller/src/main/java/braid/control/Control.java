@@ -29,6 +29,7 @@ public final class Control {
         joiner.start(reconciler::startReplicas);
         reconciler.start();
         new FailureDetector(context, shards.replicas(), catalog).start();
+        new SlowCheck(context, shards).start(editor);
         new ShardRecovery(context, shards, catalog, editor, surveyor, spreader).start();
         new Registrar(context, shards, catalog, editor, surveyor).start(spreader);
         new SettingsAdopter(context.config(), catalog, editor).start();

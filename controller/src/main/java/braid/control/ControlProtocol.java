@@ -86,4 +86,38 @@ public final class ControlProtocol implements Vocabulary.Protocol {
 
     @Tag(172)
     record RecordRecovery(Force force) implements ToCatalog<Done> {}
+
+    /** Asks a node with which the sender shares a shard how long things take there. */
+    @Tag(177)
+    record ReadDelays() implements Request<Delays> {}
+
+    /**
+     * What a node has lately seen.
+     *
+     * @param excused whether it has just started, or has more work than it can do
+     */
+    @Tag(178)
+    record Delays(int node, List<Echoes> echoes, Delay syncs, boolean excused) implements Message {
+        Delay to(int neighbour) {
+            return echoes.stream()
+                    .filter(each -> each.node == neighbour)
+                    .map(Echoes::delay)
+                    .findFirst()
+                    .orElse(new Delay(0, 0));
+        }
+    }
+
+    record Echoes(int node, Delay delay) {}
+
+    /** The longest of some delays, and the longest that has been seen three times: one hiccup is not slowness. */
+    record Delay(long worstMicros, long recurringMicros) {
+        Delay or(Delay other) {
+            return new Delay(
+                    Math.max(worstMicros, other.worstMicros), Math.max(recurringMicros, other.recurringMicros));
+        }
+    }
+
+    /** Says that a node is slow, or with no evidence that it no longer is. */
+    @Tag(179)
+    record MarkSlow(int node, String evidence) implements ToCatalog<Done> {}
 }

@@ -6,19 +6,24 @@ import braid.catalog.CatalogCopy;
 import braid.catalog.Schema.Holding;
 import braid.control.ControlProtocol.Leaving;
 import braid.peer.NodeContext;
+import braid.replication.Replica;
 import braid.replication.ReplicaStatus;
 import braid.replication.Replicas;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
-/** Passes on the leadership of shards: to the preferred node when it is fit, and to any fit one before this one stops. */
+/** Passes on the leadership of shards: to the preferred node when it is fit, and to any fit one if this one is slow or stops. */
 final class Handover {
     /** A follower that is this close catches up within the transfer, so writes hardly wait. */
     private static final long CLOSE_ENTRIES = 16;
 
     /** A node that has just started gets a moment to warm up before it leads again. */
     private static final int STEADY_TICKS = 2;
+
+    /** A slow leader's own handover may be stuck in its queues. Its followers then give it up, a few times at most. */
+    private static final Set<Integer> DESERTING_TICKS = Set.of(4, 5, 8, 9);
 
     private static final long LEAVING_MICROS = 10_000_000;
     private static final long LEAVE_LIMIT_MICROS = 3_000_000;
@@ -28,6 +33,7 @@ final class Handover {
     private final Replicas replicas;
     private final CatalogCopy catalog;
     private final Map<Integer, Integer> ticksFit = new HashMap<>();
+    private final Map<Integer, Integer> ticksUnderSlowLeader = new HashMap<>();
     private final Map<Integer, Long> leavingUntil = new HashMap<>();
     private boolean leaving;
 
@@ -45,13 +51,14 @@ final class Handover {
     void prefer(ReplicaStatus replica) {
         int shard = replica.shard();
         Holding holding = catalog.holding(shard);
-        if (leaving) {
+        desertIfSlow(replica);
+        if (leaving || catalog.isAvoided(context.self())) {
             passOn(replica);
-        } else if (holding == null || !isFit(replica, holding.wanted().get(0))) {
+        } else if (holding == null || !isFit(replica, preferredFor(holding))) {
             ticksFit.remove(shard);
         } else if (ticksFit.merge(shard, 1, Integer::sum) >= STEADY_TICKS) {
             ticksFit.remove(shard);
-            replicas.transferLeadership(shard, holding.wanted().get(0));
+            replicas.transferLeadership(shard, preferredFor(holding));
         }
     }
 
@@ -85,9 +92,27 @@ final class Handover {
     /** Shards that were led together stay together. */
     private void passOn(ReplicaStatus replica) {
         catalog.replicasOf(replica.shard()).stream()
-                .filter(node -> isFit(replica, node))
+                .filter(node -> isFit(replica, node) && (leaving || !catalog.isAvoided(node)))
                 .findFirst()
                 .ifPresent(node -> replicas.transferLeadership(replica.shard(), node));
+    }
+
+    private void desertIfSlow(ReplicaStatus replica) {
+        int leader = replica.leader();
+        if (catalog.isAvoided(leader) && !catalog.isAvoided(context.self())) {
+            if (DESERTING_TICKS.contains(ticksUnderSlowLeader.merge(replica.shard(), 1, Integer::sum))
+                    && replica.members()
+                            .hasMajority(node ->
+                                    !catalog.isAvoided(node) && context.peers().isReachable(node))) {
+                replicas.onPeerLost(leader);
+            }
+        } else if (leader != Replica.NO_LEADER) {
+            ticksUnderSlowLeader.remove(replica.shard());
+        }
+    }
+
+    private int preferredFor(Holding holding) {
+        return catalog.slowLast(holding.wanted()).get(0);
     }
 
     private boolean isFit(ReplicaStatus leader, int node) {

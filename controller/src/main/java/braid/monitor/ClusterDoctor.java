@@ -9,6 +9,7 @@ import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
 
 import braid.catalog.Catalog;
+import braid.catalog.Schema.Slow;
 import braid.model.ClusterSettings;
 import braid.model.Words;
 import braid.monitor.ProbeProtocol.Seen;
@@ -47,12 +48,13 @@ final class ClusterDoctor {
         status.nodes().stream().filter(NodeStatus::diskFull).forEach(node -> full.add(node.id()));
     }
 
-    static List<Finding> examine(ClusterStatus status, Sighting sighting) {
+    static List<Finding> examine(ClusterStatus status, Sighting sighting, List<Slow> slow) {
         ClusterDoctor doctor = new ClusterDoctor(status);
         status.nodes().stream()
                 .collect(groupingBy(NodeStatus::zone, TreeMap::new, toList()))
                 .forEach(doctor::examineZone);
         doctor.full.forEach(doctor::examineFull);
+        slow.forEach(doctor::examineSlow);
         sighting.nodes.forEach(doctor::examine);
         doctor.examineClocks(sighting);
         if (status.shards().size() <= 1) {
@@ -114,6 +116,18 @@ final class ClusterDoctor {
                 "Its disk is full, so its replicas take no writes.",
                 "Free some space or enlarge the disk, and it goes on by itself. Or move its replicas with 'braid"
                         + " node drain " + node + "'. 'braid cluster set --retention-size' prevents this.");
+    }
+
+    private void examineSlow(Slow slow) {
+        if (status.nodes().stream().anyMatch(node -> node.id() == slow.node() && node.up())) {
+            add(
+                    WARNING,
+                    Ailment.NODE_SLOW,
+                    "node " + slow.node(),
+                    slow.evidence() + " Other nodes now lead its shards and serve its clients.",
+                    "Check its network, its disk and what else runs on its machine. It gets its work back once it keeps"
+                            + " up. If it cannot, replace it with 'braid node remove " + slow.node() + "'.");
+        }
     }
 
     private void examine(Seen seen) {

@@ -92,6 +92,11 @@ public final class Link {
         return remote != null && closed == null && !liveness.isDoubted();
     }
 
+    /** Returns how long the slowest echo since the last call took, or has taken so far. A silent link gives none. */
+    public long takeSlowestEchoMicros() {
+        return liveness.takeSlowestEchoMicros();
+    }
+
     public boolean isWritable() {
         return closed == null && requireNonNull(connection).isWritable();
     }

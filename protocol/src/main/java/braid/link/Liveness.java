@@ -31,4 +31,8 @@ interface Liveness {
     default boolean isDoubted() {
         return false;
     }
+
+    default long takeSlowestEchoMicros() {
+        return 0;
+    }
 }

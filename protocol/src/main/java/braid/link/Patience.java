@@ -46,6 +46,7 @@ final class Patience {
     /** The middle one counts, since a greeting that sat out a cut says nothing about the next. */
     private final long[] greetingMicros = new long[5];
 
+    private long lateMicros;
     private long greetings;
     private long usualGreetingMicros = LONGEST_DELAY_MICROS;
 
@@ -56,7 +57,13 @@ final class Patience {
 
     void onSweep(long sinceLastMicros) {
         lateness.fade();
-        lateness.observe(sinceLastMicros - SWEEP_MICROS);
+        lateMicros = sinceLastMicros - SWEEP_MICROS;
+        lateness.observe(lateMicros);
+    }
+
+    /** Returns how late the present sweep is. */
+    long lateMicros() {
+        return lateMicros;
     }
 
     void onGreeted(long afterMicros) {

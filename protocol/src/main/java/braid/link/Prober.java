@@ -39,6 +39,7 @@ final class Prober implements Liveness {
     private boolean workSinceAsked;
     private int sweepsOfWork;
     private boolean doubted;
+    private long slowestEcho;
 
     Prober(Link link, Links links) {
         this.link = link;
@@ -64,8 +65,10 @@ final class Prober implements Liveness {
         } else if (asking && message instanceof Hello) {
             links.patience.onGreeted(links.loop.nowMicros() - askedAt);
             onAnswered();
-        } else if (asking && message instanceof EchoReply) {
-            roundTrips.observe(links.loop.nowMicros() - askedAt);
+        } else if (asking && message instanceof EchoReply reply) {
+            long micros = links.loop.nowMicros() - askedAt;
+            roundTrips.observe(micros);
+            slowestEcho = Math.max(slowestEcho, micros - Math.min(reply.heldMicros(), Patience.SWEEP_MICROS));
             onAnswered();
         }
     }
@@ -79,6 +82,7 @@ final class Prober implements Liveness {
         sweepsSinceAsked++;
         sweepsSinceSent++;
         roundTrips.fade();
+        slowestEcho = Math.max(slowestEcho, links.patience.lateMicros()); // Any echo would have waited as long.
         if (sweepsSinceHeard >= Patience.MOST_SWEEPS) {
             link.giveUp("no answer");
         } else if (asking) {
@@ -105,6 +109,16 @@ final class Prober implements Liveness {
     @Override
     public boolean isDoubted() {
         return doubted;
+    }
+
+    @Override
+    public long takeSlowestEchoMicros() {
+        long soFar = asking && sweepsSinceHeard <= ECHO_SWEEPS && link.remote() != null
+                ? links.loop.nowMicros() - askedAt - Patience.SWEEP_MICROS
+                : 0;
+        long slowest = Math.max(slowestEcho, soFar);
+        slowestEcho = 0;
+        return slowest;
     }
 
     private void noteSending() {

@@ -131,6 +131,7 @@ public final class MonitorProtocol implements Vocabulary.Protocol {
         NO_MAJORITY,
         DISK_FULL,
         NODE_DOWN,
+        NODE_SLOW,
         DISK_LOW,
         HISTORY_DAMAGED,
         CLOCK_SKEW,

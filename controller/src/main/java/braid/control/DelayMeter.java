@@ -1,0 +1,73 @@
+package braid.control;
+
+import braid.control.ControlProtocol.Delay;
+import braid.control.ControlProtocol.Delays;
+import braid.control.ControlProtocol.Echoes;
+import braid.host.Host.CpuTime;
+import braid.link.Link;
+import braid.peer.NodeContext;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Keeps how long this node's echoes and syncs have taken in its last ten looks. It sends nothing of its own. */
+final class DelayMeter {
+    static final long LOOK_MICROS = 250_000;
+
+    /** A node this busy is slow because of its work, which would slow any other node as much. */
+    private static final double BUSY_SHARE = 0.6;
+
+    /** A process that has just started compiles its code and catches up. */
+    private static final int WARM_UP_LOOKS = 40;
+
+    private static final class Looks {
+        private final long[] slowest = new long[10];
+        private int next;
+
+        void add(long micros) {
+            slowest[next] = micros;
+            next = (next + 1) % slowest.length;
+        }
+
+        Delay read() {
+            long[] sorted = slowest.clone();
+            Arrays.sort(sorted);
+            return new Delay(sorted[sorted.length - 1], sorted[sorted.length - 3]);
+        }
+    }
+
+    private final NodeContext context;
+    private final Map<Integer, Looks> echoes = new TreeMap<>();
+    private final Looks syncs = new Looks();
+    private final Looks work = new Looks();
+    private CpuTime used;
+    private long looks;
+
+    DelayMeter(NodeContext context) {
+        this.context = context;
+        this.used = context.host().cpuTime();
+    }
+
+    void look(Set<Integer> neighbours) {
+        looks++;
+        echoes.keySet().retainAll(neighbours);
+        for (int node : neighbours) {
+            Link link = context.peers().to(node);
+            echoes.computeIfAbsent(node, key -> new Looks()).add(link == null ? 0 : link.takeSlowestEchoMicros());
+        }
+        CpuTime before = used;
+        used = context.host().cpuTime();
+        work.add(Math.max(used.loopMicros() - before.loopMicros(), used.perCoreMicros() - before.perCoreMicros()));
+    }
+
+    Delays read() {
+        return new Delays(
+                context.self(),
+                echoes.entrySet().stream()
+                        .map(each -> new Echoes(each.getKey(), each.getValue().read()))
+                        .toList(),
+                syncs.read(),
+                looks < WARM_UP_LOOKS || work.read().recurringMicros() > BUSY_SHARE * LOOK_MICROS);
+    }
+}

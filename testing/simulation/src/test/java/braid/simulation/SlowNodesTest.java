@@ -1,0 +1,139 @@
+package braid.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import braid.config.NodeConfig.Policy;
+import braid.config.NodeConfig.Tuning;
+import braid.protocol.MonitorProtocol;
+import braid.protocol.MonitorProtocol.Diagnose;
+import braid.protocol.MonitorProtocol.Finding;
+import braid.simulation.SimCluster.Plan;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A node that is slow but alive. */
+final class SlowNodesTest extends Story {
+    enum Ailment {
+        DELAYED,
+        LOSSY,
+        CAPPED,
+        SLOW_DISK,
+        STUTTERING
+    }
+
+    private Stopwatch stopwatch;
+    private Duration healthy;
+    private boolean ailing;
+
+    @ParameterizedTest
+    @EnumSource(names = "SLOW_DISK", mode = EnumSource.Mode.EXCLUDE)
+    void aLeadersWorkMovesStaysAwayAndComesBack(Ailment ailment) {
+        startUnderLoad();
+        SimNode slow = leaderOf(5);
+        begin(ailment, slow);
+        pass(3);
+        assertThat(avoided()).containsExactly(slow.id());
+        assertThat(leaderOf(5)).isNotSameAs(slow);
+
+        assertThat(world.await(cluster.operator.call(new Diagnose())).findings())
+                .extracting(Finding::ailment, Finding::subject)
+                .contains(tuple(MonitorProtocol.Ailment.NODE_SLOW, "node " + slow.id()));
+
+        pass(1);
+        long elections = sum(node -> node.counter("elections_total"));
+        assertThat(stopwatch.p99In(Duration.ofSeconds(8))).isLessThanOrEqualTo(healthy.multipliedBy(2));
+        assertThat(sum(node -> node.counter("elections_total"))).isEqualTo(elections);
+
+        heal(slow);
+        assertThat(stopwatch.longestWaitIn(Duration.ofSeconds(20))).isLessThan(Duration.ofMillis(300));
+        assertThat(avoided()).isEmpty();
+        assertThat(leaderOf(5)).isSameAs(slow);
+    }
+
+    @Test
+    void nothingMovesWhenAllAreEquallySlow() {
+        startUnderLoad();
+        long elections = sum(node -> node.counter("elections_total"));
+        cluster.nodes.forEach(node -> network.delay(node.name(), Duration.ofMillis(25)));
+        cluster.nodes.forEach(node -> node.host.disk().setSyncTime(Duration.ofMillis(100)));
+        pass(15);
+
+        assertThat(sum(node -> node.counter("slow_spells_total"))).isZero();
+        assertThat(sum(node -> node.counter("elections_total"))).isEqualTo(elections);
+    }
+
+    @Test
+    void oneLongPauseIsNotSlowness() {
+        startUnderLoad();
+        SimNode paused = leaderOf(5);
+        paused.host.pause();
+        world.runFor(800_000);
+        paused.host.resume();
+        pass(3);
+
+        assertThat(sum(node -> node.counter("slow_spells_total"))).isZero();
+    }
+
+    @Test
+    void aNodeThatIsSlowAgainWhenItHasWorkWaitsLongerEachTime() {
+        start(3, 3, 10, 1);
+        pass(10);
+        List<Duration> absences = new ArrayList<>();
+        for (int i = 0; i < 3; i++) {
+            begin(Ailment.DELAYED, node(1));
+            await(() -> !avoided().isEmpty());
+            heal(node(1));
+            long since = world.nowMicros();
+            while (!avoided().isEmpty()) {
+                pass(1);
+            }
+            absences.add(Duration.ofMillis((world.nowMicros() - since) / 1000));
+        }
+        assertThat(absences.get(1)).isGreaterThan(absences.get(0).plusSeconds(10));
+        assertThat(absences.get(2)).isGreaterThan(absences.get(1).plusSeconds(20));
+    }
+
+    private void startUnderLoad() {
+        start(new Plan(12, 24, Policy.DEFAULT, Tuning.DEFAULT), 2_000, 8);
+        stopwatch = new Stopwatch(this, 3, 3);
+        pass(9);
+        healthy = stopwatch.p99In(Duration.ofSeconds(2));
+    }
+
+    private void begin(Ailment ailment, SimNode node) {
+        ailing = true;
+        switch (ailment) {
+            case DELAYED -> network.delay(node.name(), Duration.ofMillis(50));
+            case LOSSY -> network.hinder(node.name(), 0.05, 0);
+            case CAPPED -> network.hinder(node.name(), 0, 30_000);
+            case SLOW_DISK -> node.host.disk().setSyncTime(Duration.ofMillis(300));
+            case STUTTERING -> stutter(node);
+        }
+    }
+
+    private void heal(SimNode node) {
+        ailing = false;
+        network.heal();
+        node.host.disk().setSyncTime(Duration.ofMillis(1));
+    }
+
+    private void stutter(SimNode node) {
+        if (ailing) {
+            node.host.pause();
+            world.schedule(120_000, node.host::resume);
+            world.schedule(510_000, () -> stutter(node));
+        }
+    }
+
+    private List<Integer> avoided() {
+        return cluster.nodes.stream()
+                .map(SimNode::id)
+                .filter(leaderOf(-1).node().context().catalog()::isAvoided)
+                .toList();
+    }
+}
