@@ -12,7 +12,7 @@
     <dependencies>
         <dependency>
             <groupId>braid</groupId>
-            <artifactId>braid-protocol</artifactId>
+            <artifactId>braid-raft</artifactId>
             <version>${project.version}</version>
         </dependency>
         <dependency>

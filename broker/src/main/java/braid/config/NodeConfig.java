@@ -51,6 +51,7 @@ public record NodeConfig(
      * @param readersTogether how many readers of the same streams share a relay while another relay is idle
      * @param headStartMicros how long trimming waits for a reader that has asked where history begins
      * @param catalogBytesBeforePruning the size above which the catalog drops the layouts whose changes are gone
+     * @param keptFromBytesPerSecond the rate of compressed pieces from which the journal keeps its segments as history
      */
     public record Tuning(
             long tickMicros,
@@ -61,8 +62,46 @@ public record NodeConfig(
             long historyBytesPerSecond,
             int readersTogether,
             long headStartMicros,
-            long catalogBytesBeforePruning) {
+            long catalogBytesBeforePruning,
+            long keptFromBytesPerSecond) {
         public static final Tuning DEFAULT =
                 new Tuning(0, 1 << 20, 64, 256 << 10, 96 << 20, 400 << 20, 32, 5_000_000, 1 << 20);
+
+        public Tuning(
+                long tickMicros,
+                int windowBytes,
+                int windowsPerFile,
+                int pageBytes,
+                long ringBytes,
+                long historyBytesPerSecond,
+                int readersTogether,
+                long headStartMicros,
+                long catalogBytesBeforePruning) {
+            this(
+                    tickMicros,
+                    windowBytes,
+                    windowsPerFile,
+                    pageBytes,
+                    ringBytes,
+                    historyBytesPerSecond,
+                    readersTogether,
+                    headStartMicros,
+                    catalogBytesBeforePruning,
+                    8 << 20);
+        }
+
+        public Tuning keepingFrom(long bytesPerSecond) {
+            return new Tuning(
+                    tickMicros,
+                    windowBytes,
+                    windowsPerFile,
+                    pageBytes,
+                    ringBytes,
+                    historyBytesPerSecond,
+                    readersTogether,
+                    headStartMicros,
+                    catalogBytesBeforePruning,
+                    bytesPerSecond);
+        }
     }
 }

@@ -30,6 +30,9 @@ final class BlockEncoder {
     /** For each change by its index: its batch, its offset in that batch's array, and its length. */
     private int[] places;
 
+    /** For each change by its index, as far as any has one. */
+    private long[] timestamps = new long[0];
+
     private int count;
 
     private BlockEncoder(List<Batch> batches) {
@@ -81,6 +84,10 @@ final class BlockEncoder {
             places[3 * count] = batchIndex;
             places[3 * count + 1] = offset;
             places[3 * count + 2] = in.position() - offset;
+            if (change.hasTimestamp()) {
+                timestamps = count < timestamps.length ? timestamps : Arrays.copyOf(timestamps, order.length);
+                timestamps[count] = change.timestamp();
+            }
         }
         receipts.writeFixed(batch.session(), Long.BYTES);
         receipts.writeVarint(batch.number());
@@ -119,8 +126,7 @@ final class BlockEncoder {
                 } while (rank < last && (body.size() < evenBytes || shareBytes - body.size() < compressFrom));
                 shareBytes -= body.size();
                 Piece piece = index.build(body.view());
-                piece = body.size() < compressFrom ? piece : piece.compressed();
-                pieces.add(piece.isCompressed() ? piece : piece.withBody(Bytes.of(body.toArray())));
+                pieces.add(body.size() < compressFrom ? piece.withBody(Bytes.of(body.toArray())) : piece.compressed());
             }
         }
         return pieces;
@@ -134,6 +140,9 @@ final class BlockEncoder {
         for (; rank < count && partitionAt(rank) == partition; rank++) {
             int at = 3 * indexAt(rank);
             body.writeRaw(batches.get(places[at]).changes().array(), places[at + 1], places[at + 2]);
+            if (indexAt(rank) < timestamps.length) {
+                index.noteTimestamp(timestamps[indexAt(rank)]);
+            }
         }
         index.add(0, partition, 0, rank - first, body.size() - start);
         return rank;

@@ -53,6 +53,7 @@ public final class Shard implements StateMachine {
     private final NodeContext context;
     private final Replica replica;
     private final PartitionLogs logs;
+    private final WindowBlocks blocks;
     private final Proposer proposer;
     private final MergerSubscriptions watches;
     private ProducerStates sessions = new ProducerStates(ProducerStates.Saved.NONE);
@@ -74,6 +75,7 @@ public final class Shard implements StateMachine {
         this.shards = shards;
         this.context = shards.context;
         this.replica = replica;
+        this.blocks = new WindowBlocks(replica);
         this.logs = shards.storage.open(replica.shard(), checkpoint == null ? null : load(checkpoint));
         this.proposer = new Proposer(this, shards.leading);
         this.watches = new MergerSubscriptions(this, context);
@@ -207,7 +209,9 @@ public final class Shard implements StateMachine {
             advanceTo(entry);
         }
         BraidException refusal = null;
-        if (command instanceof Update update) {
+        if (command instanceof Block block) {
+            shards.replicas().keptSegments().noteLasting(blocks.add(entry, block));
+        } else if (command instanceof Update update) {
             refusal = applyUpdate(update);
         } else if (command instanceof Trim trim) {
             logs.trim(trim.throughStamp());
@@ -308,7 +312,8 @@ public final class Shard implements StateMachine {
         bytesSinceCheckpoint += windowBytes;
         windowBytes = 0;
         sessions.limitReceipts();
-        CompletableFuture<Manifest> sealed = logs.seal(last.stamp(), endFile);
+        CompletableFuture<Manifest> sealed = logs.seal(last.stamp(), blocks, endFile);
+        blocks.clear();
         if (!checkpointAsked && bytesSinceCheckpoint < Replica.LOG_BYTES_PER_CHECKPOINT_BYTE * checkpointBytes) {
             return;
         }
@@ -353,6 +358,7 @@ public final class Shard implements StateMachine {
         registers = new Registers(saved.registers);
         marks = new LogMarks(saved.marks);
         closedStamp = checkpoint.stamp();
+        blocks.clear();
         windowBytes = 0;
         checkpointBytes = checkpoint.state().length();
         bytesSinceCheckpoint = 0;

@@ -47,6 +47,9 @@ public final class Shards {
     private static final long RAISE_AGAIN_MICROS = 250_000;
     private static final long HEARTBEAT_MICROS = 1_000_000;
 
+    /** A week's history may be made of these files, but a start reads the last several of them. */
+    private static final int WINDOWS_PER_KEPT_SEGMENT = 32;
+
     /** Hears what happens to the shards of this node. */
     public interface Observer {
         /** This node has started or stopped leading. A new leader has applied every entry of earlier terms. */
@@ -95,6 +98,11 @@ public final class Shards {
                 new PeerTransport(context.peers()),
                 this::create,
                 context.config().tuning().windowBytes());
+        replicas.keptSegments()
+                .allow(
+                        (long) WINDOWS_PER_KEPT_SEGMENT
+                                * context.config().tuning().windowBytes(),
+                        context.config().tuning().keptFromBytesPerSecond());
         soleCopies.start();
         new StrayHistory(context, this).start();
         new JournalExpiry(context.loop(), context.catalog(), this).start();
@@ -116,6 +124,10 @@ public final class Shards {
                                 .mapToInt(shard -> shard.watches().size())
                                 .sum());
         listen(context.dispatcher());
+    }
+
+    public Storage storage() {
+        return storage;
     }
 
     public Replicas replicas() {

@@ -41,9 +41,11 @@ final class Retention {
 
     private final NodeContext context;
     private final Shards shards;
+    private final Cleaner cleaner;
     private final Map<Integer, Ledger> ledgers = new TreeMap<>();
 
-    Retention(NodeContext context, Shards shards) {
+    Retention(NodeContext context, Shards shards, Cleaner cleaner) {
+        this.cleaner = cleaner;
         this.context = context;
         this.shards = shards;
     }
@@ -61,7 +63,7 @@ final class Retention {
                         all.stream()
                                 .map(shard -> SizeLimit.Retained.of(shard.logs().history()))
                                 .toList(),
-                        settings.retentionBytes());
+                        roomForHistory(settings.retentionBytes()));
         for (int i = 0; i < all.size(); i++) {
             Shard shard = all.get(i);
             ledgerOf(shard).watchOpenFile(shard);
@@ -126,6 +128,11 @@ final class Retention {
                 ? shard.submit(new Command.MoveStart(through))
                 : CompletableFuture.completedFuture(null);
         return moved.thenApply(done -> new Stamped(shard.marks().startMovedAt()));
+    }
+
+    /** What the journal keeps in vain counts too, up to the share beyond which it is the cleaner's job to make room. */
+    private long roomForHistory(long limitBytes) {
+        return limitBytes - Math.min(cleaner.wastedBytes(), limitBytes / Cleaner.WASTE_DIVISOR);
     }
 
     private Wish wishFor(Shard shard, ClusterSettings settings, long excessThrough, int shardCount) {

@@ -36,12 +36,14 @@ public final class Upkeep implements Shards.Fetcher {
     }
 
     public void start(Shards shards) {
+        Cleaner cleaner = new Cleaner(context.loop(), shards, shards.storage(), context.catalog()::retentionMillis);
         Repair repair = new Repair(context, shards, copier);
         Scrub scrub = new Scrub(context.loop(), shards);
-        Retention retention = new Retention(context, shards);
+        Retention retention = new Retention(context, shards, cleaner);
         context.loop().every(ROUND_MICROS, () -> {
             repair.round();
             scrub.round();
+            cleaner.round();
             retention.round();
         });
         shards.serve(Earliest.class, retention::earliest);
@@ -69,6 +71,7 @@ public final class Upkeep implements Shards.Fetcher {
                                 history(shards, get.shard()).endedFiles(),
                                 context.loop().wallMicros() / 1000)));
         context.counters().add("history_copied_bytes_total", copier::bytesCopied);
+
         context.counters().add("history_repairs_total", repair::count);
         context.counters().add("history_damaged_shards", repair::damagedShards);
     }

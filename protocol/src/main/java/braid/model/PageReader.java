@@ -2,7 +2,6 @@ package braid.model;
 
 import braid.wire.ByteReader;
 import braid.wire.Bytes;
-import braid.wire.Compression;
 import braid.wire.MalformedException;
 import java.util.Collections;
 import java.util.Iterator;
@@ -91,12 +90,8 @@ public final class PageReader {
     }
 
     private RunIndex open(Piece piece) {
-        in = piece.body().reader();
-        if (piece.isCompressed()) {
-            Compression.expand(piece.body(), buffer, expanded, piece.rawBytes());
-            in = new ByteReader(buffer, expanded, piece.rawBytes());
-            expanded += piece.rawBytes();
-        }
+        in = piece.open(buffer, expanded);
+        expanded += piece.rawBytes();
         RunIndex index = piece.runIndex();
         runs = index;
         return index;

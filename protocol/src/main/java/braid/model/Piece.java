@@ -3,12 +3,13 @@ package braid.model;
 import braid.wire.ByteReader;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
-import braid.wire.Compression;
+import braid.wire.Codec;
 import braid.wire.Fields;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Some {@link Run}s in stream order, as the bytes that are replicated, stored and sent. The index is apart from the
@@ -20,9 +21,21 @@ import java.util.function.Predicate;
  * @param stamp of the first run
  * @param partition of the first run
  * @param index for each run: its stamp and partition less the last one's, its first sequence, its count and its length
- * @param body the runs' changes, compressed if that is shorter than {@code rawBytes}
+ * @param highestTimestamp the highest that a Kafka producer gave one of its changes, or 0
+ * @param allTimestamped whether every change has one. Only the log's pieces have these two
+ * @param codec of the body, or null while the piece waits to be compressed along with its neighbours
+ * @param body the runs' changes
  */
-public record Piece(long stamp, long partition, int changes, int rawBytes, Bytes index, Bytes body) {
+public record Piece(
+        long stamp,
+        long partition,
+        int changes,
+        int rawBytes,
+        Bytes index,
+        long highestTimestamp,
+        boolean allTimestamped,
+        @Nullable Codec codec,
+        Bytes body) {
     public static final Comparator<Piece> STREAM_ORDER =
             (a, b) -> a.stamp != b.stamp ? Long.compare(a.stamp, b.stamp) : Long.compare(a.partition, b.partition);
 
@@ -34,6 +47,9 @@ public record Piece(long stamp, long partition, int changes, int rawBytes, Bytes
             out.writeSigned(piece.changes);
             out.writeSigned(piece.rawBytes);
             out.writeSized(piece.index);
+            out.writeVarint(piece.highestTimestamp);
+            out.writeByte(piece.allTimestamped ? 1 : 0);
+            out.writeByte(piece.codec == null ? 0 : 1 + piece.codec.ordinal());
             out.writeSized(piece.body);
         }
 
@@ -45,7 +61,14 @@ public record Piece(long stamp, long partition, int changes, int rawBytes, Bytes
                     (int) in.readSigned(),
                     (int) in.readSigned(),
                     in.readSized(),
+                    in.readVarint(),
+                    in.readByte() != 0,
+                    codecOf(in.readByte()),
                     in.readSized());
+        }
+
+        private static @Nullable Codec codecOf(int stored) {
+            return stored == 0 ? null : Codec.of(stored - 1);
         }
     };
 
@@ -58,6 +81,8 @@ public record Piece(long stamp, long partition, int changes, int rawBytes, Bytes
         private long partition;
         private int changes;
         private int rawBytes;
+        private long highestTimestamp;
+        private int timestamped;
 
         public Builder(int indexBytes) {
             index = new ByteWriter(indexBytes);
@@ -81,8 +106,37 @@ public record Piece(long stamp, long partition, int changes, int rawBytes, Bytes
             rawBytes += length;
         }
 
+        public void noteTimestamp(long timestamp) {
+            highestTimestamp = Math.max(highestTimestamp, timestamp);
+            timestamped++;
+        }
+
+        /** Makes a piece that is not compressed. */
         public Piece build(Bytes body) {
-            return new Piece(firstStamp, firstPartition, changes, rawBytes, index.view(), body);
+            return new Piece(
+                    firstStamp,
+                    firstPartition,
+                    changes,
+                    rawBytes,
+                    index.view(),
+                    highestTimestamp,
+                    timestamped == changes,
+                    null,
+                    body);
+        }
+
+        /** Makes a piece of the same changes as another. */
+        public Piece buildFrom(Piece other) {
+            return new Piece(
+                    firstStamp,
+                    firstPartition,
+                    changes,
+                    rawBytes,
+                    index.view(),
+                    other.highestTimestamp,
+                    other.allTimestamped,
+                    other.codec,
+                    other.body);
         }
     }
 
@@ -141,18 +195,31 @@ public record Piece(long stamp, long partition, int changes, int rawBytes, Bytes
         return new RunIndex(this);
     }
 
+    /** Returns whether it has been through compression, though that may have gained nothing. */
     public boolean isCompressed() {
-        return body.length() < rawBytes;
+        return codec != null;
     }
 
-    /** Returns the piece compressed, unless that gains nothing. */
+    /** Returns the piece compressed. If it was not before, its body is then in an array of its own. */
     public Piece compressed() {
-        Bytes small = isCompressed() ? body : Compression.compress(body);
-        return small.length() < rawBytes ? withBody(small) : this;
+        if (isCompressed()) {
+            return this;
+        }
+        Bytes small = Codec.DEFAULT.compress(body);
+        return small.length() < rawBytes ? with(Codec.DEFAULT, small) : with(Codec.PLAIN, Codec.PLAIN.compress(body));
+    }
+
+    /** Returns a reader of the runs' changes. If they must be expanded, that fills {@code rawBytes} of a buffer. */
+    public ByteReader open(byte[] buffer, int offset) {
+        if (codec == null || codec == Codec.PLAIN) {
+            return body.reader();
+        }
+        codec.expand(body, buffer, offset, rawBytes);
+        return new ByteReader(buffer, offset, rawBytes);
     }
 
     public Piece withBody(Bytes other) {
-        return new Piece(stamp, partition, changes, rawBytes, index, other);
+        return with(codec, other);
     }
 
     /** Returns a piece of the runs that pass a test, which must be at least one. It is this one if all do. */
@@ -165,6 +232,27 @@ public record Piece(long stamp, long partition, int changes, int rawBytes, Bytes
             }
         }
         return this;
+    }
+
+    /** Returns the latest <em>time</em> of its changes: a producer's timestamp, or else the milliseconds of the stamp. */
+    public long highestTime() {
+        return allTimestamped ? highestTimestamp : Math.max(highestTimestamp, Stamps.toMillis(stamp));
+    }
+
+    /** Returns whether a change of some partitions has a time at or after this one. It expands the piece. */
+    public boolean reaches(PartitionSet partitions, long millis) {
+        List<Run> runs = new ArrayList<>();
+        collect(run -> partitions.contains(run.partition()), runs);
+        ChangeFormat change = new ChangeFormat();
+        for (Run run : runs) {
+            for (ByteReader in = run.changes().reader(); in.hasRemaining(); ) {
+                change.read(in);
+                if ((change.hasTimestamp() ? change.timestamp() : Stamps.toMillis(stamp)) >= millis) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     /** Returns the position of the last change. */
@@ -181,13 +269,13 @@ public record Piece(long stamp, long partition, int changes, int rawBytes, Bytes
         return index.length() + body.length();
     }
 
+    private Piece with(@Nullable Codec otherCodec, Bytes otherBody) {
+        return new Piece(
+                stamp, partition, changes, rawBytes, index, highestTimestamp, allTimestamped, otherCodec, otherBody);
+    }
+
     private void collect(Predicate<RunIndex> wanted, List<Run> into) {
-        Bytes raw = body;
-        if (isCompressed()) {
-            raw = Bytes.of(new byte[rawBytes]);
-            Compression.expand(body, raw.array(), 0, rawBytes);
-        }
-        ByteReader in = raw.reader();
+        ByteReader in = open(new byte[isCompressed() ? rawBytes : 0], 0);
         for (RunIndex run = runIndex(); run.next(); ) {
             Bytes bytes = in.readRaw(run.length());
             if (wanted.test(run)) {

@@ -16,6 +16,7 @@ public final class ByteWriter {
     private record Shared(int at, Bytes bytes) {}
 
     private final @Nullable List<Shared> shared;
+    private final int sharedFromBytes;
     private byte[] array;
     private int size;
 
@@ -24,17 +25,23 @@ public final class ByteWriter {
     }
 
     public ByteWriter(int capacity) {
-        this(capacity, null);
+        this(capacity, null, 0);
     }
 
-    private ByteWriter(int capacity, @Nullable List<Shared> shared) {
+    private ByteWriter(int capacity, @Nullable List<Shared> shared, int sharedFromBytes) {
+        this.sharedFromBytes = sharedFromBytes;
         this.array = new byte[capacity];
         this.shared = shared;
     }
 
     /** Returns a writer that keeps large {@link #writeSized} bytes where they are. Its content is had from {@link #parts()}. */
     public static ByteWriter gathering() {
-        return new ByteWriter(128, new ArrayList<>());
+        return gathering(SHARED_FROM_BYTES);
+    }
+
+    /** Does the same for all such bytes from a size on. */
+    public static ByteWriter gathering(int fromBytes) {
+        return new ByteWriter(128, new ArrayList<>(), fromBytes);
     }
 
     public int size() {
@@ -138,7 +145,7 @@ public final class ByteWriter {
 
     /** Writes bytes that will not change, which a {@linkplain #gathering() gathering} writer need not copy. */
     public void writeShared(Bytes bytes) {
-        if (shared != null && bytes.length() >= SHARED_FROM_BYTES) {
+        if (shared != null && bytes.length() >= sharedFromBytes) {
             shared.add(new Shared(size, bytes));
         } else {
             writeRaw(bytes);

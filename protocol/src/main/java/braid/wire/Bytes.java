@@ -39,6 +39,13 @@ public record Bytes(byte[] array, int offset, int length) {
         return new Bytes(array, offset + from, size);
     }
 
+    /** Returns where some bytes begin in these if they are a {@link #slice} of them, or else -1. */
+    public int offsetOf(Bytes slice) {
+        boolean within =
+                slice.array == array && slice.offset >= offset && slice.offset + slice.length <= offset + length;
+        return within ? slice.offset - offset : -1;
+    }
+
     public byte[] copy() {
         return Arrays.copyOfRange(array, offset, offset + length);
     }

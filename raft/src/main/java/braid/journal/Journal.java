@@ -12,11 +12,13 @@ import braid.wire.ByteWriter;
 import braid.wire.Bytes;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.ObjLongConsumer;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,8 +40,10 @@ public final class Journal {
     }
 
     private final Loop loop;
+    private final Disk disk;
     private final Worker worker;
     private final Spares spares;
+    private final KeptSegments kept;
     private final int segmentBytes;
     private final NavigableMap<Long, SegmentFile> live = new TreeMap<>();
     private SegmentHeader header;
@@ -54,8 +58,10 @@ public final class Journal {
     private boolean startScheduled;
     private boolean writeRefused;
 
-    private Journal(Host host, int segmentBytes, SegmentHeader header, long length, long floor) {
+    private Journal(Host host, int segmentBytes, KeptSegments kept, SegmentHeader header, long length, long floor) {
+        this.kept = kept;
         this.loop = host.loop();
+        this.disk = host.disk();
         this.worker = host.worker("journal");
         this.spares = new Spares(host, segmentBytes, FEWEST_KEPT_SEGMENTS);
         this.segmentBytes = segmentBytes;
@@ -66,10 +72,13 @@ public final class Journal {
         this.segmentToAskAt = floor + keptSegments + SEGMENTS_BETWEEN_RELEASES;
     }
 
-    /** Blocks to hand over each surviving record with its segment's number, in order. All of them are durable. */
-    public static Journal open(Host host, int segmentBytes, ObjLongConsumer<Bytes> replay) throws IOException {
+    /** Blocks to hand over each surviving record with its place, in order. All of them are durable. */
+    public static Journal open(Host host, int segmentBytes, BiConsumer<Bytes, Place> replay) throws IOException {
         Recovery found = Recovery.of(host.disk());
+        KeptSegments kept = new KeptSegments(host, found.files());
+        found.unused().stream().filter(SegmentFile::isKept).forEach(kept::retire);
         List<SegmentFile> unused = new ArrayList<>(found.unused());
+        unused.removeIf(SegmentFile::isKept);
         Journal journal;
         if (found.live().isEmpty()) {
             SegmentFile file = unused.isEmpty() ? Spares.create(host.disk()) : unused.remove(0);
@@ -79,28 +88,33 @@ public final class Journal {
                 // The file grows as it is written instead, once there is room.
             }
             int salt = host.loop().random().nextInt();
-            journal = new Journal(host, segmentBytes, new SegmentHeader(1, 1, salt), 0, 1);
+            journal = new Journal(host, segmentBytes, kept, new SegmentHeader(1, 1, salt), 0, 1);
             journal.live.put(1L, file);
         } else {
             StoredSegment last = found.live().get(found.live().size() - 1);
-            journal = new Journal(host, segmentBytes, last.header(), last.length(), last.floor());
+            journal = new Journal(host, segmentBytes, kept, last.header(), last.length(), last.floor());
         }
         host.disk().syncFolder();
         for (StoredSegment segment : found.live()) {
             journal.live.put(segment.number(), segment.file());
             // A copy, or one record that is kept would keep its whole segment in memory.
-            segment.replay(record -> replay.accept(Bytes.of(record.copy()), segment.number()));
+            segment.replay(record -> replay.accept(
+                    Bytes.of(record.copy()), Place.of(segment.number(), segment.file(), record.offset())));
         }
         journal.spares.giveBack(unused);
         return journal;
     }
 
-    /** Adds a record, whose parts the next {@link #sync()} joins and writes, and returns the number of its segment. */
-    public long append(List<Bytes> record) {
+    /** Adds a record, whose parts the next {@link #sync()} joins and writes, and returns its place. */
+    public Place append(List<Bytes> record) {
         int bytes = Bytes.lengthOf(record);
         check(bytes <= Limits.FRAME_BYTES, "A record is too large for the journal", bytes);
         place(Frame.DATA, record);
-        return header.number();
+        return Place.of(header.number(), openFile(), length - bytes);
+    }
+
+    public KeptSegments kept() {
+        return kept;
     }
 
     /**
@@ -116,6 +130,13 @@ public final class Journal {
             loop.execute(this::startCommit);
         }
         return durable;
+    }
+
+    /** Starts to write what has been synced, without waiting for more until the end of this turn of the loop. */
+    public void hurry() {
+        if (!next.writes.isEmpty()) {
+            startCommit();
+        }
     }
 
     /**
@@ -155,7 +176,7 @@ public final class Journal {
      * all before it, and writes zeros over those and the spare files.
      */
     public void purge() {
-        spares.eraseAll(live.values());
+        spares.eraseAll(reusable(live.values()));
         releaseOnceLeft(header.number());
     }
 
@@ -181,8 +202,11 @@ public final class Journal {
     }
 
     private void place(int kind, List<Bytes> payload) {
+        int bytes = Bytes.lengthOf(payload);
+        long keptLimit = kept.onAppend(bytes);
+        long limit = openFile().isKept() ? keptLimit : segmentBytes;
         // Room stays for the end mark.
-        if (length > SegmentHeader.BYTES && length + Bytes.lengthOf(payload) + 2 * Frame.OVERHEAD > segmentBytes) {
+        if (length > SegmentHeader.BYTES && length + bytes + 2 * Frame.OVERHEAD > limit) {
             turnOver();
         }
         add(kind, payload);
@@ -190,7 +214,8 @@ public final class Journal {
 
     /** Begins the next segment. With no file ready the open one just grows, which is slower but never stalls. */
     private void turnOver() {
-        SegmentFile file = spares.take();
+        SegmentFile file = spares.isFull() ? null : kept.take(header.number() + 1);
+        file = file == null ? spares.take() : file;
         if (file != null) {
             add(Frame.END, List.of());
             header = new SegmentHeader(header.number() + 1, floor, loop.random().nextInt());
@@ -206,14 +231,23 @@ public final class Journal {
 
     private void add(int kind, List<Bytes> payload) {
         if (next.writes.isEmpty() || length == 0) {
-            next.writes.add(new SegmentWrite(live.lastEntry().getValue().file(), header, length));
+            next.writes.add(new SegmentWrite(openFile(), header, length));
         }
         length = next.writes.get(next.writes.size() - 1).add(kind, payload);
     }
 
+    private SegmentFile openFile() {
+        return live.lastEntry().getValue();
+    }
+
+    private static List<SegmentFile> reusable(Collection<SegmentFile> files) {
+        return files.stream().filter(file -> !file.isKept()).toList();
+    }
+
     private void recycleBefore(long segment) {
         var released = live.headMap(segment, false);
-        spares.giveBack(List.copyOf(released.values()));
+        spares.giveBack(reusable(released.values()));
+        released.values().stream().filter(SegmentFile::isKept).forEach(kept::retire);
         released.clear();
     }
 
@@ -234,7 +268,13 @@ public final class Journal {
 
     private void save(Commit commit) {
         List<SegmentWrite> writes = commit.writes;
-        Futures.whenDone(loop, worker.submit(() -> write(writes)), saved -> onWritten(commit, saved), loop::fail);
+        // A kept segment has no room set aside for it. The spare files are that room.
+        SegmentFile toFree = writeRefused && writes.stream().anyMatch(SegmentWrite::isKept) ? spares.surrender() : null;
+        Callable<Boolean> job = () -> {
+            Spares.discard(disk, toFree);
+            return write(writes);
+        };
+        Futures.whenDone(loop, worker.submit(job), saved -> onWritten(commit, saved), loop::fail);
     }
 
     private void onWritten(Commit commit, boolean saved) {
@@ -243,6 +283,7 @@ public final class Journal {
 
             finish(commit);
         } else {
+            kept.onNoRoom();
             loop.schedule(RETRY_MICROS, () -> save(commit));
         }
     }

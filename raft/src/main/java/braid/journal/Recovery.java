@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,6 +47,11 @@ record Recovery(List<StoredSegment> live, List<SegmentFile> unused) {
             last.secure();
         }
         return new Recovery(live, unused);
+    }
+
+    List<SegmentFile> files() {
+        return Stream.concat(live.stream().map(StoredSegment::file), unused.stream())
+                .toList();
     }
 
     /** Opens every file, and sorts them into segments, in order, and files with no valid header. */

@@ -3,14 +3,31 @@ package braid.journal;
 import braid.host.Disk;
 import braid.wire.Bytes;
 import java.io.IOException;
+import java.util.regex.Pattern;
 
-/** An open file that holds one segment after another. Its calls block. */
-record SegmentFile(String name, Disk.File file) {
+/**
+ * An open file that holds one segment after another, or a single kept one. Its calls block.
+ *
+ * @param keptId 0 for a file that is reused
+ */
+record SegmentFile(String name, Disk.File file, int keptId) {
     static final String PREFIX = "journal-";
+    static final String KEPT_PREFIX = PREFIX + "kept-";
     private static final Bytes ZEROS = Bytes.of(new byte[256 << 10]);
 
     static SegmentFile open(Disk disk, String name) throws IOException {
-        return new SegmentFile(name, disk.create(name));
+        return new SegmentFile(name, disk.create(name), idIn(name, KEPT_PREFIX));
+    }
+
+    /** Returns the number that follows a prefix in a name, or 0. */
+    static int idIn(String name, String prefix) {
+        return name.matches(Pattern.quote(prefix) + "[1-9][0-9]{0,8}")
+                ? Integer.parseInt(name.substring(prefix.length()))
+                : 0;
+    }
+
+    boolean isKept() {
+        return keptId > 0;
     }
 
     Bytes readAll() throws IOException {

@@ -10,18 +10,22 @@ import java.util.List;
 final class SegmentWrite {
     private record Pending(int kind, List<Bytes> payload) {}
 
-    private final Disk.File file;
+    private final SegmentFile file;
     private final SegmentHeader header;
     private final long position;
     private final List<Pending> records = new ArrayList<>();
     private long end;
 
     /** Starts a write at a position. One at 0 begins with the segment's header. */
-    SegmentWrite(Disk.File file, SegmentHeader header, long position) {
+    SegmentWrite(SegmentFile file, SegmentHeader header, long position) {
         this.file = file;
         this.header = header;
         this.position = position;
         this.end = position == 0 ? SegmentHeader.BYTES : position;
+    }
+
+    boolean isKept() {
+        return file.isKept();
     }
 
     /** Adds a frame, and returns the segment's length with it. */
@@ -42,11 +46,11 @@ final class SegmentWrite {
             parts.addAll(record.payload);
         }
         try {
-            file.write(position, parts);
+            file.file().write(position, parts);
         } catch (Disk.FullException noRoom) {
             return false;
         }
-        file.sync();
+        file.file().sync();
         return true;
     }
 }

@@ -59,9 +59,16 @@ final class Spares {
 
     @Nullable
     SegmentFile take() {
+        SegmentFile file = surrender();
+        replenish();
+        return file;
+    }
+
+    /** Gives up a file for the room that it takes, and so does not make another at once. */
+    @Nullable
+    SegmentFile surrender() {
         SegmentFile file = ready.poll();
         fewestReady = Math.min(fewestReady, ready.size());
-        replenish();
         return file;
     }
 
@@ -132,7 +139,7 @@ final class Spares {
     private void trim() {
         for (int unused = Math.min(fewestReady, ready.size()); unused > wanted + MOST_EXTRA; unused--) {
             SegmentFile file = ready.remove();
-            Futures.whenDone(host.loop(), worker.submit(() -> discard(file)), gone -> {}, host.loop()::fail);
+            Futures.whenDone(host.loop(), worker.submit(() -> discard(disk, file)), gone -> {}, host.loop()::fail);
         }
         trimScheduled = false;
         trimLater();
@@ -151,11 +158,11 @@ final class Spares {
             }
             return file;
         } catch (Disk.FullException noRoom) {
-            return discard(file);
+            return discard(disk, file);
         }
     }
 
-    private @Nullable SegmentFile discard(@Nullable SegmentFile file) throws IOException {
+    static @Nullable SegmentFile discard(Disk disk, @Nullable SegmentFile file) throws IOException {
         if (file != null) {
             file.file().close();
             disk.delete(file.name());

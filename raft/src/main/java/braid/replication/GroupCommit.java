@@ -2,8 +2,10 @@ package braid.replication;
 
 import braid.host.Loop;
 import braid.journal.Journal;
+import braid.journal.KeptSegments;
 import braid.link.Futures;
 import braid.wire.ByteWriter;
+import braid.wire.Bytes;
 import braid.wire.Records;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -39,6 +41,8 @@ final class GroupCommit {
     private boolean written;
     private boolean syncing;
     private int ticksSyncing;
+    private long syncStartedAt;
+    private long slowestSync;
     private long releasing;
     private long bytesWritten;
     private boolean copying;
@@ -53,9 +57,10 @@ final class GroupCommit {
     }
 
     void write(Stored record, Footprint footprint) {
-        ByteWriter out = ByteWriter.gathering();
+        ByteWriter out = ByteWriter.gathering(1); // Each payload is a part, which shows where it lands.
         Records.write(out, Stored.class, record);
-        footprint.add(record, journal.append(out.parts()));
+        List<Bytes> parts = out.parts();
+        footprint.add(record, parts, journal.append(parts));
         bytesWritten += out.size();
         written = true;
         changedSincePurge |= !copying;
@@ -81,6 +86,10 @@ final class GroupCommit {
         journal.purge();
     }
 
+    KeptSegments keptSegments() {
+        return journal.kept();
+    }
+
     void expectObsoleteWithin(long bytes) {
         journal.expectObsoleteWithin(bytes);
     }
@@ -99,6 +108,12 @@ final class GroupCommit {
 
     boolean isStuck() {
         return isFull() || ticksSyncing >= STUCK_TICKS;
+    }
+
+    long takeSlowestSyncMicros() {
+        long slowest = Math.max(slowestSync, syncing ? loop.nowMicros() - syncStartedAt : 0);
+        slowestSync = 0;
+        return slowest;
     }
 
     void tick() {
@@ -128,8 +143,10 @@ final class GroupCommit {
         waiters = new ArrayList<>();
         written = false;
         syncing = true;
+        syncStartedAt = loop.nowMicros();
         listener.onSyncStarted();
         Futures.whenDone(loop, journal.sync(), durable -> onSynced(served), loop::fail);
+        journal.hurry();
     }
 
     /** Copies only so much with each sync, so that many shards make neither a stall nor a huge buffer. */
@@ -150,6 +167,7 @@ final class GroupCommit {
 
     private void onSynced(List<Runnable> served) {
         syncing = false;
+        slowestSync = Math.max(slowestSync, loop.nowMicros() - syncStartedAt);
         ticksSyncing = 0;
         listener.onSynced();
         served.forEach(Runnable::run);

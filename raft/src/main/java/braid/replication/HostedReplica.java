@@ -40,6 +40,7 @@ final class HostedReplica implements Replica {
 
     private final int shard;
     private final Surroundings node;
+    private final Footprint footprint;
     private final ReplicaIo io;
     private final Raft raft;
     private final StateMachine machine;
@@ -61,7 +62,8 @@ final class HostedReplica implements Replica {
     HostedReplica(int shard, Surroundings node, HardState state, Replay stored, StateMachine.Factory factory) {
         this.shard = shard;
         this.node = node;
-        io = new ReplicaIo(shard, node, stored.footprint, (checkpoint, from) -> fetchDue = new Fetch(checkpoint, from));
+        footprint = stored.footprint;
+        io = new ReplicaIo(shard, node, footprint, (checkpoint, from) -> fetchDue = new Fetch(checkpoint, from));
         if (stored.state() == null) {
             io.writeState(state);
         }
@@ -288,8 +290,19 @@ final class HostedReplica implements Replica {
         }
         check(state.length() <= MAX_BYTES, "A checkpoint is too large", shard, state);
         touch().checkpoint(index, state);
+        return whenSaved();
+    }
+
+    @Override
+    public long addressOf(long index) {
+        return footprint.addressOf(index);
+    }
+
+    @Override
+    public CompletableFuture<Void> whenSaved() {
         CompletableFuture<Void> durable = new CompletableFuture<>();
         node.commits().whenDurable(() -> durable.complete(null));
+        node.wake().run();
         return durable;
     }
 

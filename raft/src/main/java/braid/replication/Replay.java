@@ -1,9 +1,11 @@
 package braid.replication;
 
+import braid.journal.Place;
 import braid.raft.Checkpoint;
 import braid.raft.Entry;
 import braid.raft.HardState;
 import braid.raft.Tombstone;
+import braid.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
@@ -18,8 +20,8 @@ final class Replay {
     private @Nullable Checkpoint checkpoint;
     private @Nullable Tombstone tombstone;
 
-    void add(Stored record, long segment) {
-        footprint.add(record, segment);
+    void add(Stored record, Bytes encoded, Place place) {
+        footprint.add(record, List.of(encoded), place);
         if (record instanceof Stored.State latest) {
             state = latest.state();
             tombstone = null;

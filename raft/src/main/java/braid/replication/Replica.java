@@ -1,5 +1,6 @@
 package braid.replication;
 
+import braid.journal.Place;
 import braid.model.Limits;
 import braid.raft.Members;
 import braid.raft.Raft;
@@ -53,6 +54,15 @@ public interface Replica {
 
     /** Saves the state as it was after an applied entry, so that the log up to there can go. Completes when durable. */
     CompletableFuture<Void> checkpoint(long index, Bytes state);
+
+    /**
+     * Returns where the payload of an entry after the checkpoint lies in a kept segment of the journal, or {@link
+     * Place#NOT_KEPT}. That segment has not been released. The bytes are there once {@link #whenSaved} completes.
+     */
+    long addressOf(long index);
+
+    /** Completes once all that the journal has been given so far is durable. */
+    CompletableFuture<Void> whenSaved();
 
     /** Says whether readers wait here, so that each commit should be reported and applied at once, not in bulk. */
     void wantPromptCommits(boolean wanted);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import braid.host.Host;
 import braid.host.Loop;
 import braid.journal.Journal;
+import braid.journal.KeptSegments;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.raft.Budgets;
@@ -82,9 +83,9 @@ public final class Replicas {
             Host host, int self, Transport transport, StateMachine.Factory factory, int segmentBytes, Budgets budgets)
             throws IOException {
         Map<Integer, Replay> stored = new TreeMap<>();
-        Journal journal = Journal.open(host, segmentBytes, (bytes, segment) -> {
+        Journal journal = Journal.open(host, segmentBytes, (bytes, place) -> {
             Stored record = Records.decode(Stored.class, bytes);
-            stored.computeIfAbsent(record.shard(), shard -> new Replay()).add(record, segment);
+            stored.computeIfAbsent(record.shard(), shard -> new Replay()).add(record, bytes, place);
         });
         Replicas replicas = new Replicas(host, self, transport, factory, journal, budgets);
         stored.forEach(replicas::resume);
@@ -162,6 +163,15 @@ public final class Replicas {
     /** Starts to erase, from all the journal's files, the entries and checkpoints that have been replaced. */
     public void purgeJournal() {
         commits.purge();
+    }
+
+    /** Returns how long the slowest sync since the last call took, or has taken so far. */
+    public long takeSlowestSyncMicros() {
+        return commits.takeSlowestSyncMicros();
+    }
+
+    public KeptSegments keptSegments() {
+        return commits.keptSegments();
     }
 
     /** Adds a test for a full disk to the journal's own, for the state machines' files. */

@@ -64,7 +64,10 @@ class JournalFaultsTest {
             values.clear();
             segments.clear();
             releasing = 0;
-            journal = Journal.open(host, 2048, (record, segment) -> remember(record.text(), segment));
+            journal = Journal.open(host, 2048, (record, place) -> remember(record.text(), place.segment()));
+            if (random.nextBoolean()) {
+                journal.kept().allow(5_000, 0);
+            }
             int found = states.lastIndexOf(values);
             assertThat(found).as("seed %d", world.seed()).isGreaterThanOrEqualTo(oldestAllowed);
             states.subList(found + 1, states.size()).clear();
@@ -108,7 +111,7 @@ class JournalFaultsTest {
         }
 
         private void put(String value) {
-            remember(value, journal.append(List.of(Bytes.utf8(value))));
+            remember(value, journal.append(List.of(Bytes.utf8(value))).segment());
         }
 
         private void remember(String value, long segment) {

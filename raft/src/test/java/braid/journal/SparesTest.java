@@ -49,7 +49,7 @@ final class SparesTest {
     private void burst() {
         long segment = 0;
         for (int i = 0; i < BURST_SEGMENTS; i++) {
-            segment = journal.append(List.of(Bytes.of(new byte[SEGMENT - 100])));
+            segment = journal.append(List.of(Bytes.of(new byte[SEGMENT - 100]))).segment();
             world.await(journal.sync());
             world.runFor(Duration.ofMillis(20));
         }

@@ -36,6 +36,7 @@ public final class Archive {
     private final Set<Sealer> waitingForRoom = new HashSet<>();
     private int waitingReads;
     private long editions;
+    private int lastSegmentWithDeletions;
 
     public Archive(Host host, Visits visits, int windowsPerFile, long readAheadBytes) {
         check(windowsPerFile >= 1 && windowsPerFile <= MAX_WINDOWS_PER_FILE, "windows per file", windowsPerFile);
@@ -65,6 +66,11 @@ public final class Archive {
 
     public long bytesStored() {
         return histories.stream().mapToLong(History::bytesStored).sum();
+    }
+
+    /** Returns the highest id of a kept segment that holds some of a history file that has since been deleted, or 0. */
+    public int lastSegmentWithDeletions() {
+        return lastSegmentWithDeletions;
     }
 
     /** Returns whether some shard's window has found no room on the disk, and is waiting for it. */
@@ -122,6 +128,10 @@ public final class Archive {
     /** Any shard's trimmed files may be what stands between a seal and the room that it needs. */
     void onDiskFull() {
         histories.forEach(History::deleteTrimmedEarly);
+    }
+
+    void onLoansEnded(Loans loans) {
+        lastSegmentWithDeletions = Math.max(lastSegmentWithDeletions, loans.last());
     }
 
     void onDeleted(History history) {

@@ -50,16 +50,21 @@ public final class Copies {
                     file -> part == 0
                             ? file.wholeHeader()
                             : file.window(summary.offsets()[part - 1], summary.after(part - 1))
-                                    .readWhole(file));
+                                    .readForCopy(file));
         }));
     }
 
-    /** Returns whether a file like this has ended here too, and is durable. Does not look at the windows' blocks. */
+    /** Returns whether a file like this has ended here too, and is durable. Does not look at the windows' blocks.
+     * So one beyond this replica's checkpoint does not count if it has holes: nothing has held on to their segments. */
     public CompletableFuture<Boolean> hasEnded(Outline outline) {
         boolean knownDurable = outline.through() <= history.durable().openStart();
         return onWriter(() -> {
                     StoredFile file = writer.describe(outline.start());
-                    return outline.endsLike(file) && !knownDurable ? writer.endAgain(file, outline.parts() - 1) : file;
+                    if (knownDurable || !outline.endsLike(file)) {
+                        return file;
+                    }
+                    StoredFile saved = writer.endAgain(file, outline.parts() - 1);
+                    return Loans.NONE.equals(saved.loans()) ? saved : StoredFile.unended(file.start(), file.bytes());
                 })
                 .thenApply(file -> {
                     if (outline.endsLike(file)) {

@@ -1,40 +1,57 @@
 package braid.history;
 
-import braid.model.Piece;
+import braid.model.PartitionSet;
 import braid.model.Position;
+import braid.model.Stamps;
 import braid.wire.ByteReader;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
-import braid.wire.Records;
+import braid.wire.Codec;
+import braid.wire.MalformedException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The readiness set of one sealed window: which partitions it holds, where each one's last change is in the stream,
- * and in which blocks its runs lie.
+ * and in which block its runs lie.
  *
  * @param shard named because shards often share stamps, so that another's window could otherwise pass for this one's
  * @param after the stamp of the last change before the window
  * @param through the stamp of its last change
- * @param entries rising by partition
+ * @param blocks rising by partition
  */
-record Directory(int shard, long after, long through, List<Entry> entries, List<Block> blocks) {
-    /** Stands where a first block's size would, if the blocks are pieces. */
-    private static final int PIECES = 0;
+record Directory(int shard, long after, long through, Loans loans, List<Block> blocks) {
+    /** Stands where the first format has the size of the first block. */
+    private static final int LATER_FORMAT = 0;
+
+    private static final int BY_PARTITION = 0;
+    private static final int OF_PIECES = 1;
 
     /**
-     * Some compressed runs: either all that some neighbouring partitions have in the window, or a piece of the log.
+     * All that some neighbouring partitions of one table have in the window. The block is either their compressed runs, or
+     * a list of {@link StoredPiece}s, whose bodies follow it.
      *
-     * @param piece without its body, which is the block
+     * @param codec null for a list of pieces
+     * @param highestTime as in a piece, for the whole table
      */
     record Block(
             int storedBytes,
             int checksum,
-            List<Entry> entries,
-            @Nullable Piece piece) {}
+            @Nullable Codec codec,
+            int bodyBytes,
+            long highestTime,
+            List<Entry> entries) {
+        int totalBytes() {
+            return storedBytes + bodyBytes;
+        }
 
-    /** One partition's part of the window; {@code rawBytes} is what it takes of its block, if it has one. */
+        Block withChecksum(int other) {
+            return new Block(storedBytes, other, codec, bodyBytes, highestTime, entries);
+        }
+    }
+
+    /** One partition's part of the window; {@code rawBytes} is what it takes of a block of runs. */
     record Entry(long partition, long lastStamp, long lastSequence, long changes, int rawBytes) {
         boolean changedAfter(Position position) {
             return position.isBefore(lastStamp, partition, lastSequence);
@@ -43,23 +60,35 @@ record Directory(int shard, long after, long through, List<Entry> entries, List<
 
     static Directory decode(Bytes bytes) {
         ByteReader in = bytes.reader();
-        Directory directory = new Directory(
-                (int) in.readSigned(), in.readVarint(), in.readVarint(), new ArrayList<>(), new ArrayList<>());
-        boolean ofPieces = false;
-        while (in.hasRemaining()) {
-            int storedBytes = (int) in.readVarint();
-            if (storedBytes == PIECES && !ofPieces) {
-                ofPieces = true;
-                directory.readEntries(in);
-                continue;
-            }
-            int checksum = (int) in.readFixed(4);
-            directory.blocks.add(
-                    ofPieces
-                            ? new Block(storedBytes, checksum, List.of(), Records.read(in, Piece.class))
-                            : new Block(storedBytes, checksum, directory.readEntries(in), null));
+        int shard = (int) in.readSigned();
+        long after = in.readVarint();
+        long through = in.readVarint();
+        boolean firstFormat = !in.hasRemaining() || in.array()[in.position()] != LATER_FORMAT;
+        Loans loans = Loans.NONE;
+        if (!firstFormat) {
+            in.skip(1);
+            loans = new Loans((int) in.readFixed(4), (int) in.readFixed(4), in.readFixed(4));
         }
-        return directory;
+        List<Block> blocks = new ArrayList<>();
+        for (long partition = 0; in.hasRemaining(); ) {
+            int storedBytes = (int) in.readVarint();
+            int checksum = (int) in.readFixed(4);
+            int form = firstFormat ? BY_PARTITION : in.readByte();
+            if (form != BY_PARTITION && form != OF_PIECES) {
+                throw new MalformedException("a block has the unknown form " + form);
+            }
+            Codec codec = firstFormat ? Codec.LZ4 : form == BY_PARTITION ? Codec.of(in.readByte()) : null;
+            int bodyBytes = form == OF_PIECES ? (int) in.readVarint() : 0;
+            long highestTime = firstFormat ? Stamps.toMillis(through) : in.readVarint();
+            List<Entry> entries = new ArrayList<>();
+            for (int left = in.readLength(); left > 0; left--) {
+                partition += in.readVarint();
+                long lastStamp = through - in.readVarint();
+                entries.add(new Entry(partition, lastStamp, in.readVarint(), in.readVarint(), (int) in.readVarint()));
+            }
+            blocks.add(new Block(storedBytes, checksum, codec, bodyBytes, highestTime, entries));
+        }
+        return new Directory(shard, after, through, loans, blocks);
     }
 
     Bytes encode() {
@@ -67,59 +96,58 @@ record Directory(int shard, long after, long through, List<Entry> entries, List<
         out.writeSigned(shard);
         out.writeVarint(after);
         out.writeVarint(through);
+        out.writeByte(LATER_FORMAT);
+        out.writeFixed(loans.first(), 4);
+        out.writeFixed(loans.last(), 4);
+        out.writeFixed(loans.bytes(), 4);
         long partition = 0;
-        if (blocks.get(0).piece != null) {
-            out.writeVarint(PIECES);
-            writeEntries(out, entries, partition);
-        }
         for (Block block : blocks) {
             out.writeVarint(block.storedBytes);
             out.writeFixed(block.checksum, 4);
-            if (block.piece != null) {
-                Records.write(out, Piece.class, block.piece);
-            } else {
-                writeEntries(out, block.entries, partition);
-                partition = block.entries.get(block.entries.size() - 1).partition;
+            out.writeByte(block.codec == null ? OF_PIECES : BY_PARTITION);
+            out.writeVarint(block.codec == null ? block.bodyBytes : block.codec.ordinal());
+            out.writeVarint(block.highestTime);
+            out.writeVarint(block.entries.size());
+            for (Entry entry : block.entries) {
+                out.writeVarint(entry.partition - partition);
+                out.writeVarint(through - entry.lastStamp);
+                out.writeVarint(entry.lastSequence);
+                out.writeVarint(entry.changes);
+                out.writeVarint(entry.rawBytes);
+                partition = entry.partition;
             }
         }
         return out.view();
     }
 
+    /** Returns every block's, rising by partition. */
+    List<Entry> entries() {
+        List<Entry> entries = new ArrayList<>();
+        blocks.forEach(block -> entries.addAll(block.entries));
+        return entries;
+    }
+
+    long highestTime() {
+        return blocks.stream().mapToLong(Block::highestTime).max().orElse(0);
+    }
+
+    /** Returns whether some partitions have changes after a position, in a table with a time as late as this. */
+    boolean mayReach(PartitionSet partitions, Position position, long millis) {
+        return blocks.stream()
+                .filter(block -> block.highestTime >= millis)
+                .flatMap(block -> block.entries.stream())
+                .anyMatch(entry -> entry.changedAfter(position) && partitions.contains(entry.partition));
+    }
+
     int blockBytes() {
-        return blocks.stream().mapToInt(Block::storedBytes).sum();
+        return blocks.stream().mapToInt(Block::totalBytes).sum();
     }
 
     /** Returns about how much memory it takes. */
     long bytes() {
-        long bytes = 200 + 56L * entries.size();
-        for (Block block : blocks) {
-            bytes += block.piece == null ? 0 : 160 + block.piece.index().length();
-        }
-        return bytes;
-    }
-
-    private List<Entry> readEntries(ByteReader in) {
-        List<Entry> more = new ArrayList<>();
-        long partition = entries.isEmpty() ? 0 : entries.get(entries.size() - 1).partition;
-        for (int left = in.readLength(); left > 0; left--) {
-            partition += in.readVarint();
-            long lastStamp = through - in.readVarint();
-            more.add(new Entry(partition, lastStamp, in.readVarint(), in.readVarint(), (int) in.readVarint()));
-        }
-        entries.addAll(more);
-        return more;
-    }
-
-    private void writeEntries(ByteWriter out, List<Entry> some, long partitionBefore) {
-        out.writeVarint(some.size());
-        long partition = partitionBefore;
-        for (Entry entry : some) {
-            out.writeVarint(entry.partition - partition);
-            out.writeVarint(through - entry.lastStamp);
-            out.writeVarint(entry.lastSequence);
-            out.writeVarint(entry.changes);
-            out.writeVarint(entry.rawBytes);
-            partition = entry.partition;
-        }
+        return 200
+                + blocks.stream()
+                        .mapToLong(block -> 80 + 56L * block.entries.size())
+                        .sum();
     }
 }

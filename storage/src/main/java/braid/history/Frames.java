@@ -16,6 +16,12 @@ final class Frames {
         out.writeRaw(content);
     }
 
+    static Bytes of(Bytes content) {
+        ByteWriter out = new ByteWriter(OVERHEAD + content.length());
+        write(out, content);
+        return out.view();
+    }
+
     static Bytes verified(Bytes content, int checksum) {
         if (content.checksum() != checksum) {
             throw new MalformedException("a checksum does not match");

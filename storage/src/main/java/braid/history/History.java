@@ -1,5 +1,7 @@
 package braid.history;
 
+import braid.history.WindowEncoder.Logged;
+import braid.journal.Place;
 import braid.link.Futures;
 import braid.model.ErrorCode;
 import braid.model.PartitionSet;
@@ -9,6 +11,7 @@ import braid.readiness.RunCollector;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -27,6 +30,7 @@ public final class History {
     private final Inventory inventory;
     private final Sealer sealer;
     private final Copies copies;
+    private final Borrowing borrowing;
     private final TreeSet<Long> damage = new TreeSet<>();
     private Manifest latest;
     private Manifest durable;
@@ -42,16 +46,15 @@ public final class History {
         this.durable = manifest;
         this.edition = archive.nextEdition();
         HistoryWriter writer = new HistoryWriter(archive.disk(), shard);
-        this.inventory = new Inventory(archive.loop(), archive.writer(shard), writer);
+        this.inventory = new Inventory(archive.loop(), archive.writer(shard), writer, archive::onLoansEnded);
         this.sealer = new Sealer(archive, shard, writer, this::onDurable, this::noteDamage);
         this.copies = new Copies(archive, shard, this, inventory, writer);
+        this.borrowing = new Borrowing(archive, shard, this, inventory, sealer, writer);
         Futures.whenDone(archive.loop(), inventory.listed(), listed -> onCheckpointed(manifest), archive.loop()::fail);
         Futures.whenDone(archive.loop(), inventory.surveyed(), surveyed -> noteGaps(), archive.loop()::fail);
-        CompletableFuture<Boolean> checked =
-                guarded(historyView -> archive.writer(shard).submit(() -> {
-                    writer.checkOpenFile(historyView.manifest());
-                    return true;
-                }));
+        CompletableFuture<Void> checked = guarded(view -> archive.writer(shard)
+                .submit(() -> writer.checkOpenFile(view.manifest()))
+                .thenAccept(loans -> inventory.onLoansFound(view.manifest().openStart(), loans)));
         Futures.whenDone(archive.loop(), checked, sound -> {}, noted -> {});
     }
 
@@ -65,7 +68,8 @@ public final class History {
     }
 
     /** Adds a window, unless there are no pieces, with the new ends of its partitions' logs, and perhaps ends the file. Completes in order, when durable. */
-    public CompletableFuture<Manifest> seal(List<Piece> pieces, List<Position> endPositions, boolean endFile) {
+    public CompletableFuture<Manifest> seal(
+            List<Piece> pieces, List<Position> endPositions, Journaled journaled, boolean endFile) {
         Manifest before = latest;
         if (!pieces.isEmpty()) {
             inventory.onWriting(latest.openStart());
@@ -75,7 +79,13 @@ public final class History {
             latest = latest.withFileEnded();
         }
         CompletableFuture<Manifest> done = new CompletableFuture<>();
-        sealer.add(new Seal(before, pieces, latest, archive.loop().wallMicros() / 1000, done));
+        List<Logged> logged = pieces.stream()
+                .map(piece -> new Logged(piece, piece.isCompressed() ? journaled.addressOf(piece) : Place.NOT_KEPT))
+                .toList();
+        CompletableFuture<Void> saved = logged.stream().anyMatch(each -> each.address() != Place.NOT_KEPT)
+                ? journaled.whenSaved()
+                : CompletableFuture.completedFuture(null);
+        sealer.add(new Seal(before, logged, saved, latest, archive.loop().wallMicros() / 1000, done));
         return done;
     }
 
@@ -133,6 +143,23 @@ public final class History {
 
     public CompletableFuture<long[]> countThrough(PartitionSet partitions, long stamp, long[] cuts) {
         return ask((reader, historyView) -> reader.countThrough(historyView, partitions, stamp, cuts));
+    }
+
+    /** Returns the stamp of the first retained change between two stamps whose time is at or after this one. */
+    public CompletableFuture<OptionalLong> firstStampReaching(
+            PartitionSet partitions, long after, long through, long millis) {
+        long from = inventory.skipEarlier(after, millis);
+        if (from >= through) {
+            return CompletableFuture.completedFuture(OptionalLong.empty());
+        }
+        return ask((reader, view) -> reader.search(view, partitions, from, millis))
+                .thenCompose(search -> search.found()
+                        ? CompletableFuture.completedFuture(OptionalLong.of(search.stamp()))
+                        : firstStampReaching(partitions, search.stamp(), through, millis));
+    }
+
+    public Borrowing borrowing() {
+        return borrowing;
     }
 
     public Copies copies() {

@@ -1,6 +1,8 @@
 package braid.history;
 
 import braid.host.Disk;
+import braid.journal.KeptSegments;
+import braid.model.Stamps;
 import braid.wire.ByteReader;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
@@ -22,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  *   header    magic, version, frame(shard, start, the end positions of all partitions at the start)
  *   window    frame(directory), blocks                 up to 64 times
  *   summary   frame(summary)                           these two once the file has ended
- *   trailer   frame(end, time of ending, offset of the summary)
+ *   trailer   frame(end, time of ending, offset of the summary, highest time, loans)
  * </pre>
  *
  * <p>Neither the header nor a window mentions an offset, so they can be copied between replicas one by one.
@@ -31,11 +33,12 @@ final class HistoryFile implements Closeable {
     private static final String PREFIX = "history.";
     private static final Pattern NAME = Pattern.compile(Pattern.quote(PREFIX) + "(-?[0-9]{1,9})[.].*");
 
-    static final int VERSION = 1;
+    private static final int VERSION = 1;
 
     private static final Bytes MAGIC = Bytes.utf8("braid-history\n");
     private static final int PREAMBLE_BYTES = MAGIC.length() + 2;
-    private static final int TRAILER_BYTES = Frames.OVERHEAD + 3 * Long.BYTES;
+    private static final int FIRST_TRAILER_BYTES = Frames.OVERHEAD + 3 * Long.BYTES;
+    private static final int TRAILER_BYTES = FIRST_TRAILER_BYTES + 3 * Long.BYTES;
 
     /** Something to do with a file. */
     interface Use<T> {
@@ -44,7 +47,7 @@ final class HistoryFile implements Closeable {
 
     record Header(int shard, long start, Bytes endPositions) {}
 
-    private record Trailer(long end, long endedAtMillis, long summaryOffset) {}
+    private record Trailer(long end, long endedAtMillis, long summaryOffset, long highestTime, Loans loans) {}
 
     private final Disk disk;
     private final int shard;
@@ -52,6 +55,8 @@ final class HistoryFile implements Closeable {
     private final LongConsumer onRead;
     private Disk.@Nullable File file;
     private long size;
+    private Disk.@Nullable File segment;
+    private int segmentId;
 
     private HistoryFile(Disk disk, int shard, long start, LongConsumer onRead) {
         this.disk = disk;
@@ -98,16 +103,30 @@ final class HistoryFile implements Closeable {
         return out.view();
     }
 
-    /** Returns the summary and the trailer, to be written at an offset. */
-    static Bytes encodeEnding(Summary summary, long offset, long endedAtMillis) {
+    /** Returns the summary and the trailer that follow a file's windows. */
+    static Bytes encodeEnding(Summary summary, List<Window> windows, long endedAtMillis) {
+        Loans loans = loansOf(windows);
         ByteWriter trailer = new ByteWriter();
         trailer.writeFixed(summary.through(), Long.BYTES);
         trailer.writeFixed(endedAtMillis, Long.BYTES);
-        trailer.writeFixed(offset, Long.BYTES);
+        trailer.writeFixed(windows.get(windows.size() - 1).endOffset(), Long.BYTES);
+        trailer.writeFixed(
+                windows.stream()
+                        .mapToLong(window -> window.directory().highestTime())
+                        .max()
+                        .orElse(0),
+                Long.BYTES);
+        trailer.writeFixed(loans.first(), Integer.BYTES);
+        trailer.writeFixed(loans.last(), Integer.BYTES);
+        trailer.writeFixed(loans.bytes(), Long.BYTES);
         ByteWriter out = new ByteWriter();
         Frames.write(out, Records.encode(Summary.class, summary));
         Frames.write(out, trailer.view());
         return out.view();
+    }
+
+    static Loans loansOf(List<Window> windows) {
+        return windows.stream().map(window -> window.directory().loans()).reduce(Loans.NONE, Loans::plus);
     }
 
     Header header() throws IOException {
@@ -160,7 +179,7 @@ final class HistoryFile implements Closeable {
         open();
         try {
             Trailer trailer = trailer();
-            return new StoredFile(start, trailer.end, size, trailer.endedAtMillis);
+            return new StoredFile(start, trailer.end, size, trailer.endedAtMillis, trailer.highestTime, trailer.loans);
         } catch (MalformedException noTrailer) {
             return StoredFile.unended(start, size);
         }
@@ -169,23 +188,62 @@ final class HistoryFile implements Closeable {
     Bytes read(long offset, long length) throws IOException {
         Disk.File open = open();
         expect(offset >= 0 && length >= 0 && length <= Math.min(size - offset, 1 << 30), "the file is cut short");
-        byte[] bytes = new byte[(int) length];
-        open.read(offset, bytes, 0, bytes.length);
-        onRead.accept(length);
-        return Bytes.of(bytes);
+        return read(open, offset, length);
+    }
+
+    /** Reads from a kept segment of the journal. Returns null if that is gone or cannot be read. */
+    @Nullable
+    Bytes readKept(int id, long offset, long length) throws IOException {
+        if (id != segmentId) {
+            closeSegment();
+            segmentId = id;
+        }
+        try {
+            segment = segment == null ? KeptSegments.open(disk, id) : segment;
+            return read(segment, offset, length);
+        } catch (IOException missing) {
+            return null;
+        }
     }
 
     @Override
     public void close() throws IOException {
+        closeSegment();
         if (file != null) {
             file.close();
         }
     }
 
+    private void closeSegment() throws IOException {
+        if (segment != null) {
+            segment.close();
+            segment = null;
+        }
+    }
+
+    private Bytes read(Disk.File from, long offset, long length) throws IOException {
+        byte[] bytes = new byte[(int) length];
+        from.read(offset, bytes, 0, bytes.length);
+        onRead.accept(length);
+        return Bytes.of(bytes);
+    }
+
     private Trailer trailer() throws IOException {
         open();
-        ByteReader in = frame(size - TRAILER_BYTES).reader();
-        return new Trailer(in.readFixed(Long.BYTES), in.readFixed(Long.BYTES), in.readFixed(Long.BYTES));
+        ByteReader in;
+        try {
+            in = frame(size - TRAILER_BYTES).reader();
+        } catch (MalformedException firstFormat) {
+            in = frame(size - FIRST_TRAILER_BYTES).reader();
+            long end = in.readFixed(8);
+            return new Trailer(end, in.readFixed(8), in.readFixed(8), Stamps.toMillis(end), Loans.NONE);
+        }
+        return new Trailer(
+                in.readFixed(8),
+                in.readFixed(8),
+                in.readFixed(8),
+                in.readFixed(8),
+                new Loans((int) in.readFixed(4), (int) in.readFixed(4), in.readFixed(8)));
     }
 
     private Bytes frame(long offset) throws IOException {

@@ -36,6 +36,9 @@ final class HistoryReader {
      */
     private record Route(Summary windows, long ready) {}
 
+    /** The stamp of the change that was looked for, or one up to which there is none. */
+    record Search(long stamp, boolean found) {}
+
     private record ReaderKey(WindowKey window, PartitionSet partitions) {}
 
     private final Disk disk;
@@ -101,6 +104,30 @@ final class HistoryReader {
             }
         }
         return tally.sums();
+    }
+
+    /** Looks for a change whose time is at or after this one, as far as the end of a file or of a window that may have one. */
+    Search search(HistoryView historyView, PartitionSet partitions, long after, long millis) {
+        if (after < historyView.trimmedThrough() && after < historyView.firstStart()) {
+            return new Search(historyView.firstStart(), false);
+        }
+        Route route = routeAfter(historyView, partitions, after);
+        Summary summary = route.windows;
+        for (int index = summary.windowAfter(after); index < summary.ends().length; index++) {
+            Window window = (route.ready >>> index & 1) == 0 ? null : window(historyView, summary, index);
+            if (window != null && window.directory().mayReach(partitions, Position.endOf(after), millis)) {
+                return use(
+                                historyView,
+                                summary.start(),
+                                file -> window.read(file, partitions, Position.endOf(after), visits))
+                        .stream()
+                        .filter(piece -> piece.reaches(partitions, millis))
+                        .findFirst()
+                        .map(piece -> new Search(piece.stamp(), true))
+                        .orElse(new Search(summary.ends()[index], false));
+            }
+        }
+        return new Search(summary.through(), false);
     }
 
     /** Skips windows without news, or reads on in one with some. Returns the stamp up to which all is done. */

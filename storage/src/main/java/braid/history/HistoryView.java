@@ -31,6 +31,10 @@ record HistoryView(int shard, long edition, long[] starts, long trimmedThrough, 
         return start == manifest.openStart() ? manifest.openWindows() : -1;
     }
 
+    int windowCount(long start, HistoryFile file) throws IOException {
+        return openWindows(start) < 0 ? file.summary().ends().length : openWindows(start);
+    }
+
     /** Reads an ended file's summary, or makes one for the open file. */
     Summary summary(long start, HistoryFile file) throws IOException {
         return openWindows(start) < 0 ? file.summary() : Summary.of(shard, start, file.windows(openWindows(start)));

@@ -20,12 +20,18 @@ import org.jspecify.annotations.Nullable;
 final class HistoryWriter {
     private static final Pattern START = Pattern.compile("[0-7][0-9a-f]{15}");
 
-    /** The place of a part, remembered so that appending need not search the file. */
-    private record Place(long start, int part, long offset) {}
+    /** The place of a part, and the loans of those before it, remembered so that appending need not search the file. */
+    private record Place(long start, int part, long offset, Loans loans) {
+        static final Place NOWHERE = new Place(0, 0, 0, Loans.NONE);
+
+        Place after(long length, Loans more) {
+            return new Place(start, part + 1, offset + length, loans.plus(more));
+        }
+    }
 
     private final Disk disk;
     private final int shard;
-    private Place next = new Place(0, 0, 0);
+    private Place next = Place.NOWHERE;
 
     HistoryWriter(Disk disk, int shard) {
         this.disk = disk;
@@ -52,22 +58,22 @@ final class HistoryWriter {
     }
 
     /** Writes a part after those before it, which must be there. It is not durable until {@link #sync}. */
-    void write(long start, int part, Bytes bytes) throws IOException {
-        long offset = offsetOf(start, part);
+    void write(long start, int part, Part content) throws IOException {
+        Place place = placeOf(start, part);
         try (Disk.File file = disk.create(HistoryFile.name(shard, start))) {
-            file.write(offset, bytes);
+            content.writeTo(file, place.offset);
         }
-        next = new Place(start, part + 1, offset + bytes.length());
+        next = place.after(content.length(), content.loans());
     }
 
-    /** Makes a file durable, and with {@code isNew} its name too. */
+    /** Makes a file durable, and with {@code isNew} its name too. The loans are those up to the part just written. */
     StoredFile sync(long start, boolean isNew) {
         try (Disk.File file = disk.open(HistoryFile.name(shard, start))) {
             file.sync();
             if (isNew) {
                 disk.syncFolder();
             }
-            return StoredFile.unended(start, file.size());
+            return StoredFile.unended(start, file.size()).with(next.start == start ? next.loans : Loans.NONE);
         } catch (NoSuchFileException trimmedMeanwhile) {
             throw new DamageException(start, HistoryFile.name(shard, start), trimmedMeanwhile);
         } catch (IOException e) {
@@ -83,12 +89,13 @@ final class HistoryWriter {
         long offset = windows.get(windowCount - 1).endOffset();
         StoredFile before = describe(start);
         long endedAtMillis = before.end() == summary.through() ? before.endedAtMillis() : nowMillis;
-        Bytes ending = HistoryFile.encodeEnding(summary, offset, endedAtMillis);
+        Bytes ending = HistoryFile.encodeEnding(summary, windows, endedAtMillis);
         try (Disk.File file = disk.create(HistoryFile.name(shard, start))) {
             file.write(offset, ending);
             file.truncate(offset + ending.length());
         }
-        return new StoredFile(start, summary.through(), sync(start, false).bytes(), endedAtMillis);
+        sync(start, false);
+        return HistoryFile.use(disk, shard, start, HistoryFile::describe);
     }
 
     /**
@@ -110,19 +117,19 @@ final class HistoryWriter {
     boolean keep(Outline outline, int part) throws IOException {
         Bytes found = find(outline, part);
         if (found != null) {
-            write(outline.start(), part, found);
+            write(outline.start(), part, Part.of(found));
         }
         return found != null;
     }
 
     /** Writes a part that has come from another replica, and returns whether it is the one expected. */
     boolean receive(Outline outline, int part, Bytes bytes) throws IOException {
-        Place place = new Place(outline.start(), part, offsetOf(outline.start(), part));
-        write(outline.start(), part, bytes);
+        Place place = placeOf(outline.start(), part);
+        write(outline.start(), part, Part.of(bytes));
         next = place;
         Bytes found = find(outline, part);
         if (found != null) {
-            next = new Place(place.start, part + 1, place.offset + found.length());
+            next = place.after(found.length(), Loans.NONE);
         }
         return found != null;
     }
@@ -130,7 +137,7 @@ final class HistoryWriter {
     /** Returns a part if it is there, sound and as the outline has it, given that those before it are. */
     private @Nullable Bytes find(Outline outline, int part) {
         try {
-            long offset = offsetOf(outline.start(), part);
+            long offset = placeOf(outline.start(), part).offset;
             return HistoryFile.use(disk, shard, outline.start(), file -> {
                 if (part == 0) {
                     return file.wholeHeader();
@@ -146,12 +153,27 @@ final class HistoryWriter {
         }
     }
 
-    /** Throws a {@link DamageException} unless the open file has as many windows as a manifest says. */
-    void checkOpenFile(Manifest manifest) {
-        if (manifest.openWindows() > 0) {
-            int part = manifest.openWindows() + 1;
-            next = new Place(manifest.openStart(), part, offsetOf(manifest.openStart(), part));
+    /** Returns the open file's loans. Throws a {@link DamageException} unless it has as many windows as a manifest says. */
+    Loans checkOpenFile(Manifest manifest) {
+        if (manifest.openWindows() == 0) {
+            return Loans.NONE;
         }
+        next = placeOf(manifest.openStart(), manifest.openWindows() + 1);
+        return next.loans;
+    }
+
+    /** Copies into a file's holes what it has in one kept segment, and makes that durable. */
+    void bringHome(HistoryView view, long start, int segment) throws IOException {
+        List<Window> windows = HistoryFile.use(disk, shard, start, file -> file.windows(view.windowCount(start, file)));
+        for (Window window : windows) {
+            if (window.directory().loans().include(segment)) {
+                Part filling = HistoryFile.use(disk, shard, start, file -> window.bodiesIn(segment, file));
+                try (Disk.File file = disk.create(HistoryFile.name(shard, start))) {
+                    filling.writeTo(file, window.offset());
+                }
+            }
+        }
+        sync(start, false);
     }
 
     void delete(List<Long> starts) throws IOException {
@@ -159,23 +181,23 @@ final class HistoryWriter {
             disk.delete(HistoryFile.name(shard, start));
         }
         if (starts.contains(next.start)) {
-            next = new Place(0, 0, 0);
+            next = Place.NOWHERE;
         }
         disk.syncFolder();
     }
 
-    private long offsetOf(long start, int part) {
+    private Place placeOf(long start, int part) {
         if (part == 0) {
-            return 0;
+            return new Place(start, 0, 0, Loans.NONE);
         } else if (next.start == start && next.part == part) {
-            return next.offset;
+            return next;
         }
-        return HistoryFile.use(
-                disk,
-                shard,
-                start,
-                file -> part == 1
-                        ? file.wholeHeader().length()
-                        : file.windows(part - 1).get(part - 2).endOffset());
+        return HistoryFile.use(disk, shard, start, file -> {
+            List<Window> before = file.windows(part - 1);
+            long offset = part == 1
+                    ? file.wholeHeader().length()
+                    : before.get(part - 2).endOffset();
+            return new Place(start, part, offset, HistoryFile.loansOf(before));
+        });
     }
 }

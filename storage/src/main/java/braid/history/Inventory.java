@@ -6,6 +6,7 @@ import braid.host.Loop;
 import braid.host.Worker;
 import braid.link.Futures;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -25,12 +26,14 @@ final class Inventory {
     private final Loop loop;
     private final Worker worker;
     private final HistoryWriter writer;
+    private final Consumer<Loans> onLoansEnded;
     private final NavigableMap<Long, StoredFile> files = new TreeMap<>();
     private final CompletableFuture<Void> listed = new CompletableFuture<>();
     private final CompletableFuture<Void> surveyed = new CompletableFuture<>();
     private long bytes;
 
-    Inventory(Loop loop, Worker worker, HistoryWriter writer) {
+    Inventory(Loop loop, Worker worker, HistoryWriter writer, Consumer<Loans> onLoansEnded) {
+        this.onLoansEnded = onLoansEnded;
         this.loop = loop;
         this.worker = worker;
         this.writer = writer;
@@ -73,6 +76,39 @@ final class Inventory {
         }
     }
 
+    void onLoansFound(long start, Loans loans) {
+        StoredFile file = files.get(start);
+        if (file != null) {
+            put(file.with(loans));
+        }
+    }
+
+    /** Notes that a file needs no kept segment up to an id any more. */
+    void onBroughtHome(long start, int segment) {
+        files.computeIfPresent(
+                start,
+                (key, file) ->
+                        file.loans() == null ? file : file.with(file.loans().from(segment + 1)));
+    }
+
+    /** Passes over the ended files from a stamp on whose times are all below this one, and returns where they end. */
+    long skipEarlier(long stamp, long millis) {
+        long reached = stamp;
+        Long first = files.floorKey(stamp);
+        for (StoredFile file : files.tailMap(first == null ? stamp : first).values()) {
+            if (file.start() > reached || !file.isEnded() || file.highestTime() >= millis) {
+                break;
+            }
+            reached = Math.max(reached, file.end());
+        }
+        return reached;
+    }
+
+    /** Returns the files that have durable windows, trimmed or not. */
+    Collection<StoredFile> written(Manifest durable) {
+        return files.headMap(durable.openStart(), durable.openWindows() > 0).values();
+    }
+
     /** Returns the starts of the retained files, ending with the open file's whether or not it exists. */
     long[] starts(long trimmedThrough, long openStart) {
         LongStream ended = retained(trimmedThrough, openStart).stream().mapToLong(StoredFile::start);
@@ -107,8 +143,8 @@ final class Inventory {
     }
 
     void deleteAll() {
+        files.values().forEach(this::onDeleted);
         files.clear();
-        bytes = 0;
         run(
                 () -> {
                     writer.delete(writer.list());
@@ -127,7 +163,7 @@ final class Inventory {
             return;
         }
         for (long start : starts) {
-            bytes -= requireNonNull(files.remove(start)).bytes();
+            onDeleted(requireNonNull(files.remove(start)));
         }
         run(
                 () -> {
@@ -149,8 +185,19 @@ final class Inventory {
         });
     }
 
+    private void onDeleted(StoredFile file) {
+        bytes -= file.bytes();
+        if (file.loans() != null) {
+            onLoansEnded.accept(file.loans());
+        }
+    }
+
+    /** Accounts of a file's loans come from many jobs, in any order, so each only widens them. */
     private void put(StoredFile file) {
-        StoredFile before = files.put(file.start(), file);
+        StoredFile before = files.get(file.start());
+        Loans known = before == null ? null : before.loans();
+        files.put(
+                file.start(), known == null ? file : file.with(file.loans() == null ? known : known.or(file.loans())));
         bytes += file.bytes() - (before == null ? 0 : before.bytes());
     }
 

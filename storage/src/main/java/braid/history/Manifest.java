@@ -41,19 +41,21 @@ public record Manifest(
             long trimmedThrough,
             Bytes endPositions) {}
 
-    public static final Manifest EMPTY =
-            new Manifest(HistoryFile.VERSION, 0, 0, 0, 0, 0, new EndPositions(Bytes.EMPTY));
+    /** Version 1 had only blocks of runs, all LZ4. Its files stay as they are, and the open one goes on with later windows. */
+    private static final int VERSION = 2;
+
+    public static final Manifest EMPTY = new Manifest(VERSION, 0, 0, 0, 0, 0, new EndPositions(Bytes.EMPTY));
 
     public static Manifest decode(Bytes state) {
         Stored stored = Records.decode(Stored.class, Bytes.of(state.copy())); // Let go of the enclosing buffer.
-        if (stored.version != HistoryFile.VERSION) {
+        if (stored.version < 1 || stored.version > VERSION) {
             throw new BraidException(
                     ErrorCode.UNSUPPORTED_VERSION,
-                    "This history has format %d, but this release of Braid reads format %d. Run the release that wrote it."
-                            .formatted(stored.version, HistoryFile.VERSION));
+                    "This history has format %d, but this release of Braid reads up to format %d. Run the release that wrote it."
+                            .formatted(stored.version, VERSION));
         }
         return new Manifest(
-                stored.version,
+                VERSION,
                 stored.through,
                 stored.openStart,
                 stored.openWindows,

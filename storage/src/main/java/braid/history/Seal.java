@@ -1,6 +1,5 @@
 package braid.history;
 
-import braid.model.Piece;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -8,11 +7,22 @@ import java.util.concurrent.CompletableFuture;
 /**
  * One step of a history on its way to the disk: a window, the end of a file, both, or neither.
  *
+ * @param journaled completes once the journal has saved the pieces that have an address
  * @param nowMillis this node's clock when the step was taken
  */
-record Seal(Manifest before, List<Piece> pieces, Manifest after, long nowMillis, CompletableFuture<Manifest> done) {
+record Seal(
+        Manifest before,
+        List<WindowEncoder.Logged> pieces,
+        CompletableFuture<Void> journaled,
+        Manifest after,
+        long nowMillis,
+        CompletableFuture<Manifest> done) {
     boolean endsFile() {
         return after.openStart() != before.openStart();
+    }
+
+    Loans loans() {
+        return pieces.stream().map(WindowEncoder.Logged::loans).reduce(Loans.NONE, Loans::plus);
     }
 
     boolean needsDisk() {
@@ -28,8 +38,8 @@ record Seal(Manifest before, List<Piece> pieces, Manifest after, long nowMillis,
                 writer.write(
                         start,
                         0,
-                        HistoryFile.encodeHeader(new HistoryFile.Header(
-                                shard, start, before.endPositions().encode())));
+                        Part.of(HistoryFile.encodeHeader(new HistoryFile.Header(
+                                shard, start, before.endPositions().encode()))));
             }
             writer.write(start, ++windows, WindowEncoder.encode(shard, before.through(), pieces));
             StoredFile file = writer.sync(start, windows == 1);

@@ -50,6 +50,10 @@ final class Sealer {
         return diskFull || queue.size() >= BACKED_UP_SEALS;
     }
 
+    Loans loans() {
+        return queue.stream().map(Seal::loans).reduce(Loans.NONE, Loans::plus);
+    }
+
     /** Returns the files that the log has ended, but the disk not yet. Their sizes are not known. */
     List<StoredFile> filesEnding() {
         return queue.stream()
@@ -80,8 +84,10 @@ final class Sealer {
             setDiskFull(false);
             return;
         }
-        CompletableFuture<Runnable> outcome = archive.writer(shard)
-                .submit(() -> seal.write(shard, writer))
+        CompletableFuture<Runnable> outcome = seal.journaled()
+                .thenCompose(saved -> isNext(seal)
+                        ? archive.writer(shard).submit(() -> seal.write(shard, writer))
+                        : CompletableFuture.completedFuture(null))
                 .handle((file, error) -> () -> onWritten(seal, file, error));
         Futures.whenDone(archive.loop(), outcome, Runnable::run, archive.loop()::fail);
     }
@@ -91,7 +97,7 @@ final class Sealer {
         setDiskFull(cause instanceof Disk.FullException);
         if (cause != null && !diskFull && !(cause instanceof DamageException)) {
             archive.loop().fail(cause);
-        } else if (queue.isEmpty() || queue.element().done() != seal.done()) {
+        } else if (!isNext(seal)) {
             next(); // It was abandoned meanwhile.
         } else if (cause == null) {
             finish(file);
@@ -105,6 +111,10 @@ final class Sealer {
             }
             archive.loop().schedule(RETRY_MICROS, this::next);
         }
+    }
+
+    private boolean isNext(Seal seal) {
+        return !queue.isEmpty() && queue.element().done() == seal.done();
     }
 
     private void setDiskFull(boolean full) {

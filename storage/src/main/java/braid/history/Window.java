@@ -2,18 +2,15 @@ package braid.history;
 
 import braid.history.Directory.Block;
 import braid.history.Directory.Entry;
+import braid.journal.Place;
 import braid.model.PartitionSet;
 import braid.model.Piece;
 import braid.model.Position;
-import braid.model.Run;
-import braid.model.RunIndex;
 import braid.readiness.Visits;
-import braid.wire.ByteReader;
+import braid.wire.ByteWriter;
 import braid.wire.Bytes;
-import braid.wire.Compression;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 
 /** A sealed window's place in its file. Reads what {@link WindowEncoder} wrote. */
@@ -30,116 +27,89 @@ record Window(Directory directory, long offset, long blocksOffset) {
         List<Entry> listed = directory.entries();
         boolean holdsWanted = listed.stream().anyMatch(entry -> partitions.contains(entry.partition()));
         visits.countExamined(listed.size(), holdsWanted ? 0 : listed.size());
-        Selection selection = new Selection(partitions, after, visits);
+        Selection selection = new Selection(file, directory.after(), partitions, after, visits);
         List<Block> blocks = directory.blocks();
         long at = blocksOffset;
         for (int from = 0; from < blocks.size(); ) {
-            int to = from;
-            int bytes = 0;
-            while (to < blocks.size() && selection.needs(blocks.get(to))) {
-                bytes += blocks.get(to++).storedBytes();
-            }
-            if (to == from) {
-                at += blocks.get(from++).storedBytes();
+            if (!selection.needs(blocks.get(from))) {
+                at += blocks.get(from++).totalBytes();
                 continue;
             }
-            ByteReader neighbours = file.read(at, bytes).reader(); // One call for all the blocks that touch.
-            at += bytes;
+            int to = from + 1;
+            int bytes = blocks.get(from).storedBytes();
+            while (to < blocks.size() && blocks.get(to - 1).bodyBytes() == 0 && selection.needs(blocks.get(to))) {
+                bytes += blocks.get(to++).storedBytes();
+            }
+            var neighbours = file.read(at, bytes).reader(); // One call for all the blocks that touch.
             while (from < to) {
                 Block block = blocks.get(from++);
-                selection.take(block, Frames.verified(neighbours.readRaw(block.storedBytes()), block.checksum()));
+                Bytes stored = Frames.verified(neighbours.readRaw(block.storedBytes()), block.checksum());
+                selection.take(block, stored, at + block.storedBytes());
+                at += block.totalBytes();
             }
         }
         return selection.pieces();
     }
 
-    /** Returns the window as it is stored, having checked every block. */
+    /** Returns the window as it is stored, with no holes, having checked all of it. */
     Bytes readWhole(HistoryFile file) throws IOException {
-        Bytes whole = file.read(offset, endOffset() - offset);
-        ByteReader in = whole.reader();
-        in.skip((int) (blocksOffset - offset));
-        for (Block block : directory.blocks()) {
-            Frames.verified(in.readRaw(block.storedBytes()), block.checksum());
-        }
-        return whole;
+        return readWhole(file, false);
     }
 
-    /** What one reader wants of the window's blocks. */
-    private final class Selection {
-        private final PartitionSet partitions;
-        private final Position after;
-        private final Visits visits;
-        private final List<Piece> pieces = new ArrayList<>();
-        private final List<Run> runs = new ArrayList<>();
+    /** Does the same for another replica, to which this one's journal means nothing. */
+    Bytes readForCopy(HistoryFile file) throws IOException {
+        return readWhole(file, directory.loans().last() > 0);
+    }
 
-        Selection(PartitionSet partitions, Position after, Visits visits) {
-            this.partitions = partitions;
-            this.after = after;
-            this.visits = visits;
-        }
-
-        boolean needs(Block block) {
-            if (block.piece() == null) {
-                return block.entries().stream().anyMatch(this::isReady);
-            }
-            for (RunIndex run = block.piece().runIndex(); run.next(); ) {
-                if (isReady(run)) {
-                    return true;
+    /** Returns what fills the holes whose bodies are in one kept segment, to be written at the window's offset. */
+    Part bodiesIn(int segment, HistoryFile file) throws IOException {
+        Part filling = new Part(Loans.NONE);
+        long at = blocksOffset;
+        for (Block block : directory.blocks()) {
+            if (block.codec() == null) {
+                List<StoredPiece> lent =
+                        StoredPiece.decode(readBlock(file, block, at), at + block.storedBytes()).stream()
+                                .filter(piece -> piece.isLent() && Place.idOf(piece.address()) == segment)
+                                .toList();
+                List<Bytes> bodies = Bodies.load(file, lent);
+                for (int i = 0; i < lent.size(); i++) {
+                    long gap = lent.get(i).home() - offset - filling.length();
+                    if (gap > 0) {
+                        filling.addHole(gap);
+                    }
+                    filling.add(bodies.get(i));
                 }
             }
-            return false;
+            at += block.totalBytes();
         }
+        return filling;
+    }
 
-        void take(Block block, Bytes stored) {
-            if (block.piece() != null) {
-                Piece piece = block.piece().withBody(stored).select(this::isReady);
-                visits.count(piece.changes());
-                pieces.add(piece);
-                return;
+    private Bytes readWhole(HistoryFile file, boolean dropAddresses) throws IOException {
+        List<Bytes> parts = new ArrayList<>();
+        List<Block> blocks = new ArrayList<>();
+        long at = blocksOffset;
+        for (Block block : directory.blocks()) {
+            Bytes stored = readBlock(file, block, at);
+            List<StoredPiece> pieces =
+                    block.codec() == null ? StoredPiece.decode(stored, at + block.storedBytes()) : List.of();
+            if (dropAddresses && block.codec() == null) {
+                ByteWriter list = new ByteWriter(stored.length());
+                pieces.forEach(piece -> piece.atHome().writeTo(list));
+                stored = list.view();
             }
-            byte[] raw =
-                    new byte[block.entries().stream().mapToInt(Entry::rawBytes).sum()];
-            Compression.expand(stored, raw, 0, raw.length);
-            ByteReader in = Bytes.of(raw).reader();
-            int runsBefore = runs.size();
-            for (Entry entry : block.entries()) {
-                Bytes log = in.readRaw(entry.rawBytes());
-                if (isReady(entry)) {
-                    visits.count(visit(entry, log.reader()));
-                }
-            }
-            if (runs.size() == runsBefore) {
-                visits.count(0);
-            }
+            blocks.add(block.withChecksum(stored.checksum()));
+            parts.add(stored);
+            parts.addAll(Bodies.load(file, pieces));
+            at += block.totalBytes();
         }
+        Directory without =
+                new Directory(directory.shard(), directory.after(), directory.through(), Loans.NONE, blocks);
+        parts.add(0, dropAddresses ? Frames.of(without.encode()) : file.read(offset, blocksOffset - offset));
+        return Bytes.join(parts);
+    }
 
-        List<Piece> pieces() {
-            runs.sort(Comparator.comparingLong(Run::stamp)); // Stable, so partitions and sequences stay in order.
-            return runs.isEmpty() ? pieces : Piece.of(runs);
-        }
-
-        private boolean isReady(Entry entry) {
-            return entry.changedAfter(after) && partitions.contains(entry.partition());
-        }
-
-        private boolean isReady(RunIndex run) {
-            return run.endsAfter(after) && partitions.contains(run.partition());
-        }
-
-        /** Adds one partition's runs after the position, and returns how many there were. */
-        private int visit(Entry entry, ByteReader log) {
-            int before = runs.size();
-            long stamp = directory.after();
-            long sequence = entry.lastSequence() - entry.changes() + 1;
-            while (log.hasRemaining()) {
-                stamp += log.readVarint();
-                Run run = new Run(stamp, entry.partition(), sequence, (int) log.readVarint(), log.readSized());
-                sequence += run.count();
-                if (run.endsAfter(after)) {
-                    runs.add(run);
-                }
-            }
-            return runs.size() - before;
-        }
+    private static Bytes readBlock(HistoryFile file, Block block, long at) throws IOException {
+        return Frames.verified(file.read(at, block.storedBytes()), block.checksum());
     }
 }

@@ -2,68 +2,115 @@ package braid.history;
 
 import braid.history.Directory.Block;
 import braid.history.Directory.Entry;
+import braid.journal.Place;
 import braid.model.PartitionIds;
 import braid.model.Piece;
 import braid.model.Run;
 import braid.model.RunIndex;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
-import braid.wire.Compression;
+import braid.wire.Codec;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /**
- * Turns a window's pieces into its stored form: a {@link Directory}, then blocks. Pieces that the leader has compressed
- * are stored as they are. A window that is mostly small ones is grouped by partition and compressed here instead.
+ * Turns a window's pieces into its stored form: a {@link Directory}, then the blocks of each table in turn. Tables never
+ * share a block, so the reader of a quiet table does not pay for a busy one, and a table's bytes can be told apart.
+ *
+ * <p>A busy table keeps the pieces that the leader compressed, and those that the journal keeps are not written again. A
+ * table whose pieces are mostly too small for that is grouped by partition and compressed here.
  */
 final class WindowEncoder {
     /** The most that the reader of one partition expands for the sake of its neighbours. */
     private static final int BLOCK_BYTES = 16 << 10;
 
+    /** A piece, and where the journal keeps its body, if it does and that is of use. */
+    record Logged(Piece piece, long address) {
+        Loans loans() {
+            return Loans.of(address, piece.body().length());
+        }
+    }
+
+    private record Content(Bytes bytes, boolean lent) {}
+
     private final long after;
     private final List<Block> blocks = new ArrayList<>();
-    private final List<Bytes> stored = new ArrayList<>();
-    private final List<Entry> all = new ArrayList<>();
+    private final List<Content> contents = new ArrayList<>();
     private final List<Entry> entries = new ArrayList<>();
     private final ByteWriter raw = new ByteWriter(2 * BLOCK_BYTES);
+    private Loans loans = Loans.NONE;
+    private long highestTime;
 
     private WindowEncoder(long after) {
         this.after = after;
     }
 
     /** Encodes pieces, given in stream order, that follow the stamp {@code after}. */
-    static Bytes encode(int shard, long after, List<Piece> pieces) {
-        long compressedLessOthers = 0;
-        for (Piece piece : pieces) {
-            compressedLessOthers += piece.isCompressed() ? piece.rawBytes() : -piece.rawBytes();
+    static Part encode(int shard, long after, List<Logged> pieces) {
+        Map<Integer, List<Logged>> byTable = new TreeMap<>();
+        for (Logged logged : pieces) {
+            byTable.computeIfAbsent(PartitionIds.table(logged.piece.partition()), table -> new ArrayList<>())
+                    .add(logged);
         }
         WindowEncoder encoder = new WindowEncoder(after);
-        if (compressedLessOthers > 0) {
-            encoder.addAsTheyAre(pieces);
-        } else {
-            encoder.addByPartition(Piece.runsOf(pieces));
-        }
-        return encoder.finish(shard, pieces.get(pieces.size() - 1).stamp());
+        byTable.values().forEach(encoder::addTable);
+        return encoder.finish(shard, pieces.get(pieces.size() - 1).piece.stamp());
     }
 
-    private void addAsTheyAre(List<Piece> pieces) {
+    private void addTable(List<Logged> pieces) {
+        long compressedLessOthers = 0;
+        highestTime = 0;
+        for (Logged logged : pieces) {
+            Piece piece = logged.piece;
+            compressedLessOthers += piece.isCompressed() ? piece.rawBytes() : -piece.rawBytes();
+            highestTime = Math.max(highestTime, piece.highestTime());
+        }
+        if (compressedLessOthers > 0) {
+            addAsTheyAre(pieces);
+        } else {
+            addByPartition(Piece.runsOf(pieces.stream().map(Logged::piece).toList()));
+        }
+    }
+
+    private void addAsTheyAre(List<Logged> pieces) {
+        List<Entry> listed = entriesOf(pieces);
+        // Those that are compressed only here go first, or they would cut the hole into many, and each cut costs a
+        // page.
+        pieces.sort(Comparator.comparing(logged -> logged.piece.isCompressed()));
+        ByteWriter list = new ByteWriter(128 * pieces.size());
+        int listAt = contents.size();
+        int bodyBytes = 0;
+        for (Logged logged : pieces) {
+            Piece piece = logged.piece.compressed();
+            Bytes body = piece.body();
+            new StoredPiece(piece.withBody(Bytes.EMPTY), body.length(), body.checksum(), logged.address, 0)
+                    .writeTo(list);
+            contents.add(new Content(body, logged.address != Place.NOT_KEPT));
+            loans = loans.plus(logged.loans());
+            bodyBytes += body.length();
+        }
+        contents.add(listAt, new Content(list.view(), false));
+        blocks.add(new Block(list.size(), list.view().checksum(), null, bodyBytes, highestTime, listed));
+    }
+
+    private static List<Entry> entriesOf(List<Logged> pieces) {
         Long2ObjectHashMap<Entry> byPartition = new Long2ObjectHashMap<>();
-        for (Piece piece : pieces) {
-            for (RunIndex run = piece.runIndex(); run.next(); ) {
+        for (Logged logged : pieces) {
+            for (RunIndex run = logged.piece.runIndex(); run.next(); ) {
                 Entry before = byPartition.get(run.partition());
                 long changes = run.count() + (before == null ? 0 : before.changes());
                 byPartition.put(
                         run.partition(), new Entry(run.partition(), run.stamp(), run.lastSequence(), changes, 0));
             }
-            Bytes body = piece.compressed().body();
-            stored.add(body);
-            blocks.add(new Block(body.length(), body.checksum(), List.of(), piece.withBody(Bytes.EMPTY)));
         }
-        all.addAll(byPartition.values());
-        all.sort(Comparator.comparingLong(Entry::partition));
+        List<Entry> listed = new ArrayList<>(byPartition.values());
+        listed.sort(Comparator.comparingLong(Entry::partition));
+        return listed;
     }
 
     private void addByPartition(List<Run> runs) {
@@ -86,11 +133,7 @@ final class WindowEncoder {
         for (Run run : log) {
             bytes += run.changes().length();
         }
-        // Tables never share a block, so the reader of a quiet table does not pay for a busy one.
-        if (!entries.isEmpty()
-                && (raw.size() + bytes > BLOCK_BYTES
-                        || PartitionIds.table(partition)
-                                != PartitionIds.table(entries.get(0).partition()))) {
+        if (!entries.isEmpty() && raw.size() + bytes > BLOCK_BYTES) {
             endBlock();
         }
         int start = raw.size();
@@ -107,20 +150,27 @@ final class WindowEncoder {
     }
 
     private void endBlock() {
-        Bytes block = Compression.compress(raw.view());
-        stored.add(block);
-        blocks.add(new Block(block.length(), block.checksum(), List.copyOf(entries), null));
-        all.addAll(entries);
+        Bytes block = Codec.DEFAULT.compress(raw.view());
+        contents.add(new Content(block, false));
+        blocks.add(new Block(block.length(), block.checksum(), Codec.DEFAULT, 0, highestTime, List.copyOf(entries)));
         entries.clear();
         raw.clear();
     }
 
-    private Bytes finish(int shard, long through) {
-        Directory directory = new Directory(shard, after, through, all, blocks);
-        Bytes encoded = directory.encode();
-        ByteWriter out = new ByteWriter(Frames.OVERHEAD + encoded.length() + directory.blockBytes());
-        Frames.write(out, encoded);
-        stored.forEach(out::writeRaw);
-        return out.view();
+    private Part finish(int shard, long through) {
+        Part part = new Part(loans);
+        part.add(Frames.of(new Directory(shard, after, through, loans, blocks).encode()));
+        for (int i = 0; i < contents.size(); i++) {
+            Bytes bytes = contents.get(i).bytes;
+            if (!contents.get(i).lent || bytes.length() == 0) {
+                part.add(bytes);
+            } else if (i < contents.size() - 1) {
+                part.addHole(bytes.length());
+            } else {
+                part.addHole(bytes.length() - 1); // The file must reach the window's end.
+                part.add(bytes.slice(bytes.length() - 1, 1));
+            }
+        }
+        return part;
     }
 }

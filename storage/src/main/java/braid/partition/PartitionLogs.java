@@ -4,6 +4,7 @@ import static braid.model.Invariants.check;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.history.History;
+import braid.history.Journaled;
 import braid.history.Manifest;
 import braid.model.PartitionSet;
 import braid.model.Piece;
@@ -16,6 +17,7 @@ import braid.readiness.Visits;
 import braid.readiness.Watchers;
 import braid.wire.Bytes;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -99,15 +101,29 @@ public final class PartitionLogs {
     }
 
     /**
+     * Returns the stamp of these partitions' first retained change after a stamp whose {@linkplain Piece#highestTime time} is
+     * at or after this one. It reads only windows in which the table has such a time.
+     */
+    public CompletableFuture<OptionalLong> firstStampReaching(PartitionSet partitions, long after, long millis) {
+        long sealed = history.durable().through();
+        OptionalLong inMemory = live.piecesAfter(Math.max(after, sealed)).stream()
+                .filter(piece -> piece.highestTime() >= millis && piece.reaches(partitions, millis))
+                .mapToLong(Piece::stamp)
+                .findFirst();
+        return history.firstStampReaching(partitions, after, sealed, millis)
+                .thenApply(stored -> stored.isPresent() ? stored : inMemory);
+    }
+
+    /**
      * Ends the open window after the entry with this stamp, and perhaps its file. Every replica must do so at the same
      * entries. Completes in order, once durable, with the manifest whose encoding is the state to {@link Storage#open} from; or is refused, if a
      * {@link #restore} or {@link #delete} comes first.
      */
-    public CompletableFuture<Manifest> seal(long stamp, boolean endFile) {
+    public CompletableFuture<Manifest> seal(long stamp, Journaled journaled, boolean endFile) {
         check(stamp >= live.lastStamp(), "a seal is behind the log", stamp, live.lastStamp());
         sealedAt = stamp;
         long windowAfter = history.latest().through();
-        return history.seal(live.piecesAfter(windowAfter), live.endPositionsAfter(windowAfter), endFile)
+        return history.seal(live.piecesAfter(windowAfter), live.endPositionsAfter(windowAfter), journaled, endFile)
                 .thenApply(manifest -> {
                     live.forgetThrough(Math.max(windowAfter, history.trimmedThrough()));
                     return manifest;

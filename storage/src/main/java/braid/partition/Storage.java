@@ -56,7 +56,12 @@ public final class Storage {
         return archive.isWaitingForRoom();
     }
 
-    /** Returns the size of the history files. */
+    /** Returns the highest id of a kept segment that holds some of a history file that has since been deleted, or 0. */
+    public int lastSegmentWithDeletions() {
+        return archive.lastSegmentWithDeletions();
+    }
+
+    /** Returns the size of the history files, with what they have in the journal. */
     public long bytesStored() {
         return archive.bytesStored();
     }

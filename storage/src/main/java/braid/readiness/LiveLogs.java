@@ -52,7 +52,7 @@ public final class LiveLogs {
             log.newestRun = runs.add(log, stamp, run.count(), (int) (runs.end() - first));
             moveEndPosition(log, stamp, log.lastSequence + run.count());
         }
-        Piece piece = index.build(unnumbered.body());
+        Piece piece = index.buildFrom(unnumbered);
         runs.setPiece(first, piece);
         return piece;
     }

@@ -3,6 +3,7 @@ package braid.partition;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import braid.history.Journaled;
 import braid.history.Manifest;
 import braid.host.Disk;
 import braid.model.BraidException;
@@ -111,7 +112,7 @@ class DamageTest {
         PartitionLogs other = victim.storage.open(TestingShard.ID + 1, null);
         for (long stamp : new long[] {1, 3}) {
             other.append(stamp, PlainLogs.unnumbered(9, 1, Bytes.utf8("foreign")));
-            victim.world.await(other.seal(stamp, false));
+            victim.world.await(other.seal(stamp, Journaled.NOWHERE, false));
         }
         victim.disk().rename(victim.files().get(1), victim.files().get(0));
         victim.disk().syncFolder();

@@ -269,9 +269,9 @@ class HistoryTest {
 
     @Test
     void aLaterFormatIsRefusedByName() {
-        Bytes state = new Manifest(2, 0, 0, 0, 0, 0, new EndPositions(Bytes.EMPTY)).encode();
+        Bytes state = new Manifest(3, 0, 0, 0, 0, 0, new EndPositions(Bytes.EMPTY)).encode();
 
-        assertThatThrownBy(() -> shard.storage.open(1, state)).hasMessageContaining("format 2");
+        assertThatThrownBy(() -> shard.storage.open(1, state)).hasMessageContaining("format 3");
     }
 
     private long bytesReadUntilServing() {

@@ -3,6 +3,7 @@ package braid.partition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.history.Archive;
+import braid.history.Journaled;
 import braid.readiness.PlainLogs;
 import braid.testing.World;
 import braid.wire.Bytes;
@@ -27,7 +28,7 @@ class IdlePartitionsTest {
         for (int partition = 0; partition < idlePartitions; partition++) {
             logs.append(1, PlainLogs.unnumbered(partition, 1, CHANGE));
         }
-        world.await(logs.seal(1, true));
+        world.await(logs.seal(1, Journaled.NOWHERE, true));
         sealWindows(world, logs, 2);
 
         ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
@@ -40,7 +41,7 @@ class IdlePartitionsTest {
         for (int window = 0; window < count; window++) {
             long stamp = logs.lastStamp() + 1;
             logs.append(stamp, PlainLogs.unnumbered(7, 1, CHANGE));
-            world.await(logs.seal(stamp, false));
+            world.await(logs.seal(stamp, Journaled.NOWHERE, false));
         }
     }
 }

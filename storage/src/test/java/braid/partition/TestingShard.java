@@ -3,6 +3,7 @@ package braid.partition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.history.Copies;
+import braid.history.Journaled;
 import braid.history.Manifest;
 import braid.history.Outline;
 import braid.link.Futures;
@@ -33,6 +34,7 @@ final class TestingShard {
     PartitionLogs logs;
     long stamp;
     Bytes checkpoint;
+    Journaled journaled = Journaled.NOWHERE;
 
     private final int windowsPerFile;
     private final List<Consumer<PartitionLogs>> log = new ArrayList<>();
@@ -93,7 +95,7 @@ final class TestingShard {
         int index = log.size() + 1;
         apply(logs -> Futures.whenDone(
                 host.loop(),
-                logs.seal(at, endFile),
+                logs.seal(at, journaled, endFile),
                 manifest -> {
                     assertThat(index).as("seals complete in order").isGreaterThan(checkpointed);
                     checkpoint = manifest.encode();
@@ -165,7 +167,7 @@ final class TestingShard {
         return copied;
     }
 
-    private void apply(Consumer<PartitionLogs> entry) {
+    void apply(Consumer<PartitionLogs> entry) {
         log.add(entry);
         entry.accept(logs);
     }

@@ -16,7 +16,7 @@ import braid.model.Position;
 import braid.model.Run;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
-import braid.wire.Compression;
+import braid.wire.Codec;
 import braid.wire.Envelope;
 import braid.wire.MalformedException;
 import braid.wire.Vocabulary;
@@ -73,15 +73,21 @@ class ParserFuzzTest {
                 Lineage.NONE,
                 Piece.of(List.of(new Run(5, 1, 1, 2, changes.view()))));
         Piece piece = page.pieces().get(0);
-        byte[] raw = new byte[page.rawBytes()];
-        Compression.expand(piece.body(), raw, 0, raw.length);
+        Bytes raw = Codec.DEFAULT.expand(piece.body(), page.rawBytes());
         int refused = 0;
         for (int round = 0; round < ROUNDS; round++) {
-            Bytes body = round % 2 == 0
-                    ? nonsense.damage(piece.body())
-                    : Compression.compress(nonsense.damage(Bytes.of(raw)));
+            Bytes body = round % 2 == 0 ? nonsense.damage(piece.body()) : Codec.DEFAULT.compress(nonsense.damage(raw));
             Piece bad = round % 3 == 0
-                    ? new Piece(5, 1, 2, raw.length, nonsense.damage(piece.index()), piece.body())
+                    ? new Piece(
+                            5,
+                            1,
+                            2,
+                            raw.length(),
+                            nonsense.damage(piece.index()),
+                            0,
+                            false,
+                            piece.codec(),
+                            piece.body())
                     : piece.withBody(body);
             Page damaged = new Page(page.from(), page.to(), null, Lineage.NONE, List.of(bad));
             refused += isRefused(() -> readAll(damaged)) ? 1 : 0;

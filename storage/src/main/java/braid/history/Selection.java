@@ -1,0 +1,118 @@
+package braid.history;
+
+import braid.history.Directory.Block;
+import braid.history.Directory.Entry;
+import braid.model.PartitionSet;
+import braid.model.Piece;
+import braid.model.Position;
+import braid.model.Run;
+import braid.model.RunIndex;
+import braid.readiness.Visits;
+import braid.wire.ByteReader;
+import braid.wire.Bytes;
+import braid.wire.Codec;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** What one reader wants of a window's blocks. The partitions that are ready pick the blocks, and then the pieces. */
+final class Selection {
+    private final HistoryFile file;
+    private final long windowAfter;
+    private final PartitionSet partitions;
+    private final Position after;
+    private final Visits visits;
+    private final List<Piece> pieces = new ArrayList<>();
+    private final List<Run> runs = new ArrayList<>();
+
+    Selection(HistoryFile file, long windowAfter, PartitionSet partitions, Position after, Visits visits) {
+        this.file = file;
+        this.windowAfter = windowAfter;
+        this.partitions = partitions;
+        this.after = after;
+        this.visits = visits;
+    }
+
+    boolean needs(Block block) {
+        return block.entries().stream().anyMatch(this::isReady);
+    }
+
+    /** Takes what is wanted of a block, which ends at an offset. */
+    void take(Block block, Bytes stored, long endOffset) throws IOException {
+        int before = pieces.size() + runs.size();
+        if (block.codec() == null) {
+            takePieces(block, StoredPiece.decode(stored, endOffset));
+        } else {
+            takeRuns(block, block.codec(), stored);
+        }
+        if (pieces.size() + runs.size() == before) {
+            visits.count(0);
+        }
+    }
+
+    /** Returns all that was taken, in stream order. */
+    List<Piece> pieces() {
+        runs.sort(Comparator.comparingLong(Run::stamp)); // Stable, so partitions and sequences stay in order.
+        pieces.addAll(Piece.of(runs));
+        pieces.sort(Piece.STREAM_ORDER);
+        return pieces;
+    }
+
+    private void takePieces(Block block, List<StoredPiece> listed) throws IOException {
+        long[] ready = block.entries().stream()
+                .filter(this::isReady)
+                .mapToLong(Entry::partition)
+                .toArray();
+        Predicate<RunIndex> isNews = run -> run.endsAfter(after) && Arrays.binarySearch(ready, run.partition()) >= 0;
+        listed.removeIf(piece -> !hasAny(piece.head(), isNews));
+        List<Bytes> bodies = Bodies.load(file, listed);
+        for (int i = 0; i < listed.size(); i++) {
+            Piece piece = listed.get(i).head().withBody(bodies.get(i)).select(isNews);
+            visits.count(piece.changes());
+            pieces.add(piece);
+        }
+    }
+
+    private void takeRuns(Block block, Codec codec, Bytes stored) {
+        int rawBytes = block.entries().stream().mapToInt(Entry::rawBytes).sum();
+        ByteReader in = codec.expand(stored, rawBytes).reader();
+        for (Entry entry : block.entries()) {
+            Bytes log = in.readRaw(entry.rawBytes());
+            if (isReady(entry)) {
+                visits.count(visit(entry, log.reader()));
+            }
+        }
+    }
+
+    private static boolean hasAny(Piece piece, Predicate<RunIndex> wanted) {
+        for (RunIndex run = piece.runIndex(); run.next(); ) {
+            if (wanted.test(run)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean isReady(Entry entry) {
+        return entry.changedAfter(after) && partitions.contains(entry.partition());
+    }
+
+    /** Adds one partition's runs after the position, and returns how many there were. */
+    private int visit(Entry entry, ByteReader log) {
+        int before = runs.size();
+        long stamp = windowAfter;
+        long sequence = entry.lastSequence() - entry.changes() + 1;
+        while (log.hasRemaining()) {
+            stamp += log.readVarint();
+            Run run = new Run(stamp, entry.partition(), sequence, (int) log.readVarint(), log.readSized());
+            sequence += run.count();
+            if (run.endsAfter(after)) {
+                runs.add(run);
+            }
+        }
+        return runs.size() - before;
+    }
+}
