@@ -65,6 +65,16 @@
                 <version>1.14.1</version>
             </dependency>
             <dependency>
+                <groupId>com.github.luben</groupId>
+                <artifactId>zstd-jni</artifactId>
+                <version>1.5.7-17</version>
+            </dependency>
+            <dependency>
+                <groupId>io.airlift</groupId>
+                <artifactId>aircompressor</artifactId>
+                <version>2.0.3</version>
+            </dependency>
+            <dependency>
                 <groupId>org.agrona</groupId>
                 <artifactId>agrona</artifactId>
                 <version>2.6.0</version>

@@ -26,7 +26,6 @@
         <dependency>
             <groupId>io.airlift</groupId>
             <artifactId>aircompressor</artifactId>
-            <version>2.0.3</version>
         </dependency>
         <!-- Nodes never load it. The Kafka clients of the tests and benchmarks do, and bring an older version. -->
         <dependency>

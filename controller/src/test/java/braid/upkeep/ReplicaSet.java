@@ -21,7 +21,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -104,7 +103,7 @@ final class ReplicaSet {
         for (int i = 0; i < windows; i++) {
             world.await(Futures.all(IntStream.range(0, 4)
                     .mapToObj(key ->
-                            client.writer().put("orders", "key" + world.random().nextInt(), noise()))
+                            client.writer().put("orders", "key" + world.random().nextInt(), world.noise(1_024)))
                     .toList()));
         }
     }
@@ -138,11 +137,5 @@ final class ReplicaSet {
                 .filter(node -> host(node).isUp())
                 .forEach(node -> assertThat(retained(node)).isEqualTo(runs));
         return runs.stream().mapToInt(Run::count).sum();
-    }
-
-    private String noise() {
-        byte[] bytes = new byte[512];
-        world.random().nextBytes(bytes);
-        return HexFormat.of().formatHex(bytes);
     }
 }

@@ -49,7 +49,7 @@ public record Piece(
             out.writeSized(piece.index);
             out.writeVarint(piece.highestTimestamp);
             out.writeByte(piece.allTimestamped ? 1 : 0);
-            out.writeByte(piece.codec == null ? 0 : 1 + piece.codec.ordinal());
+            out.writeByte(piece.codec == null ? 0 : 1 + piece.codec.number());
             out.writeSized(piece.body);
         }
 
@@ -181,7 +181,7 @@ public record Piece(
             }
             body.writeRaw(piece.body);
         }
-        return packed.build(body.view()).compressed();
+        return packed.build(body.view()).compressedWith(Codec.LZ4);
     }
 
     /** Expands pieces into their runs. */
@@ -200,13 +200,9 @@ public record Piece(
         return codec != null;
     }
 
-    /** Returns the piece compressed. If it was not before, its body is then in an array of its own. */
+    /** Returns the piece compressed for storing. If it was not before, its body is then in an array of its own. */
     public Piece compressed() {
-        if (isCompressed()) {
-            return this;
-        }
-        Bytes small = Codec.DEFAULT.compress(body);
-        return small.length() < rawBytes ? with(Codec.DEFAULT, small) : with(Codec.PLAIN, Codec.PLAIN.compress(body));
+        return isCompressed() ? this : compressedWith(Codec.ZSTD);
     }
 
     /** Returns a reader of the runs' changes. If they must be expanded, that fills {@code rawBytes} of a buffer. */
@@ -267,6 +263,11 @@ public record Piece(
     /** Returns the bytes that it takes in a message or a file. */
     public int storedBytes() {
         return index.length() + body.length();
+    }
+
+    private Piece compressedWith(Codec wanted) {
+        Codec.Compressed small = wanted.compress(body);
+        return with(small.codec(), small.bytes());
     }
 
     private Piece with(@Nullable Codec otherCodec, Bytes otherBody) {

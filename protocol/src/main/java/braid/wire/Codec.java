@@ -1,17 +1,21 @@
 package braid.wire;
 
 import java.util.Arrays;
-import net.jpountz.lz4.LZ4Compressor;
+import java.util.List;
 import net.jpountz.lz4.LZ4Exception;
 import net.jpountz.lz4.LZ4Factory;
 
-/** How a piece or a block of history is compressed. Its ordinal is stored. Safe on any thread. */
+/**
+ * How a piece or a block of history is compressed. What is stored uses zstd, which leaves little over half of what LZ4
+ * does. What is only sent uses LZ4, which small pages expand several times as fast. Safe on any thread.
+ */
 public enum Codec {
-    /** Compression gained nothing, so the bytes are as they were. */
+    /** Compression gained too little, so the bytes are as they were. */
     PLAIN {
         @Override
-        public Bytes compress(Bytes raw) {
-            return Bytes.of(raw.copy());
+        int compress(Bytes raw, byte[] into) {
+            System.arraycopy(raw.array(), raw.offset(), into, 0, raw.length());
+            return raw.length();
         }
 
         @Override
@@ -23,11 +27,8 @@ public enum Codec {
 
     LZ4 {
         @Override
-        public Bytes compress(Bytes raw) {
-            LZ4Compressor compressor = Lz4.FACTORY.fastCompressor();
-            byte[] into = scratch(compressor.maxCompressedLength(raw.length()));
-            int length = compressor.compress(raw.array(), raw.offset(), raw.length(), into, 0, into.length);
-            return Bytes.of(Arrays.copyOf(into, length));
+        int compress(Bytes raw, byte[] into) {
+            return Lz4.FACTORY.fastCompressor().compress(raw.array(), raw.offset(), raw.length(), into, 0, into.length);
         }
 
         @Override
@@ -40,24 +41,56 @@ public enum Codec {
                 throw new MalformedException("A compressed block is damaged", e);
             }
         }
+    },
+
+    ZSTD {
+        @Override
+        int compress(Bytes raw, byte[] into) {
+            return Zstandard.FASTEST.compress(raw, into);
+        }
+
+        @Override
+        int decompress(Bytes from, byte[] into, int offset, int room) {
+            return Zstandard.FASTEST.decompress(from, into, offset, room);
+        }
     };
 
-    /** What new data is compressed with. */
-    public static final Codec DEFAULT = LZ4;
+    /** Some bytes in an array of their own, and how to expand them. */
+    public record Compressed(Codec codec, Bytes bytes) {}
 
-    private static final Codec[] BY_ORDINAL = values();
+    /** Loaded when first used. */
+    private static final class Lz4 {
+        static final LZ4Factory FACTORY = LZ4Factory.fastestInstance();
+    }
+
+    /** Every reader pays for expanding, so compression must save this part at least. */
+    private static final int LEAST_SAVED_DIVISOR = 5;
+
+    private static final List<Codec> BY_NUMBER = List.of(PLAIN, LZ4, ZSTD);
     private static final int SCRATCH_BYTES = 128 << 10;
     private static final ThreadLocal<byte[]> SCRATCH = ThreadLocal.withInitial(() -> new byte[SCRATCH_BYTES]);
 
-    public static Codec of(int ordinal) {
-        if (ordinal < 0 || ordinal >= BY_ORDINAL.length) {
-            throw new MalformedException("There is no codec " + ordinal);
+    public static Codec of(int number) {
+        if (number < 0 || number >= BY_NUMBER.size()) {
+            throw new MalformedException("There is no codec " + number);
         }
-        return BY_ORDINAL[ordinal];
+        return BY_NUMBER.get(number);
     }
 
-    /** Returns the result in an array of its own. */
-    public abstract Bytes compress(Bytes raw);
+    /** Returns what stands for it in messages and files. */
+    public int number() {
+        return BY_NUMBER.indexOf(this);
+    }
+
+    /** Compresses with this codec, or leaves the bytes {@link #PLAIN}. */
+    public Compressed compress(Bytes raw) {
+        int room = raw.length() + raw.length() / 128 + 128; // Above the worst case of each codec.
+        byte[] into = room <= SCRATCH_BYTES ? SCRATCH.get() : new byte[room];
+        int length = compress(raw, into);
+        return length < raw.length() - raw.length() / LEAST_SAVED_DIVISOR
+                ? new Compressed(this, Bytes.of(Arrays.copyOf(into, length)))
+                : new Compressed(PLAIN, Bytes.of(raw.copy()));
+    }
 
     /** Fills {@code rawLength} bytes of {@code into}, from an offset on. */
     public void expand(Bytes compressed, byte[] into, int offset, int rawLength) {
@@ -73,14 +106,7 @@ public enum Codec {
         return Bytes.of(raw);
     }
 
+    abstract int compress(Bytes raw, byte[] into);
+
     abstract int decompress(Bytes from, byte[] into, int offset, int room);
-
-    /** Loaded when first used. */
-    private static final class Lz4 {
-        static final LZ4Factory FACTORY = LZ4Factory.fastestInstance();
-    }
-
-    private static byte[] scratch(int room) {
-        return room <= SCRATCH_BYTES ? SCRATCH.get() : new byte[room];
-    }
 }

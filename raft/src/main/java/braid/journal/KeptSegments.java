@@ -142,7 +142,8 @@ public final class KeptSegments {
         if (!preparing) {
             preparing = true;
             // Not below the segment's number, so that ids go on rising after all kept segments have been deleted.
-            int id = lastId = Math.toIntExact(Math.max(lastId + 1L, segment));
+            int id = Math.toIntExact(Math.max(lastId + 1L, segment));
+            lastId = id;
             run(() -> create(id), made -> {
                 ready = made;
                 if (made != null) {
@@ -198,7 +199,8 @@ public final class KeptSegments {
 
     /** Returns the file's size, or null if there is no room. If a crash undoes this, start-up retires it again. */
     private @Nullable Long rename(SegmentFile file) throws IOException {
-        try (Disk.File closing = file.file()) {
+        file.file().close();
+        try {
             disk.rename(file.name(), RETIRED_PREFIX + file.keptId());
             return sizesOf(List.of(file.keptId())).get(0);
         } catch (Disk.FullException noRoom) {

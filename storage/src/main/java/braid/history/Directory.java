@@ -105,7 +105,7 @@ record Directory(int shard, long after, long through, Loans loans, List<Block> b
             out.writeVarint(block.storedBytes);
             out.writeFixed(block.checksum, 4);
             out.writeByte(block.codec == null ? OF_PIECES : BY_PARTITION);
-            out.writeVarint(block.codec == null ? block.bodyBytes : block.codec.ordinal());
+            out.writeVarint(block.codec == null ? block.bodyBytes : block.codec.number());
             out.writeVarint(block.highestTime);
             out.writeVarint(block.entries.size());
             for (Entry entry : block.entries) {

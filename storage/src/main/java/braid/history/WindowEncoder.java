@@ -150,9 +150,10 @@ final class WindowEncoder {
     }
 
     private void endBlock() {
-        Bytes block = Codec.DEFAULT.compress(raw.view());
+        Codec.Compressed small = Codec.ZSTD.compress(raw.view());
+        Bytes block = small.bytes();
         contents.add(new Content(block, false));
-        blocks.add(new Block(block.length(), block.checksum(), Codec.DEFAULT, 0, highestTime, List.copyOf(entries)));
+        blocks.add(new Block(block.length(), block.checksum(), small.codec(), 0, highestTime, List.copyOf(entries)));
         entries.clear();
         raw.clear();
     }

@@ -81,9 +81,9 @@ class CostsTest extends Story {
     @Test
     void aRestartReadsAboutTheSameWithTenTimesTheHistory() {
         start(new Plan(3, 2, Policy.DEFAULT, tuning(16_384, 16, 1_024, 64 << 10)), 833, 1);
-        fillHistory(100);
+        fillHistory(200); // Enough for the journal to have reached its full size.
         long withLittle = bytesReadByARestart(List.of());
-        fillHistory(900);
+        fillHistory(1_800);
         assertThat(bytesReadByARestart(List.of())).isLessThan(withLittle * 3 / 2);
     }
 

@@ -73,10 +73,12 @@ class ParserFuzzTest {
                 Lineage.NONE,
                 Piece.of(List.of(new Run(5, 1, 1, 2, changes.view()))));
         Piece piece = page.pieces().get(0);
-        Bytes raw = Codec.DEFAULT.expand(piece.body(), page.rawBytes());
+        Bytes raw = Codec.LZ4.expand(piece.body(), page.rawBytes());
         int refused = 0;
         for (int round = 0; round < ROUNDS; round++) {
-            Bytes body = round % 2 == 0 ? nonsense.damage(piece.body()) : Codec.DEFAULT.compress(nonsense.damage(raw));
+            Bytes body = round % 2 == 0
+                    ? nonsense.damage(piece.body())
+                    : Codec.LZ4.compress(nonsense.damage(raw)).bytes();
             Piece bad = round % 3 == 0
                     ? new Piece(
                             5,
