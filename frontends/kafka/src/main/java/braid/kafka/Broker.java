@@ -3,7 +3,6 @@ package braid.kafka;
 import braid.host.Loop;
 import braid.host.real.MemoryBudget;
 import braid.link.Futures;
-import braid.model.BraidException;
 import braid.server.Callers;
 import braid.server.FrontendContext;
 import braid.server.Settings;
@@ -12,6 +11,7 @@ import io.netty.channel.Channel;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /** What all the connections of one frontend share. */
 final class Broker {
@@ -55,6 +55,14 @@ final class Broker {
         this.coordinator = new Coordinator(loop, directory);
         this.maxConnections = Settings.maxConnectionsIn(context.configuration());
         loop.every(SWEEP_MICROS, this::sweep);
+        context.onTroubleChange(() -> List.copyOf(connections).forEach(this::sendAwayIfInTrouble));
+    }
+
+    /** Completes in a later turn of the loop, after the sockets have had theirs. */
+    static CompletableFuture<Void> pause(Loop loop, long micros) {
+        CompletableFuture<Void> pause = new CompletableFuture<>();
+        loop.schedule(micros, () -> pause.complete(null));
+        return pause;
     }
 
     void accept(Channel channel, String host) {
@@ -63,6 +71,7 @@ final class Broker {
         if (connections.size() > maxConnections) {
             connection.drop("the frontend has " + maxConnections + " connections already");
         }
+        sendAwayIfInTrouble(connection);
     }
 
     void forget(Connection connection) {
@@ -72,13 +81,13 @@ final class Broker {
     private void sweep() {
         cache.sweep();
         coordinator.sweep();
-        if (!connections.isEmpty() && !directory.isAsking()) {
-            Futures.whenDone(loop, directory.refresh(), brokers -> {}, this::sendClientsAway);
+        if (!connections.isEmpty()) {
+            Futures.whenDone(loop, directory.refresh(), brokers -> {}, later -> {});
         }
     }
 
     /** A node that is cut off must not look idle. A closed connection makes a client ask another node. */
-    private void sendClientsAway(BraidException why) {
-        List.copyOf(connections).forEach(connection -> connection.drop(why.getMessage()));
+    private void sendAwayIfInTrouble(Connection connection) {
+        context.trouble().ifPresent(why -> connection.drop(why.getMessage()));
     }
 }

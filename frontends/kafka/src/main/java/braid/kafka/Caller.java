@@ -56,8 +56,11 @@ final class Caller implements Callers.Caller {
         this.owner = owner;
         this.loop = context.loop();
         this.nodeAddress = context.nodeAddress();
-        this.client =
-                context.client(token).timeout(CALL_TIMEOUT).refuseWhenFull().build();
+        this.client = context.client(token)
+                .timeout(CALL_TIMEOUT)
+                .refuseWhenFull()
+                .failOnFullDisk()
+                .build();
         this.writes = new WriteQueue(loop, client.writer());
         this.outbox = new Outbox(loop, client);
     }

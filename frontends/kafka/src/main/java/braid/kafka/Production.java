@@ -8,6 +8,7 @@ import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
+import braid.protocol.KafkaProtocol;
 import braid.protocol.KafkaProtocol.NewProducer;
 import braid.protocol.KafkaProtocol.ProducerBatch;
 import java.util.ArrayList;
@@ -123,7 +124,8 @@ final class Production {
                 obstacle = trySave(table, data, onStarted);
             } catch (BraidException refusal) {
                 // The memory budget paces the batches that are taken. One that is refused may have cost as much.
-                return pause(0).thenCompose(later -> CompletableFuture.<Void>failedFuture(refusal));
+                return Broker.pause(call.broker().loop, 0)
+                        .thenCompose(later -> CompletableFuture.<Void>failedFuture(refusal));
             }
             return obstacle == null
                     ? completedFuture(null)
@@ -139,7 +141,7 @@ final class Production {
             throw new BraidException(ErrorCode.UNAVAILABLE, "The producer has gone, and will send this again.");
         }
         if (broker.budget.isExhausted()) {
-            return pause(MEMORY_PAUSE_MICROS);
+            return Broker.pause(broker.loop, MEMORY_PAUSE_MICROS);
         }
         Decoded decoded = broker.decoder.decode(data.records(), table, data.index());
         CompletableFuture<Boolean> saved = new CompletableFuture<>();
@@ -161,13 +163,6 @@ final class Production {
         return null;
     }
 
-    /** Completes in a later turn of the loop, after the sockets have had theirs. */
-    private CompletableFuture<Void> pause(long micros) {
-        CompletableFuture<Void> pause = new CompletableFuture<>();
-        call.broker().loop.schedule(micros, () -> pause.complete(null));
-        return pause;
-    }
-
     /** A producer without an id is known by its connection. */
     private long sourceOf(Feed table, RecordBatch batch) {
         long producer = batch.hasProducerId() ? batch.producerId() : call.connection().id;
@@ -177,12 +172,12 @@ final class Production {
     private CompletableFuture<Void> save(Feed table, int partition, Decoded decoded) {
         RecordBatch batch = decoded.batch();
         if (!batch.hasProducerId()) {
-            return call.caller().writes.write(table.name(), decoded.changes());
+            return call.caller().writes.write(table.tables().get(0), decoded.changes());
         }
         return call.caller()
                 .outbox
                 .add(
-                        Directory.sectionOf(table, partition),
+                        table.homes().get(partition) / KafkaProtocol.sectionSize(table.shards()),
                         new ProducerBatch(
                                 table.id(),
                                 partition,
@@ -198,7 +193,7 @@ final class Production {
         answer.setErrorCode(Refusals.ofWriting(why).code()).setErrorMessage(why.getMessage());
         if (call.request().acks() == 0) {
             call.connection().drop("a write to " + topic + " was refused: " + why.getMessage());
-        } else if (!why.isRetryable()) {
+        } else if (!why.isRetryable() || why.code() == ErrorCode.DISK_FULL) {
             call.complain("cannot write to " + topic + ": " + why.getMessage());
         }
     }

@@ -55,6 +55,7 @@ final class Refusals {
             case WRITER_FORGOTTEN -> Errors.INVALID_PRODUCER_EPOCH; // Perhaps saved; final, and the producer goes on.
             case TOO_LARGE -> Errors.MESSAGE_TOO_LARGE;
             case UNAUTHENTICATED, FORBIDDEN -> Errors.TOPIC_AUTHORIZATION_FAILED;
+            case DISK_FULL -> Errors.KAFKA_STORAGE_ERROR;
             case OUT_OF_ORDER -> Errors.NOT_ENOUGH_REPLICAS; // Not saved; send it again, unchanged.
             default -> Errors.REQUEST_TIMED_OUT; // Perhaps saved; send it again, unchanged.
         };

@@ -10,12 +10,16 @@ import java.util.Map;
 import java.util.concurrent.Future;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class FullDiskProducersTest {
     @Test
-    void nothingIsAcknowledgedUntilThereIsRoomAndIdempotentRetriesAreSavedOnce(@TempDir Path folder) throws Exception {
+    void nothingIsAcknowledgedUntilThereIsRoomAndRetriesAreSavedOnce(@TempDir Path folder) throws Exception {
         ClusterPlan plan = ClusterPlan.of(1).withSettings(Map.of("testing.fault.switch", "true"));
         try (TestCluster cluster = new TestCluster(folder, plan);
                 var idempotent = cluster.producer("request.timeout.ms", 1_000);
@@ -39,14 +43,19 @@ class FullDiskProducersTest {
             }
             assertThat(sent).noneMatch(Future::isDone);
 
+            try (Wire wire = new Wire(cluster.nodes.kafkaAddress(0))) {
+                var records = MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[1], new byte[1]));
+                assertThat(wire.produce("orders", records)).isEqualTo(Errors.KAFKA_STORAGE_ERROR);
+            }
+            assertThat(cluster.hasLogged(0, "cannot write to orders: Shard")).isTrue();
+
             cluster.nodes.setDiskFull(0, false);
             for (Future<?> record : sent) {
                 record.get();
             }
             assertThat(cluster.readAll("orders"))
                     .extracting(ConsumerRecord::value)
-                    .containsOnly("idempotent", "plain")
-                    .containsOnlyOnce("idempotent");
+                    .containsExactlyInAnyOrder("idempotent", "plain");
         }
     }
 }

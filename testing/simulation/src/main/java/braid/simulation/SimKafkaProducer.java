@@ -217,12 +217,16 @@ final class SimKafkaProducer {
             request.topicData()
                     .add(new TopicProduceData().setName(name.table.name()).setPartitionData(List.of(data)));
             return client.call(idempotent ? client.anyNode() : node, request, 9, ProduceResponseData.class)
-                    .thenApply(reply -> unlessRetriable(reply.responses()
-                            .iterator()
-                            .next()
-                            .partitionResponses()
-                            .get(0)
-                            .errorCode()));
+                    .thenApply(reply -> {
+                        var answer = reply.responses()
+                                .iterator()
+                                .next()
+                                .partitionResponses()
+                                .get(0);
+                        boolean savedInPart = !idempotent
+                                && String.valueOf(answer.errorMessage()).contains("disk is full");
+                        return unlessRetriable(savedInPart ? Errors.KAFKA_STORAGE_ERROR.code() : answer.errorCode());
+                    });
         }
 
         /** The batch may be saved at any later time, so nothing that was to follow it is sent. */
