@@ -75,7 +75,7 @@ public final class Leaders {
         return UNKNOWN;
     }
 
-    /** Returns the replica that must pass on what is meant for a shard's leader, or if there is no need {@link #UNKNOWN}. */
+    /** Returns the node that must pass on what is meant for a shard's leader, or if there is no need {@link #UNKNOWN}. */
     public int detourTo(int shard) {
         Detour detour = detours.isEmpty() ? null : detours.get(shard);
         if (detour == null) {
@@ -102,6 +102,14 @@ public final class Leaders {
         }
         if (!reachesAll(shard)) {
             askWhoLeads(shard, node);
+        }
+    }
+
+    /** Looks for a node that reaches a shard of which this one reaches no replica. */
+    public void seekDetour(int shard) {
+        List<Integer> others = peers.answering();
+        if (!others.isEmpty()) {
+            askWhoLeads(shard, others.get(loop.random().nextInt(others.size())));
         }
     }
 

@@ -220,6 +220,9 @@ public final class Proxy {
     }
 
     private void refuse(Batch batch) {
+        if (Batch.isPermanent(batch.session())) { // A writer would try another proxy, but an intake has only this one.
+            context.leaders().seekDetour(batch.shard());
+        }
         answer(Ack.refusing(batch, context.leaders().unreachable(batch.shard())));
     }
 

@@ -1,74 +1,101 @@
 package braid.topic;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import braid.catalog.Catalog;
+import braid.catalog.Schema.Member;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.peer.NodeContext;
+import braid.peer.Reach;
 import braid.protocol.KafkaProtocol;
 import braid.protocol.KafkaProtocol.Broker;
 import braid.protocol.KafkaProtocol.Brokers;
+import braid.protocol.KafkaProtocol.FindBrokers;
 import braid.topic.TopicProtocol.GetBroker;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Finds each section's broker: the first replica of its first shard that answers. That is normally the leader of the
- * section's intake. Nodes that see the same peers agree, with no help from the catalog's leader.
+ * Says where Kafka clients are sent. Each client and each section has its own order of nodes, and gets the first that
+ * can serve. So nodes agree with no help from the catalog's leader, and a failure moves only its own node's clients.
  */
 final class BrokerSearch {
     private final NodeContext context;
+    private final Reach reach;
     private final Broker self;
-    private boolean missedOther;
-    private boolean heardOther;
 
-    BrokerSearch(NodeContext context, Broker self) {
+    BrokerSearch(NodeContext context, Reach reach) {
         this.context = context;
-        this.self = self;
+        this.reach = reach;
+        this.self = new Broker(context.self(), context.config().kafka());
     }
 
     static BraidException notFormed() {
         return new BraidException(ErrorCode.UNAVAILABLE, "The cluster is still waiting for its nodes.", 200);
     }
 
-    CompletableFuture<Brokers> run() {
+    CompletableFuture<Brokers> find(FindBrokers request) {
         Catalog catalog = context.catalog();
         if (catalog.shards() == 0) {
             throw notFormed();
         }
-        List<CompletableFuture<Broker>> brokers = new ArrayList<>();
+        List<CompletableFuture<Broker>> sections = new ArrayList<>();
         for (int shard = 0; shard < catalog.shards(); shard += KafkaProtocol.sectionSize(catalog.shards())) {
-            brokers.add(firstOf(catalog.replicasOf(shard)));
+            sections.add(firstOf(catalog.replicasOf(shard)));
         }
-        return Futures.all(brokers).thenApply(found -> {
-            if (missedOther && !heardOther) {
-                // It would name itself for everything, and its clients would take the silence for an idle topic.
-                throw new BraidException(ErrorCode.UNAVAILABLE, "Node " + self.node() + " reaches no other node.");
-            }
-            return new Brokers(
-                    catalog.cluster(),
-                    found,
-                    context.tickMicros(),
-                    context.catalog().retentionMillis());
-        });
+        return Futures.all(sections)
+                .thenCombine(
+                        firstOf(request.client() == 0 ? List.of() : orderFor(request.client())),
+                        (found, own) -> new Brokers(
+                                catalog.cluster(), found, context.tickMicros(), catalog.retentionMillis(), own));
+    }
+
+    /** Returns a node's frontend, with no address if it cannot serve, or refuses if the node is not heard. */
+    CompletableFuture<Broker> ask(GetBroker request) {
+        if (request.node() == self.node()) {
+            return completedFuture(reach.trouble().isEmpty() ? self : new Broker(self.node(), ""));
+        }
+        return context.peers().isReachable(request.node())
+                ? context.peers().call(request.node(), request)
+                : Futures.refused(ErrorCode.UNAVAILABLE, "Node " + request.node() + " is unreachable.");
+    }
+
+    /** Rendezvous hashing. A node that is leaving comes last. */
+    private List<Integer> orderFor(long client) {
+        return context.catalog().members().stream()
+                .sorted(Comparator.comparing((Member member) -> !member.takesReplicas())
+                        .thenComparingLong(member -> new SplittableRandom(client + member.node()).nextLong()))
+                .map(Member::node)
+                .toList();
     }
 
     private CompletableFuture<Broker> firstOf(List<Integer> nodes) {
-        if (nodes.isEmpty()) {
-            return CompletableFuture.completedFuture(self);
+        return firstOf(nodes, 0);
+    }
+
+    private CompletableFuture<Broker> firstOf(List<Integer> nodes, int place) {
+        if (place == nodes.size()) {
+            return completedFuture(self);
         }
-        int node = nodes.get(0);
-        CompletableFuture<Broker> asked = context.peers().isReachable(node)
-                ? context.peers().call(node, new GetBroker())
-                : Futures.refused(ErrorCode.UNAVAILABLE, "Node " + node + " is unreachable.");
-        return asked.whenComplete((broker, failure) -> {
-                    heardOther |= failure == null && node != self.node();
-                    missedOther |= failure != null;
-                })
-                .exceptionally(silent -> new Broker(node, ""))
-                .thenCompose(broker -> broker.address().isEmpty()
-                        ? firstOf(nodes.subList(1, nodes.size()))
-                        : CompletableFuture.completedFuture(broker));
+        GetBroker request = new GetBroker(nodes.get(place));
+        return ask(request)
+                .exceptionallyCompose(silent -> askThroughAnother(request, nodes))
+                .exceptionally(silent -> new Broker(request.node(), ""))
+                .thenCompose(found -> found.address().isEmpty() ? firstOf(nodes, place + 1) : completedFuture(found));
+    }
+
+    /** Two nodes that are cut only from each other must not name different coordinators for as long as that lasts. */
+    private CompletableFuture<Broker> askThroughAnother(GetBroker request, List<Integer> nodes) {
+        return nodes.stream()
+                .filter(node -> node != self.node() && node != request.node())
+                .filter(context.peers()::isReachable)
+                .findFirst()
+                .map(witness -> context.peers().call(witness, request))
+                .orElse(completedFuture(new Broker(request.node(), "")));
     }
 }

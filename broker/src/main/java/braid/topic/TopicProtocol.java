@@ -13,9 +13,9 @@ import java.util.List;
 
 /** What nodes ask of each other for their Kafka frontends. Tags 225 to 229. */
 public final class TopicProtocol implements Vocabulary.Protocol {
-    /** Asks a node for its own frontend. */
+    /** Asks a node for its own frontend, or to ask another. */
     @Tag(225)
-    public record GetBroker() implements Request<Broker> {}
+    public record GetBroker(int node) implements Request<Broker> {}
 
     /** Hands batches to the intake in a shard. */
     @Tag(226)

@@ -3,8 +3,8 @@ package braid.topic;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.peer.NodeContext;
+import braid.peer.Reach;
 import braid.protocol.KafkaProtocol;
-import braid.protocol.KafkaProtocol.Broker;
 import braid.protocol.KafkaProtocol.ClaimOffset;
 import braid.protocol.KafkaProtocol.FindBrokers;
 import braid.protocol.KafkaProtocol.FindOffset;
@@ -35,7 +35,7 @@ public final class TopicService implements Shards.Observer {
         this.proxy = proxy;
     }
 
-    public static void start(NodeContext context, Shards shards, Proxy proxy) {
+    public static void start(NodeContext context, Shards shards, Proxy proxy, Reach reach) {
         TopicService topics = new TopicService(context, proxy);
         shards.observe(topics);
         shards.serve(Submit.class, (shard, submit) -> topics.intakeOf(shard).submit(submit.batches()));
@@ -46,9 +46,9 @@ public final class TopicService implements Shards.Observer {
         proxy.onOwnAnswer(topics::onAnswer);
         context.peers().onLost(node -> topics.intakes.values().forEach(Intake::resend));
 
-        Broker self = new Broker(context.self(), context.config().kafka());
-        context.dispatcher().serve(GetBroker.class, (link, get) -> CompletableFuture.completedFuture(self));
-        context.dispatcher().serve(FindBrokers.class, (link, find) -> new BrokerSearch(context, self).run());
+        BrokerSearch brokers = new BrokerSearch(context, reach);
+        context.dispatcher().serve(GetBroker.class, (link, get) -> brokers.ask(get));
+        context.dispatcher().serve(FindBrokers.class, (link, find) -> brokers.find(find));
         EraStarts eraStarts = new EraStarts(context.catalog());
         context.dispatcher().serve(FindOffset.class, (link, find) -> Offsets.find(context, eraStarts, find));
         context.dispatcher().serve(ClaimOffset.class, (link, claim) -> Offsets.claim(context, eraStarts, claim));

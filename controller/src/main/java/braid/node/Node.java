@@ -84,7 +84,7 @@ public final class Node {
         shards = new Shards(context, storage, upkeep, outgoingSubscriptions);
         Proxy proxy = new Proxy(context, router, shards);
         proxy.start();
-        TopicService.start(context, shards, proxy);
+        TopicService.start(context, shards, proxy, reach);
         new Subscriptions(
                         context,
                         outgoingSubscriptions,

@@ -13,13 +13,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the Kafka frontend needs beyond the client library. Tags 210 to 224.
  *
- * <p>The shards of each district are divided into a few <em>sections</em>. Each has an intake for producers' batches,
- * and a <em>broker</em>: a node to which Kafka clients are sent. Only the division is fixed, since any node gives the
- * same answers.
+ * <p>The shards are divided into <em>sections</em>. Each has an intake for producers' batches, and a node that coordinates
+ * some consumer groups. Any node gives the same answers about any partition.
  */
 public final class KafkaProtocol implements Vocabulary.Protocol {
-    public static final int SECTIONS_PER_DISTRICT = 4;
-
+    private static final int FEWEST_SECTIONS = 4;
     private static final int MAX_SECTION_SHARDS = 24;
 
     /** The most that the batches of one {@link Produce} may weigh. A shard's registers must hold twice this. */
@@ -33,16 +31,24 @@ public final class KafkaProtocol implements Vocabulary.Protocol {
 
     /** Returns the shards in each section but the last. Intakes are stored by it, so it must never change. */
     public static int sectionSize(int shards) {
-        return Math.min(MAX_SECTION_SHARDS, (shards - 1) / SECTIONS_PER_DISTRICT + 1);
+        return Math.min(MAX_SECTION_SHARDS, (shards - 1) / FEWEST_SECTIONS + 1);
     }
 
-    /** Asks who serves Kafka clients now. Refused by a node that reaches no other. */
+    /** Asks who serves Kafka clients now. {@code client} is a hash of the one that wants to know, or 0. */
     @Tag(210)
-    public record FindBrokers() implements Request<Brokers> {}
+    public record FindBrokers(long client) implements Request<Brokers> {
+        public FindBrokers() {
+            this(0);
+        }
+    }
 
-    /** The broker of each section, the tick of the write path, and the retention: {@code Long.MAX_VALUE} if none. */
+    /**
+     * The coordinator of each section, the tick of the write path, and the retention: {@code Long.MAX_VALUE} if none.
+     *
+     * @param leader the node that has every partition for this client, which thus needs one connection and request
+     */
     @Tag(211)
-    public record Brokers(long cluster, List<Broker> bySection, long tickMicros, long retentionMillis)
+    public record Brokers(long cluster, List<Broker> bySection, long tickMicros, long retentionMillis, Broker leader)
             implements Message {}
 
     /** A node, and the address of its Kafka frontend, or empty if it has none. */

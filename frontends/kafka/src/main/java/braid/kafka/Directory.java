@@ -2,15 +2,13 @@ package braid.kafka;
 
 import braid.client.BraidClient;
 import braid.host.Loop;
-import braid.model.Feed;
 import braid.protocol.KafkaProtocol;
 import braid.protocol.KafkaProtocol.Brokers;
 import braid.protocol.KafkaProtocol.FindBrokers;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Where clients are sent. Frontends may disagree for a moment, which costs a retry and never an answer. */
+/** Where groups are coordinated. Frontends may disagree for a moment, which costs a retry and never an answer. */
 final class Directory {
     private static final long FRESH_MICROS = 50_000;
 
@@ -25,23 +23,6 @@ final class Directory {
         this.loop = loop;
         this.client = client;
         this.self = self;
-    }
-
-    static int sectionOf(Feed feed, int stream) {
-        return feed.homes().get(stream) / KafkaProtocol.sectionSize(feed.shards());
-    }
-
-    /**
-     * Returns the node to which a client is sent for a section: the same for the whole district, so that a client needs
-     * one connection and one request a tick, whichever partitions it has. Clients differ by their {@code lot}.
-     */
-    static int leaderOf(Brokers brokers, int section, int lot) {
-        List<KafkaProtocol.Broker> choice = brokers.bySection().stream()
-                .skip(section - section % KafkaProtocol.SECTIONS_PER_DISTRICT)
-                .limit(KafkaProtocol.SECTIONS_PER_DISTRICT)
-                .distinct()
-                .toList();
-        return choice.get(Math.floorMod(lot, choice.size())).node();
     }
 
     static KafkaProtocol.Broker coordinatorOf(Brokers brokers, String group) {
@@ -59,10 +40,6 @@ final class Directory {
             });
         }
         return asked;
-    }
-
-    boolean isAsking() {
-        return asked != null && !asked.isDone();
     }
 
     /** Returns whether the last answer made this frontend a group's coordinator. */

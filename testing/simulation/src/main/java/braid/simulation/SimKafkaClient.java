@@ -72,9 +72,10 @@ final class SimKafkaClient {
 
     /** Returns the node that metadata names for a partition, or now and then any other, which must do as well. */
     CompletableFuture<String> leaderOf(String topic, int partition) {
-        if (cluster.random().nextInt(4) == 0) {
-            return completedFuture(anyNode());
-        }
+        return cluster.random().nextInt(4) == 0 ? completedFuture(anyNode()) : askForLeader(topic, partition);
+    }
+
+    CompletableFuture<String> askForLeader(String topic, int partition) {
         var request = new MetadataRequestData().setTopics(List.of(new MetadataRequestTopic().setName(topic)));
         return call(anyNode(), request, 9, MetadataResponseData.class).thenApply(reply -> {
             var described = reply.topics().find(topic);

@@ -21,7 +21,31 @@ final class PartialCutsTest extends Story {
         DOES_NOT_HEAR_FOLLOWER,
         FROM_ONE_FOLLOWER,
         FROM_BOTH_FOLLOWERS,
-        FROM_ALL_BUT_FOLLOWERS
+        FROM_ALL_BUT_FOLLOWERS;
+
+        void begin(SimCluster cluster, SimNode node) {
+            List<SimNode> followers = cluster.nodes.stream()
+                    .filter(other -> other != node && other.id() / 3 == node.id() / 3)
+                    .toList();
+            List<SimNode> others = switch (this) {
+                case HEARS_NOBODY, NOBODY_HEARS_IT -> cluster.nodes;
+                case FOLLOWER_DOES_NOT_HEAR_IT, DOES_NOT_HEAR_FOLLOWER, FROM_ONE_FOLLOWER ->
+                    List.of(cluster.pick(followers));
+                case FROM_BOTH_FOLLOWERS -> followers;
+                case FROM_ALL_BUT_FOLLOWERS ->
+                    cluster.nodes.stream()
+                            .filter(other -> !followers.contains(other))
+                            .toList();
+            };
+            for (SimNode other : others) {
+                if (this != Cut.HEARS_NOBODY && this != Cut.DOES_NOT_HEAR_FOLLOWER) {
+                    cluster.world.network().cutOneWay(node.name(), other.name());
+                }
+                if (this != Cut.NOBODY_HEARS_IT && this != Cut.FOLLOWER_DOES_NOT_HEAR_IT) {
+                    cluster.world.network().cutOneWay(other.name(), node.name());
+                }
+            }
+        }
     }
 
     @ParameterizedTest
@@ -32,34 +56,10 @@ final class PartialCutsTest extends Story {
         keepMoving();
         pass(8);
         for (SimNode node : cluster.nodes) {
-            begin(cut, node);
+            cut.begin(cluster, node);
             assertThat(stopwatch.longestWaitIn(Duration.ofSeconds(3))).isLessThan(LIMIT);
             network.heal();
             assertThat(stopwatch.longestWaitIn(Duration.ofSeconds(2))).isLessThan(LIMIT);
-        }
-    }
-
-    private void begin(Cut cut, SimNode node) {
-        List<SimNode> followers = cluster.nodes.stream()
-                .filter(other -> other != node && other.id() / 3 == node.id() / 3)
-                .toList();
-        List<SimNode> others = switch (cut) {
-            case HEARS_NOBODY, NOBODY_HEARS_IT -> cluster.nodes;
-            case FOLLOWER_DOES_NOT_HEAR_IT, DOES_NOT_HEAR_FOLLOWER, FROM_ONE_FOLLOWER ->
-                List.of(cluster.pick(followers));
-            case FROM_BOTH_FOLLOWERS -> followers;
-            case FROM_ALL_BUT_FOLLOWERS ->
-                cluster.nodes.stream()
-                        .filter(other -> !followers.contains(other))
-                        .toList();
-        };
-        for (SimNode other : others) {
-            if (cut != Cut.HEARS_NOBODY && cut != Cut.DOES_NOT_HEAR_FOLLOWER) {
-                network.cutOneWay(node.name(), other.name());
-            }
-            if (cut != Cut.NOBODY_HEARS_IT && cut != Cut.FOLLOWER_DOES_NOT_HEAR_IT) {
-                network.cutOneWay(other.name(), node.name());
-            }
         }
     }
 

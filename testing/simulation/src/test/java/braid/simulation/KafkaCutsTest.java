@@ -1,0 +1,92 @@
+package braid.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.simulation.PartialCutsTest.Cut;
+import braid.simulation.check.Write;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Kafka clients that still reach a node while it is cut from others. They time out only after far longer than the limit. */
+final class KafkaCutsTest extends Story {
+    private static final long LIMIT_MICROS = 2_000_000;
+    private static final int TEAMS = 3;
+
+    /** For each write that someone still waits for: when it was sent, and how many teams have had it. */
+    private final Map<Write, long[]> open = new HashMap<>();
+
+    private long longestMicros;
+
+    @ParameterizedTest
+    @EnumSource
+    void nobodyWaitsLong(Cut cut) {
+        start(6, 12, 2_000, 2);
+        for (int i = 0; i < TEAMS * changes.streams(); i++) {
+            new SimKafkaConsumer(
+                    cluster,
+                    cluster.newHost("consumer"),
+                    changes,
+                    i % changes.streams(),
+                    0,
+                    write -> open.get(write)[1]++);
+        }
+        keepWriting(List.of(new SimKafkaProducer(cluster, true), new SimKafkaProducer(cluster, true)));
+        pass(3);
+
+        for (SimNode node : cluster.nodes) {
+            cut.begin(cluster, node);
+            pass(3);
+            network.heal();
+            pass(2);
+            assertThat(longestMicros)
+                    .as("the longest wait around " + node.name())
+                    .isLessThan(LIMIT_MICROS);
+        }
+    }
+
+    @Test
+    void nodesThatAreCutOnlyFromEachOtherNameTheSameCoordinators() {
+        start(3, 12, 10, 1);
+        SimKafkaClient client = new SimKafkaClient(cluster, cluster.newHost("client"));
+        network.cut("node0", "node1");
+        pass(2);
+
+        for (String group : List.of("a", "b", "c", "d")) {
+            var request = new FindCoordinatorRequestData().setKey(group);
+            assertThat(IntStream.range(0, 3)
+                            .mapToObj(SimNode::kafkaAddressOf)
+                            .map(node -> world.await(client.call(node, request, 3, FindCoordinatorResponseData.class)))
+                            .distinct())
+                    .hasSize(1);
+        }
+    }
+
+    @Test
+    void clientsAreSpreadOverAllNodes() {
+        start(12, 24, 10, 1);
+        List<String> leaders = new ArrayList<>();
+        for (int i = 0; i < 100; i++) {
+            leaders.add(world.await(new SimKafkaClient(cluster, cluster.newHost("client")).askForLeader("changes", 0)));
+        }
+
+        assertThat(leaders.stream().distinct()).hasSize(12);
+    }
+
+    private void keepWriting(List<SimKafkaProducer> producers) {
+        long now = world.nowMicros();
+        open.entrySet().removeIf(each -> each.getKey().isAcknowledged() && each.getValue()[1] == TEAMS);
+        open.values().forEach(waiting -> longestMicros = Math.max(longestMicros, now - waiting[0]));
+        for (SimKafkaProducer producer : producers) {
+            open.put(producer.write(orders, "key" + world.random().nextInt(), "value"), new long[] {now, 0});
+        }
+        world.schedule(50_000, () -> keepWriting(producers));
+    }
+}
