@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The Kafka consumers of a run: some that come and go by themselves, and perhaps a group whose members crash. */
-final class KafkaReaders {
+final class KafkaReaders implements Readers {
     private static final int LONE_CONSUMERS = 3;
 
     private final SimCluster cluster;
@@ -43,7 +43,8 @@ final class KafkaReaders {
     }
 
     /** Crashes a member, or has a consumer seek: back a little, or to the beginning of any partition. */
-    void disturb() {
+    @Override
+    public void disturb() {
         if (!members.isEmpty() && cluster.random().nextInt(3) == 0) {
             int seat = cluster.random().nextInt(members.size());
             log.accept("crashes: " + members.get(seat).host);
@@ -66,7 +67,8 @@ final class KafkaReaders {
     }
 
     /** Starts anew the consumers that have stopped, or that a restore may have misled without anyone's knowing. */
-    void settle() {
+    @Override
+    public void settle() {
         for (int seat = 0; seat < LONE_CONSUMERS; seat++) {
             SimKafkaConsumer before = lone.get(seat);
             if (before.isStopped() || before.reading.spansARestore()) {
@@ -76,7 +78,8 @@ final class KafkaReaders {
         }
     }
 
-    boolean isCaughtUp() {
+    @Override
+    public boolean isCaughtUp() {
         List<SimKafkaConsumer> ofGroup =
                 members.stream().flatMap(member -> member.consumers.stream()).toList();
         long covered = ofGroup.stream().map(each -> each.partition).distinct().count();

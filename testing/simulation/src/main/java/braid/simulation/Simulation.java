@@ -94,11 +94,12 @@ public final class Simulation {
             scatter(pick(0, 1), stormMicros, operator::addFeed);
         }
         // A team must see every change, so it takes part only where none is trimmed or lost.
-        List<Turnover> teams =
-                cluster.plan.trims() || disastrous ? List.of() : List.of(new Turnover(cluster, changes, clients, log));
-        teams.forEach(team -> scatter(pick(0, 3, 10), stormMicros, team::disturb));
-        KafkaReaders kafka = new KafkaReaders(cluster, changes, !teams.isEmpty(), clients, log);
-        scatter(pick(0, 3, 10), stormMicros, kafka::disturb);
+        boolean withTeams = !cluster.plan.trims() && !disastrous;
+        List<Readers> others =
+                new ArrayList<>(withTeams ? List.of(new Turnover(cluster, changes, clients, log)) : List.of());
+        others.add(new KafkaReaders(cluster, changes, withTeams, clients, log));
+        others.add(new HttpReaders(cluster, changes, withTeams, clients));
+        others.forEach(each -> scatter(pick(0, 3, 10), stormMicros, each::disturb));
         long stormEnd = world.nowMicros() + stormMicros;
         if (disastrous) {
             faults.spareTheDisks();
@@ -114,15 +115,19 @@ public final class Simulation {
         }
         world.runFor(stormEnd - world.nowMicros());
 
+        if (!disastrous && random.nextInt(6) == 0) {
+            new Outage(cluster, faults, traffic, log).run();
+        }
+
         log.accept("healing");
         faults.heal();
         browsers.forEach(browser -> readers.add(browser.settle()));
-        teams.forEach(Turnover::settle);
-        kafka.settle();
+        others.forEach(Readers::settle);
         await("every order to be answered", operator::isDone, cluster::toString);
         checkThatAllHeals(traffic, changes);
-        teams.forEach(each -> await("the team to catch up", each.team::isCaughtUp, each.team::toString));
-        await("the Kafka consumers to catch up", kafka::isCaughtUp, kafka::toString);
+        others.forEach(
+                each -> await(each.getClass().getSimpleName() + " to catch up", each::isCaughtUp, each::toString));
+        traffic.verify();
         cluster.verify();
         return new Result(
                 world.fingerprint(),

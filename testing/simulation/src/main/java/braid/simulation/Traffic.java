@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 import org.apache.kafka.common.protocol.Errors;
 
-/** Writers and Kafka producers that send bursts of puts and deletes to a few hot keys and many cold ones. Now and then one crashes. */
+/** Writers of all three protocols that send bursts of puts and deletes to a few hot keys and many cold ones. Now and then one crashes. */
 final class Traffic {
     private static final int WRITERS = 2;
 
@@ -19,6 +19,7 @@ final class Traffic {
     private final List<SimHost> clients;
     private final List<SimWriter> writers = new ArrayList<>();
     private final List<SimKafkaProducer> producers = new ArrayList<>();
+    private final List<SimHttpWriter> overHttp = new ArrayList<>();
     private final int keys;
     /** Leaders compress, so only the other runs fill many windows. */
     private final boolean compressible;
@@ -45,6 +46,11 @@ final class Traffic {
             producers.add(producer);
             clients.add(producer.host);
         }
+        for (int i = random.nextInt(3); i > 0; i--) {
+            SimHttpWriter writer = new SimHttpWriter(cluster, random.nextInt(4) > 0);
+            overHttp.add(writer);
+            clients.add(writer.host);
+        }
     }
 
     /** Spreads bursts at random over some time, with at least so many writes in all, and returns when they come. */
@@ -67,25 +73,33 @@ final class Traffic {
 
     boolean isDone() {
         return writers.stream().allMatch(SimWriter::isDone)
-                && producers.stream().allMatch(SimKafkaProducer::isDone);
+                && producers.stream().allMatch(SimKafkaProducer::isDone)
+                && overHttp.stream().allMatch(SimHttpWriter::isDone);
+    }
+
+    void verify() {
+        overHttp.forEach(SimHttpWriter::verifyReceipts);
     }
 
     @Override
     public String toString() {
-        return writers + " " + producers;
+        return writers + " " + producers + " " + overHttp;
     }
 
     private void burst(int size) {
         SimWriter writer = cluster.pick(writers);
         SimKafkaProducer producer = !producers.isEmpty() && random.nextInt(3) == 0 ? cluster.pick(producers) : null;
+        SimHttpWriter http = !overHttp.isEmpty() && random.nextInt(3) == 0 ? cluster.pick(overHttp) : null;
         for (int i = 0; i < size; i++) {
             int key = random.nextInt(1 + random.nextInt(keys));
             String filler = random.nextInt(10) == 0 ? null : filler();
             String name = "wh" + key % 7 + "/" + key;
-            if (producer == null) {
-                writer.write(cluster.pick(tables), name, filler);
-            } else {
+            if (producer != null) {
                 producer.write(cluster.pick(tables), name, filler);
+            } else if (http != null) {
+                http.write(cluster.pick(tables), name, filler);
+            } else {
+                writer.write(cluster.pick(tables), name, filler);
             }
             sent++;
         }

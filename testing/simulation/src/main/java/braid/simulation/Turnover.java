@@ -10,8 +10,8 @@ import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 
 /** A team of a random kind whose workers stall, crash, leave and are replaced. */
-final class Turnover {
-    final SimTeam team;
+final class Turnover implements Readers {
+    private final SimTeam team;
     private final RandomGenerator random;
     private final List<SimHost> clients;
     private final Consumer<String> log;
@@ -34,7 +34,8 @@ final class Turnover {
         }
     }
 
-    void disturb() {
+    @Override
+    public void disturb() {
         int seat = random.nextInt(size);
         SimTeam.Worker worker = seats.get(seat);
         int choice = random.nextInt(5);
@@ -51,8 +52,19 @@ final class Turnover {
         }
     }
 
-    void settle() {
+    @Override
+    public void settle() {
         seats.forEach(worker -> worker.setStalled(false));
+    }
+
+    @Override
+    public boolean isCaughtUp() {
+        return team.isCaughtUp();
+    }
+
+    @Override
+    public String toString() {
+        return team.toString();
     }
 
     private SimTeam.Worker hire(int seat) {

@@ -1,0 +1,177 @@
+package braid.simulation;
+
+import static braid.model.Invariants.check;
+
+import braid.model.Cursor;
+import braid.model.ErrorCode;
+import braid.model.Feed;
+import braid.model.HandOff;
+import braid.model.View;
+import braid.simulation.check.Reading;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.netty.handler.codec.http.HttpResponse;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/** Follows one view over HTTP, with one request after another, each in any form and from the last cursor. */
+final class SimHttpReader implements SimHttp.Listener {
+    /** Every cursor given so far. */
+    final List<Cursor> cursors = new ArrayList<>();
+
+    final Feed feed;
+    private final SimCluster cluster;
+    private final RandomGenerator random;
+    private final SimHttp http;
+    private final int stream;
+    private final boolean untilNow;
+    private final Reading reading;
+    private String from;
+    private int status;
+    private boolean closed;
+
+    /** Starts at {@code earliest}, {@code latest} or a cursor. */
+    SimHttpReader(SimCluster cluster, SimHttp http, Feed feed, int stream, String from, boolean untilNow) {
+        this.cluster = cluster;
+        this.random = cluster.random();
+        this.http = http;
+        this.feed = feed;
+        this.stream = stream;
+        this.from = from;
+        this.untilNow = untilNow;
+        this.reading = cluster.history.read(http.host.name(), View.of(feed, stream));
+        if (!from.equals("earliest") && !from.equals("latest")) {
+            reading.resumes(Cursor.parse(from));
+        }
+        ask();
+    }
+
+    void close() {
+        if (!closed) {
+            closed = true;
+            reading.onAbandoned();
+            http.hangUp();
+        }
+    }
+
+    boolean isCaughtUp() {
+        return closed || (!cursors.isEmpty() && reading.isCaughtUp(cluster.feed(feed.id())));
+    }
+
+    @Override
+    public void onHead(HttpResponse head) {
+        status = head.status().code();
+        String start = head.headers().get("Braid-Cursor");
+        if (start != null && status == 200) {
+            if (from.equals("earliest")) {
+                reading.startsAtEarliest(cluster.trimmableWrites());
+            } else if (from.equals("latest")) {
+                reading.startsAtLatest();
+            }
+            onCursor(Cursor.parse(start));
+        }
+    }
+
+    @Override
+    public void onLine(String line) {
+        if (line.startsWith("id: ")) {
+            Cursor.parse(line.substring("id: ".length()));
+        } else if (!line.isEmpty() && !line.startsWith("event: ") && !line.startsWith("retry: ")) {
+            onObject(SimHttp.parse(line.replaceFirst("^data: ", "")));
+        }
+    }
+
+    @Override
+    public void onEnd(boolean whole) {
+        http.later(this::ask);
+    }
+
+    @Override
+    public String toString() {
+        return reading.toString();
+    }
+
+    private void ask() {
+        if (!closed) {
+            String part = stream >= 0
+                    ? "&stream=" + stream
+                    : stream == View.WHOLE_FEED ? "" : "&partition=" + View.partitionOf(stream);
+            String request = "GET /v1/feeds/%s/changes?from=%s%s&until_now=%s&format=%s&progress=%s&wait=2s&limit=%d";
+            String format = cluster.pick(List.of("page", "page", "lines", "events"));
+            int limit = cluster.pick(List.of(random.nextInt(1, 30), 300, 100_000));
+            http.send(
+                    request.formatted(
+                            feed.name(), from, part, untilNow, format, untilNow || random.nextBoolean(), limit),
+                    "",
+                    this);
+        }
+    }
+
+    private void onObject(JsonNode object) {
+        ErrorCode error = SimHttp.errorIn(object);
+        check(status == 200 || error != null, "A refusal names no cause", object);
+        if (error != null) {
+            onRefused(error, object);
+        } else if (object.has("op")) {
+            Cursor cursor = SimHttp.cursorOf(object);
+            check(stream < 0 || object.required("stream").asInt() == stream, "A change names another stream", object);
+            reading.onChange(http.identify(object), cursor.position());
+            keep(cursor);
+        } else {
+            object.path("changes").forEach(this::onObject);
+            onPlace(object);
+        }
+    }
+
+    private void onPlace(JsonNode place) {
+        Cursor cursor = SimHttp.cursorOf(place);
+        onCursor(cursor);
+        JsonNode handOff = place.get("hand_off");
+        if (handOff != null) {
+            reading.onHandOff(new HandOff(
+                    handOff.required("layout").asLong(),
+                    cursor.position().stamp(),
+                    handOff.required("givers")
+                            .valueStream()
+                            .map(JsonNode::asInt)
+                            .toList(),
+                    handOff.required("streams").asInt(),
+                    handOff.required("retired").asBoolean()));
+            onCursor(Cursor.parse(handOff.required("resume").asText()));
+        }
+        if (place.required("finished").asBoolean()) {
+            check(untilNow, "A read that has no end was finished", place);
+            reading.onEndedAtNow();
+            close();
+        }
+    }
+
+    private void onCursor(Cursor cursor) {
+        reading.onCursor(cursor.position());
+        keep(cursor);
+    }
+
+    private void keep(Cursor cursor) {
+        check(cursor.stream() == stream, "A cursor is of another view", this, cursor);
+        from = cursor.toString();
+        cursors.add(cursor);
+        cluster.history.gave(cursor, reading);
+    }
+
+    private void onRefused(ErrorCode code, JsonNode refusal) {
+        if (code.isRetryable()) {
+            return;
+        }
+        close();
+        if (code == ErrorCode.CURSOR_UNSAFE) {
+            reading.onUnsafe();
+        } else if (code == ErrorCode.CURSOR_EXPIRED) {
+            reading.onExpired(cluster.trimmableWrites(), cluster.prunedThrough(feed.id()));
+        } else {
+            boolean resizeWasLost = code == ErrorCode.NOT_FOUND
+                    && cluster.history.loss() != null
+                    && stream >= feed.layouts().get(0).streams();
+            check(resizeWasLost, "A good reader was refused", this, refusal);
+        }
+    }
+}
