@@ -142,7 +142,8 @@ final class BenchCommand extends BraidCommand {
     private Report conduct(Workload workload, String servers, String prefix, @Nullable LocalNodes nodes, Crew crew)
             throws InterruptedException {
         Credentials credentials = nodes == null ? credentials() : nodes.credentials();
-        var access = new BraidTarget.Access(servers, credentials.token(), prefix, generators, threads, groups);
+        int live = threads == 0 && http != null ? HttpReader.threadsFor(workload, generators) : threads;
+        var access = new BraidTarget.Access(servers, credentials.token(), prefix, generators, live, groups);
         try (BraidTarget target = new BraidTarget(workload, access, credentials.network(), nodes)) {
             if (http != null) {
                 target.readOverHttp(http);

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import braid.bench.system.Receiver;
 import braid.bench.system.Target;
+import braid.bench.workload.Workload;
 import braid.host.real.Address;
 import braid.host.real.NettyLoop;
 import braid.host.real.Sockets;
@@ -46,6 +47,9 @@ public final class HttpReader extends SimpleChannelInboundHandler<HttpObject> im
     }
 
     private static final int MOST_CHUNK_BYTES = 1 << 20;
+
+    /** About half of what one thread can parse and check. */
+    private static final double DELIVERIES_A_THREAD = 160_000;
 
     private final NettyLoop loop;
     private final Form form;
@@ -98,6 +102,13 @@ public final class HttpReader extends SimpleChannelInboundHandler<HttpObject> im
                 fail(done.cause());
             }
         });
+    }
+
+    /** Returns how many threads one of so many generators needs, so that its readers are not the limit. */
+    public static int threadsFor(Workload workload, int generators) {
+        int teams = workload.teams().stream().mapToInt(Workload.TeamSet::count).sum();
+        double threads = teams * workload.peakRate() / generators / DELIVERIES_A_THREAD;
+        return Math.min(Runtime.getRuntime().availableProcessors(), (int) threads + 1);
     }
 
     @Override
