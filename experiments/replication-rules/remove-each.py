@@ -49,6 +49,10 @@ RULES = [
      "next.equals(now)"),
     ("never down to one by an absence", "MemberSteps", "present == 2 && !now.absent().isEmpty()", "false"),
     ("not safe to stop until it is back", "Leadership", "each.saved(), isReliedOn(each)", "each.saved(), each.isTrusted()"),
+    ("keep a log that a recovery kept", "Raft", "log.last().leadsTo(began.after())", "false"),
+    ("keep no other log", "Raft", "log.last().leadsTo(began.after())", "true"),
+    ("a kept replica is blank", "Self", "state.with(term, true, false)", "state.with(term, false, false)"),
+    ("a kept replica is untrusted", "Self", "trusted = false;", ""),
     ("no vote for outdated members", "Election", "self.isTrusted() || leastLog.test(last)", "true"),
 ]
 
@@ -65,11 +69,11 @@ def failures_without(rule):
         file.write_text(changed)
         output = subprocess.run(
             ["nice", "mvn", "-q", "-B", "-Dquick", "test", "-pl", "raft", "-am", "-Dsurefire.failIfNoSpecifiedTests=false",
-             "-Dtest=AbsentVoterTest,ReturningReplicaTest,ReplicationFuzzTest", *sys.argv[1:], "-DargLine=-XX:ActiveProcessorCount=2"],
+             "-Dtest=AbsentVoterTest,OtherSurvivorTest,ReturningReplicaTest,ReplicationFuzzTest", *sys.argv[1:], "-DargLine=-XX:ActiveProcessorCount=2"],
             cwd=copy, capture_output=True, text=True).stdout
     if "COMPILATION ERROR" in output:
         sys.exit(f"{name}: does not compile\n{output}")
-    stories = sorted(set(re.findall(r"(?:AbsentVoter|ReturningReplica)Test\.(\w+)\S* -- Time", output)))
+    stories = sorted(set(re.findall(r"(?:AbsentVoter|OtherSurvivor|ReturningReplica)Test\.(\w+)\S* -- Time", output)))
     fuzz = re.search(r"(\d+) runs failed", output)
     return name, stories, fuzz.group(1) if fuzz else "0"
 

@@ -64,7 +64,7 @@ public record Members(List<Integer> voters, List<Integer> learners, List<Integer
     }
 
     /** Returns all who may have had a part in a commit that this log does not show. */
-    List<Integer> presentOrFormer() {
+    public List<Integer> presentOrFormer() {
         return Stream.concat(present().stream(), former.stream()).distinct().toList();
     }
 

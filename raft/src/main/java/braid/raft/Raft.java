@@ -8,6 +8,7 @@ import braid.raft.RaftMessage.Answer;
 import braid.raft.RaftMessage.Append;
 import braid.raft.RaftMessage.Body;
 import braid.raft.RaftMessage.Canvass;
+import braid.raft.RaftMessage.EraBegan;
 import braid.raft.RaftMessage.Inquiry;
 import braid.raft.RaftMessage.Install;
 import braid.raft.RaftMessage.Missing;
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * follower  -> candidate   it has no leader and won a trial, or was handed to   Election
  * candidate -> leader      a trusted majority voted for it, or every voter did  Ballot
  * any       -> follower    a higher term; or a leader cannot reach a majority
+ * any       -> inquiring   a forced recovery kept all of its log
  * untrusted -> trusted     it saved the leader's whole log, or became leader    Following, Progress
  * </pre>
  */
@@ -47,6 +49,8 @@ public final class Raft {
     private Following following;
     private @Nullable Leadership leadership;
     private List<Integer> inheritedVoters = List.of();
+    /** What to tell a replica of an earlier era. */
+    private Body eraNotice = new Outdated();
 
     /** Starts untrusted, from what is durable. */
     public Raft(
@@ -67,16 +71,20 @@ public final class Raft {
 
     /**
      * Returns whether a message shows that a forced recovery has left this replica out, so that it must be discarded.
+     * One whose whole log is part of the recovered one is kept: it may be the only other copy.
      */
     public boolean isSupersededBy(RaftMessage message) {
-        return Eras.of(message.term()) > Eras.of(term());
+        return Eras.of(message.term()) > Eras.of(term())
+                && !(message.body() instanceof EraBegan began && log.last().leadsTo(began.after()) && !self.fetching);
     }
 
     public void receive(int node, RaftMessage message) {
         Body body = message.body();
         boolean fromLeader = body instanceof Append || body instanceof Install;
         if (Eras.of(message.term()) < Eras.of(term())) {
-            self.send(node, RaftMessage.ANYONE, new Outdated());
+            self.send(node, RaftMessage.ANYONE, eraNotice);
+        } else if (Eras.of(message.term()) > Eras.of(term())) {
+            joinEra(message);
         } else if (message.to() != RaftMessage.ANYONE && message.to() != self.incarnation) {
             if (fromLeader && inquiry == null) {
                 following.poll(node); // It learns the new incarnation from this.
@@ -225,6 +233,10 @@ public final class Raft {
             openElections(inquiry);
         }
         enterTerm(Eras.firstTermAfter(term(), self.node));
+        eraNotice = new EraBegan(log.last());
+        members().all().stream()
+                .filter(node -> node != self.node && self.reaches(node))
+                .forEach(node -> self.send(node, RaftMessage.ANYONE, eraNotice));
         self.becomeTrusted();
         leadership = new Leadership(self, Map.of(), Members.of(List.of(self.node)), List.copyOf(voters));
     }
@@ -329,6 +341,17 @@ public final class Raft {
             election().stand();
             inheritedVoters = takeOver.wantedVoters();
         }
+    }
+
+    /** Being blank keeps two such replicas from electing one of themselves by the old members. */
+    private void joinEra(RaftMessage message) {
+        check(!isSupersededBy(message), "A superseded replica was kept", self.shard);
+        stepDown();
+        self.becomeBlank(message.term());
+        eraNotice = message.body();
+        following = new Following(self);
+        election = null;
+        inquiry = new TermInquiry(self);
     }
 
     private boolean mayTakeOver() {

@@ -110,4 +110,8 @@ public record RaftMessage(int shard, long term, long from, long to, Body body) {
     /** A follower tells its leader that it has not reached the third voter for long. */
     @Tag(14)
     public record Missing(int voter) implements Body {}
+
+    /** The sender's era began with a forced recovery from a log that ended here. */
+    @Tag(15)
+    public record EraBegan(LogPosition after) implements Body {}
 }

@@ -67,6 +67,12 @@ final class Self {
         ceaseToBeBlank();
     }
 
+    /** Makes this like a replica that was made empty in a term, and has since copied its log. */
+    void becomeBlank(long term) {
+        trusted = false;
+        promise(state.with(term, true, false));
+    }
+
     void ceaseToBeBlank() {
         if (state.blank()) {
             promise(state.with(term(), false, state.neverLed()));
