@@ -34,6 +34,9 @@ public final class Schema {
     /** By number, from 0. */
     public static final Kind<Forced> RECOVERY = new Kind<>("recovery/", Forced.class);
 
+    /** By shard, from the record of a forced recovery until its survivor has saved it. */
+    public static final Kind<Takeover> TAKEOVER = new Kind<>("takeover/", Takeover.class);
+
     /** There is one, named by the empty string, once a node has been removed. */
     public static final Kind<Retired> RETIRED = new Kind<>("retired/", Retired.class);
 
@@ -176,4 +179,7 @@ public final class Schema {
 
     /** A forced recovery of a shard from the log of one survivor. */
     public record Forced(int number, Catalog.Recovery recovery, int survivor, List<Integer> missing, long ticket) {}
+
+    /** Tells a survivor, whose log ends at a stamp, to become a shard's only voter and then to grow to these voters. */
+    public record Takeover(int shard, int survivor, long lastStamp, List<Integer> voters, List<Integer> missing) {}
 }

@@ -14,10 +14,12 @@ import braid.protocol.AdminProtocol.Feeds;
 import braid.protocol.AdminProtocol.GetStatus;
 import braid.protocol.AdminProtocol.GetTicket;
 import braid.protocol.AdminProtocol.ListFeeds;
+import braid.protocol.AdminProtocol.PlanRecovery;
 import braid.protocol.AdminProtocol.PreviewSettings;
 import braid.protocol.AdminProtocol.RecordRestore;
-import braid.protocol.AdminProtocol.RecoverShard;
+import braid.protocol.AdminProtocol.Recover;
 import braid.protocol.AdminProtocol.Recovered;
+import braid.protocol.AdminProtocol.Recoveries;
 import braid.protocol.AdminProtocol.RemoveNode;
 import braid.protocol.AdminProtocol.Reshape;
 import braid.protocol.AdminProtocol.Reshaped;
@@ -138,14 +140,32 @@ public final class Admin {
         return client.call(new RemoveNode(node)).thenAccept(done -> {});
     }
 
-    /** Says what {@link #recover} would keep and put at risk. */
+    /** Says what {@link #recover(int)} would keep and put at risk. */
     public CompletableFuture<Recovered> previewRecovery(int shard) {
-        return client.call(new RecoverShard(0, shard, true));
+        return client.call(new PlanRecovery(List.of(shard)))
+                .thenApply(plan -> plan.steps().get(0));
+    }
+
+    /** Returns a plan for {@link #recover(List)}: a step for the catalog and each shard that cannot elect a leader. */
+    public CompletableFuture<List<Recovered>> previewRecovery() {
+        return client.call(new PlanRecovery(List.of())).thenApply(Recoveries::steps);
     }
 
     /** Forces a shard that has lost its majority back to life. Acknowledged changes may be lost, and readers are told. */
     public CompletableFuture<Recovered> recover(int shard) {
-        return once(ticket -> new RecoverShard(ticket, shard, false));
+        return previewRecovery(shard)
+                .thenCompose(step -> recover(List.of(step)))
+                .thenApply(done -> done.get(0));
+    }
+
+    /**
+     * Recovers shards just as they were previewed, and returns those that still needed it. It is safe to repeat. Fails
+     * with {@code CONFLICT} if a survivor's log has changed, or if no shard needed it.
+     */
+    public CompletableFuture<List<Recovered>> recover(List<Recovered> plan) {
+        return plan.isEmpty()
+                ? CompletableFuture.completedFuture(plan)
+                : client.call(new Recover(plan)).thenApply(Recoveries::steps);
     }
 
     /** Says where the history of {@link #recordRestore} would end. */

@@ -76,7 +76,8 @@ final class Rights {
 
         forClusterAdmins(AdminProtocol.DrainNode.class, AdminProtocol.RemoveNode.class);
         forClusterAdmins(AdminProtocol.PreviewSettings.class, AdminProtocol.ChangeSettings.class);
-        forClusterAdmins(AdminProtocol.RecoverShard.class, AdminProtocol.RecordRestore.class);
+        forClusterAdmins(
+                AdminProtocol.PlanRecovery.class, AdminProtocol.Recover.class, AdminProtocol.RecordRestore.class);
         forClusterAdmins(SecurityProtocol.CreateToken.class);
         forClusterAdmins(SecurityProtocol.ListTokens.class, SecurityProtocol.RevokeToken.class);
     }

@@ -3,10 +3,11 @@ package braid.control;
 import braid.catalog.Catalog;
 import braid.catalog.Fact;
 import braid.catalog.Schema.Card;
-import braid.catalog.Schema.Forced;
+import braid.catalog.Schema.Takeover;
 import braid.link.LinkProtocol.Done;
 import braid.link.Request;
 import braid.peer.ToShard;
+import braid.protocol.AdminProtocol.Recovered;
 import braid.replication.ReplicaStatus;
 import braid.wire.Message;
 import braid.wire.Tag;
@@ -80,12 +81,16 @@ public final class ControlProtocol implements Vocabulary.Protocol {
     @Tag(170)
     record Leaving() implements Message {}
 
-    /** Tells the survivor of a forced recovery to carry it out; for the catalog, {@code news} is the newest copy. */
+    /** Tells the catalog's survivor to carry out its forced recovery, with the newest copy. */
     @Tag(171)
-    record Force(Forced forced, long lastStamp, List<Integer> voters, List<Fact> news) implements Request<Done> {}
+    record TakeOverCatalog(Recovered step, List<Fact> news) implements Request<Done> {}
 
     @Tag(172)
-    record RecordRecovery(Force force) implements ToCatalog<Done> {}
+    record RecordRecoveries(List<Recovered> steps) implements ToCatalog<Done> {}
+
+    /** A survivor has saved these. */
+    @Tag(173)
+    record TakenOver(List<Takeover> takeovers) implements ToCatalog<Done> {}
 
     /** Asks a node with which the sender shares a shard how long things take there. */
     @Tag(177)

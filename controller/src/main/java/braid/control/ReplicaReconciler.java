@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
+import braid.catalog.Schema;
 import braid.catalog.Schema.Holding;
 import braid.control.ControlProtocol.Arrived;
 import braid.link.Futures;
@@ -118,7 +119,8 @@ final class ReplicaReconciler {
         Holding holding = catalog.holding(replica.shard());
         return replica.role() == Role.LEADER
                 && holding != null
-                && (holding.isMoving() || !isAt(replica, holding.replicas()));
+                && (holding.isMoving() || !isAt(replica, holding.replicas()))
+                && !isBeingTakenOver(replica);
     }
 
     private static boolean isAt(ReplicaStatus leader, List<Integer> nodes) {
@@ -131,7 +133,15 @@ final class ReplicaReconciler {
     private boolean isStray(ReplicaStatus replica) {
         Holding holding = catalog.holding(replica.shard());
         boolean stillNeeded = replica.inTouch() && replica.members().voters().contains(context.self());
-        return holding != null && !holding.nodes().contains(context.self()) && !stillNeeded;
+        return holding != null
+                && !holding.nodes().contains(context.self())
+                && !stillNeeded
+                && !isBeingTakenOver(replica);
+    }
+
+    /** Until the {@link Survivor} is done, the shard does not grow, and no other copy of it is given up. */
+    private boolean isBeingTakenOver(ReplicaStatus replica) {
+        return catalog.get(Schema.TAKEOVER, replica.shard()) != null;
     }
 
     private List<ReplicaStatus> held() {

@@ -1,19 +1,19 @@
 package braid.control;
 
 import static braid.protocol.Arguments.require;
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.catalog.Schema;
-import braid.catalog.Schema.Charter;
 import braid.catalog.Schema.Forced;
 import braid.catalog.Schema.Holding;
-import braid.control.ControlProtocol.Force;
+import braid.catalog.Schema.Takeover;
 import braid.control.ControlProtocol.Poll;
-import braid.control.ControlProtocol.RecordRecovery;
+import braid.control.ControlProtocol.RecordRecoveries;
 import braid.control.ControlProtocol.Report;
+import braid.control.ControlProtocol.TakeOverCatalog;
+import braid.control.ControlProtocol.TakenOver;
 import braid.link.Futures;
 import braid.link.LinkProtocol.Done;
 import braid.model.BraidException;
@@ -21,42 +21,31 @@ import braid.model.ErrorCode;
 import braid.model.Stamps;
 import braid.model.Words;
 import braid.peer.NodeContext;
+import braid.protocol.AdminProtocol.PlanRecovery;
 import braid.protocol.AdminProtocol.RecordRestore;
-import braid.protocol.AdminProtocol.RecoverShard;
+import braid.protocol.AdminProtocol.Recover;
 import braid.protocol.AdminProtocol.Recovered;
+import braid.protocol.AdminProtocol.Recoveries;
 import braid.protocol.AdminProtocol.Restored;
-import braid.raft.Members;
-import braid.replication.ReplicaStatus;
-import braid.replication.Replicas;
-import braid.shard.Registers;
 import braid.shard.ShardProtocol.ReadColdStart;
 import braid.shard.ShardProtocol.Stamped;
 import braid.shard.Shards;
-import braid.wire.Bytes;
-import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The operator's override for a shard that has lost its majority. The node that is asked finds the best surviving log.
- * That node has the catalog record the recovery, so that readers are told, and only then takes the shard over.
+ * The operator's override for shards that have lost their majority. The node that is asked makes a plan, which the client
+ * sends back to have it carried out. So a retry keeps to the same survivors, and waits for one that has just lost power.
  *
- * <p>The catalog itself is recovered from the newest copy on any node, which is seldom behind at all.
+ * <p>The {@linkplain CatalogRecovery catalog comes first}. One change of it then records all other recoveries, so that
+ * readers are told, and each {@link Survivor} takes its shards over.
  */
 final class ShardRecovery {
-    /** Puts the restated facts above any that a copy out of reach may have, however wrong a clock was. */
-    private static final long STAMP_LEAP = Stamps.ofMillis(Duration.ofDays(1).toMillis());
-
-    private static final long SAVE_MICROS = 30_000_000;
+    private static final long WAIT_MICROS = 5_000_000;
 
     private final NodeContext context;
     private final Shards shards;
@@ -64,7 +53,6 @@ final class ShardRecovery {
     private final Editor editor;
     private final Surveyor surveyor;
     private final Spreader spreader;
-    private @Nullable Force takingOver;
 
     ShardRecovery(
             NodeContext context,
@@ -84,16 +72,124 @@ final class ShardRecovery {
     void start() {
         context.dispatcher()
                 .serve(
-                        RecoverShard.class,
-                        (link, request) -> catalog.refresh()
-                                .exceptionally(behind -> null)
-                                .thenCompose(fresh -> surveyor.surveyAll())
-                                .thenCompose(
-                                        census -> catchUp(census).thenCompose(newest -> recover(request, census))));
-        context.dispatcher().serve(Force.class, (link, force) -> takeOver(force));
-        shards.serve(RecordRecovery.class, (shard, request) -> editor.edit(draft -> record(draft, request.force())));
+                        PlanRecovery.class,
+                        (link, asked) -> survey().thenApply(planner -> preview(asked.shards(), planner)));
+        context.dispatcher()
+                .serve(
+                        Recover.class,
+                        (link, asked) -> survey().thenCompose(planner -> carryOut(asked.plan(), planner)));
+        shards.serve(RecordRecoveries.class, (shard, request) -> editor.edit(draft -> record(draft, request.steps())));
+        shards.serve(TakenOver.class, (shard, request) -> editor.edit(draft -> finish(draft, request.takeovers())));
         editor.serve(RecordRestore.class, this::recordRestore);
-        editor.onLeading(this::restateIfForced);
+        new CatalogRecovery(context, shards, catalog, editor).start();
+        new Survivor(context, shards.replicas(), catalog).start();
+    }
+
+    private CompletableFuture<RecoveryPlanner> survey() {
+        return catalog.refresh()
+                .exceptionally(behind -> null)
+                .thenCompose(fresh -> surveyor.surveyAll())
+                .thenCompose(census -> catchUp(census).thenApply(newest -> new RecoveryPlanner(catalog, census)));
+    }
+
+    private Recoveries preview(List<Integer> asked, RecoveryPlanner planner) {
+        return new Recoveries(
+                asked.isEmpty()
+                        ? planner.planAll(context.self())
+                        : asked.stream()
+                                .map(shard -> planner.plan(shard, context.self()))
+                                .toList());
+    }
+
+    /** Leaves out the shards that have come back by themselves. */
+    private CompletableFuture<Recoveries> carryOut(List<Recovered> plan, RecoveryPlanner planner) {
+        require(plan.stream().map(Recovered::shard).distinct().count() == plan.size(), "The plan names a shard twice.");
+        List<Recovered> due = plan.stream()
+                .filter(step -> !isRecorded(step) && planner.isStillDue(step))
+                .toList();
+        return takeOverCatalog(due)
+                .thenCompose(led -> patiently(() -> record(due)))
+                .thenCompose(recorded -> patiently(() -> catalog.refresh().thenRun(() -> requireFinished(plan))))
+                .thenApply(done -> {
+                    List<Recovered> steps =
+                            plan.stream().filter(this::isRecorded).toList();
+                    if (steps.isEmpty() && !plan.isEmpty()) {
+                        throw planner.needless(plan.get(0).shard());
+                    }
+                    return new Recoveries(steps);
+                });
+    }
+
+    private CompletableFuture<?> takeOverCatalog(List<Recovered> due) {
+        for (Recovered step : due) {
+            if (step.shard() == Catalog.SHARD) {
+                return context.peers()
+                        .call(step.survivor(), new TakeOverCatalog(step, catalog.factsAfter(Stamps.NONE)))
+                        .thenCompose(forced ->
+                                patiently(() -> fetchFrom(step.survivor()).thenRun(() -> {
+                                    if (!isRecorded(step)) {
+                                        throw unsaved(List.of(step));
+                                    }
+                                })));
+            }
+        }
+        return completedFuture(null);
+    }
+
+    private CompletableFuture<Done> record(List<Recovered> due) {
+        List<Recovered> steps = due.stream().filter(step -> !isRecorded(step)).toList();
+        return steps.isEmpty() ? completedFuture(new Done()) : context.leaders().callOnce(new RecordRecoveries(steps));
+    }
+
+    private void record(Draft draft, List<Recovered> steps) {
+        int number = catalog.recoveries().size();
+        for (Recovered step : steps) {
+            if (!isRecorded(step)) {
+                int shard = step.shard();
+                draft.put(
+                        new Forced(0, new Catalog.Recovery(shard, step.stamp()), step.survivor(), step.missing(), 0),
+                        number++);
+                draft.put(Holding.at(shard, step.voters()));
+                draft.put(
+                        Schema.TAKEOVER,
+                        shard,
+                        new Takeover(shard, step.survivor(), step.lastStamp(), step.voters(), step.missing()));
+            }
+        }
+    }
+
+    private void finish(Draft draft, List<Takeover> takeovers) {
+        takeovers.stream()
+                .filter(each -> each.equals(catalog.get(Schema.TAKEOVER, each.shard())))
+                .forEach(each -> draft.remove(Schema.TAKEOVER, each.shard()));
+    }
+
+    private void requireFinished(List<Recovered> plan) {
+        List<Recovered> unfinished = plan.stream()
+                .filter(step -> isRecorded(step) && catalog.get(Schema.TAKEOVER, step.shard()) != null)
+                .toList();
+        if (!unfinished.isEmpty()) {
+            throw unsaved(unfinished);
+        }
+    }
+
+    private static BraidException unsaved(List<Recovered> steps) {
+        return new BraidException(
+                ErrorCode.UNAVAILABLE,
+                "The recovery of %s has begun, and ends by itself once node %d is up and has saved it."
+                        .formatted(
+                                Words.shards(
+                                        steps.stream().map(Recovered::shard).toList()),
+                                steps.get(0).survivor()),
+                20);
+    }
+
+    private boolean isRecorded(Recovered step) {
+        return catalog.wasRecoveredSince(step.recoveries(), step.shard());
+    }
+
+    private <T> CompletableFuture<T> patiently(Supplier<CompletableFuture<T>> attempt) {
+        return Futures.retrying(context.loop(), WAIT_MICROS, attempt);
     }
 
     /** A Kafka offset has no room for an epoch, so only an operator's word can tell its holder of a restore. */
@@ -104,7 +200,7 @@ final class ShardRecovery {
                                 context.leaders().call(new ReadColdStart(shard)).thenApply(Stamped::stamp))
                         .toList())
                 .thenCompose(stamps -> editor.decide(draft -> {
-                    if (!request.preview() && recorded(request.ticket()) == null) {
+                    if (!request.preview() && !isRecorded(request.ticket())) {
                         Catalog.Recovery all = Catalog.Recovery.ofAll(stamps);
                         draft.put(
                                 new Forced(0, all, context.self(), List.of(), request.ticket()),
@@ -118,162 +214,15 @@ final class ShardRecovery {
         return census.reports().stream()
                 .filter(report -> report.version() > catalog.version())
                 .max(Comparator.comparingLong(Report::version))
-                .<CompletableFuture<?>>map(
-                        newest -> spreader.fetch(newest.node(), new Poll(catalog.version(), false, false)))
+                .map(newest -> fetchFrom(newest.node()))
                 .orElse(completedFuture(null));
     }
 
-    private CompletableFuture<Recovered> recover(RecoverShard request, Census census) {
-        int shard = request.shard();
-        Holding holding = catalog.holding(shard);
-        if (holding == null) {
-            throw new BraidException(
-                    ErrorCode.NOT_FOUND,
-                    "There is no shard %d: the cluster has %d, from 0.".formatted(shard, catalog.shards()));
-        }
-        if (census.isLed(shard)) {
-            Forced earlier = request.preview() ? null : recorded(request.ticket());
-            if (earlier == null) {
-                throw new BraidException(
-                        ErrorCode.CONFLICT,
-                        "Nothing was changed: " + Words.shards(List.of(shard))
-                                + " has a majority, and needs no recovery.");
-            }
-            if (requireNonNull(census.leaderOf(shard)).commitStamp()
-                    <= earlier.recovery().stamp()) {
-                throw unsaved(shard);
-            }
-            return completedFuture(describe(earlier));
-        }
-        Force force = choose(request.ticket(), holding, census);
-        Recovered outcome = describe(force.forced());
-        return request.preview()
-                ? completedFuture(outcome)
-                : context.peers().call(force.forced().survivor(), force).thenApply(done -> outcome);
+    private CompletableFuture<Void> fetchFrom(int node) {
+        return spreader.fetch(node, new Poll(catalog.version(), false, false)).thenRun(() -> {});
     }
 
-    /** If no node of the shard is left, it starts again empty on this one. */
-    private Force choose(long ticket, Holding holding, Census census) {
-        int shard = holding.shard();
-        Map<Integer, ReplicaStatus> survivors = new TreeMap<>();
-        Set<Integer> missing = new TreeSet<>(holding.replicas());
-        for (int node : holding.nodes()) {
-            ReplicaStatus replica = census.replica(node, shard);
-            if (replica != null) {
-                survivors.put(node, replica);
-                missing.addAll(replica.members().voters());
-            }
-        }
-        missing.removeIf(
-                node -> survivors.containsKey(node) && survivors.get(node).lastIndex() > 0);
-        if (missing.isEmpty()) {
-            throw new BraidException(
-                    ErrorCode.CONFLICT,
-                    "Every replica of %s is up with its log, so it will elect a leader if they can reach each other."
-                            .formatted(Words.shards(List.of(shard))));
-        }
-        Map.Entry<Integer, ReplicaStatus> best = survivors.entrySet().stream()
-                .max(Map.Entry.comparingByValue(
-                        Comparator.comparingLong(ReplicaStatus::lastTerm).thenComparingLong(ReplicaStatus::lastIndex)))
-                .orElse(null);
-
-        int survivor = best == null ? context.self() : best.getKey();
-        List<Integer> voters = Stream.concat(Stream.of(survivor), survivors.keySet().stream())
-                .distinct()
-                .limit(ReplicaSets.COPIES)
-                .toList();
-        // The rest of its log is kept too, but a deposed leader's may differ from what the others committed.
-        Catalog.Recovery recovery = new Catalog.Recovery(
-                shard, best == null ? Stamps.NONE : best.getValue().commitStamp());
-        return new Force(
-                new Forced(0, recovery, survivor, List.copyOf(missing), ticket),
-                best == null ? Stamps.NONE : best.getValue().lastStamp(),
-                voters,
-                shard == Catalog.SHARD ? catalog.factsAfter(Stamps.NONE) : List.of());
-    }
-
-    private CompletableFuture<Done> takeOver(Force force) {
-        Catalog.Recovery recovery = force.forced().recovery();
-        int shard = recovery.shard();
-        catalog.absorb(force.news());
-        CompletableFuture<?> known = shard == Catalog.SHARD
-                ? completedFuture(null)
-                : context.leaders().call(new RecordRecovery(force)).thenCompose(recorded -> catalog.refresh());
-        return known.thenCompose(current -> catalog.save()).thenCompose(saved -> {
-            Replicas replicas = shards.replicas();
-            replicas.ensure(shard, Members.of(force.voters()), false);
-            ReplicaStatus own = requireNonNull(replicas.status(shard));
-            if (own.inTouch() || own.lastStamp() != force.lastStamp()) {
-                throw new BraidException(ErrorCode.BUSY, "Shard " + shard + " has changed since it was looked at.");
-            }
-            if (shard == Catalog.SHARD) {
-                takingOver = force;
-            }
-            replicas.forceRecover(shard, force.voters());
-            return Futures.retrying(context.loop(), SAVE_MICROS, () -> committedBeyond(own));
-        });
-    }
-
-    /** Until the new era's first entry is on disk, a crash would undo the recovery, and the old majority could return. */
-    private CompletableFuture<Done> committedBeyond(ReplicaStatus before) {
-        ReplicaStatus now = shards.replicas().status(before.shard());
-        return now != null && now.commitIndex() > before.lastIndex()
-                ? completedFuture(new Done())
-                : CompletableFuture.failedFuture(unsaved(before.shard()));
-    }
-
-    private static BraidException unsaved(int shard) {
-        return new BraidException(ErrorCode.UNAVAILABLE, "The recovery of shard " + shard + " is not saved yet.", 10);
-    }
-
-    /** Only after a forced recovery can a leader's log be behind its copy, so that shows it also after a crash. */
-    private CompletableFuture<?> restateIfForced() {
-        Force force = takingOver;
-        takingOver = null;
-        List<Registers.Register> registers =
-                shards.led(Catalog.SHARD).registers().under("");
-        if (force == null
-                && registers.stream().mapToLong(Registers.Register::stamp).max().orElse(Stamps.NONE)
-                        >= catalog.version()) {
-            return completedFuture(null);
-        }
-        editor.raiseStamps(catalog.version() + STAMP_LEAP);
-        return editor.edit(draft -> {
-            registers.forEach(register -> draft.set(register.key(), Bytes.EMPTY));
-            catalog.factsAfter(Stamps.NONE).forEach(fact -> draft.set(fact.key(), fact.value()));
-            Charter old = catalog.charter();
-            draft.put(new Charter(old.cluster(), old.shards(), old.formed(), old.epoch() + 1));
-            if (force != null) {
-                record(draft, force);
-            }
-        });
-    }
-
-    private void record(Draft draft, Force force) {
-        Forced forced = force.forced();
-        Forced earlier = recorded(forced.ticket());
-        if (earlier == null
-                || earlier.survivor() != forced.survivor()
-                || !earlier.recovery().equals(forced.recovery())) {
-            draft.put(forced, catalog.recoveries().size());
-            draft.put(Holding.at(forced.recovery().shard(), force.voters()));
-        }
-    }
-
-    private @Nullable Forced recorded(long ticket) {
-        return catalog.all(Schema.RECOVERY, "").stream()
-                .filter(forced -> forced.ticket() == ticket)
-                .max(Comparator.comparingInt(Forced::number))
-                .orElse(null);
-    }
-
-    private Recovered describe(Forced forced) {
-        int shard = forced.recovery().shard();
-        return new Recovered(
-                shard,
-                forced.survivor(),
-                forced.recovery().stamp(),
-                forced.missing(),
-                Assessment.streamsByShard(catalog.feeds()).getOrDefault(shard, List.of()));
+    private boolean isRecorded(long ticket) {
+        return catalog.all(Schema.RECOVERY, "").stream().anyMatch(forced -> forced.ticket() == ticket);
     }
 }

@@ -215,8 +215,7 @@ final class ClusterDoctor {
     private void examineLeaderless(List<Integer> blockers, List<ShardStatus> shards) {
         List<Integer> dead = blockers.stream().filter(down::contains).toList();
         List<Integer> clogged = blockers.stream().filter(full::contains).toList();
-        int first = shards.get(0).shard();
-        String recover = "'braid cluster recover " + (first == Catalog.SHARD ? "catalog" : first) + "'";
+        String recover = "'braid cluster recover all'";
         String remedy;
         if (!dead.isEmpty()) {
             remedy = "Start " + named("node", dead) + ". Only if the data there is gone for good, see " + recover

@@ -63,7 +63,7 @@ final class DoctorTest {
                         tuple(Ailment.NODE_DOWN, "node 4"),
                         tuple(Ailment.LAG_UNKNOWN, "group search"));
         assertThat(findings.get(0).cause()).contains("nodes 3, 4", "streams 2, 3 of changes");
-        assertThat(findings.get(0).remedy()).contains("Start nodes 3, 4", "braid cluster recover 6");
+        assertThat(findings.get(0).remedy()).contains("Start nodes 3, 4", "braid cluster recover all");
 
         ward.start(3);
         ward.start(4);

@@ -164,9 +164,16 @@ public final class AdminProtocol implements Vocabulary.Protocol {
     @Tag(134)
     public record RemoveNode(int node) implements Request<Done> {}
 
-    /** Forces a shard without a majority back to life from its best replica, or only says what that would do. */
+    /** Says how these shards would be forced back to life; with none, all that cannot elect a leader. */
     @Tag(135)
-    public record RecoverShard(long ticket, int shard, boolean preview) implements Request<Recovered> {}
+    public record PlanRecovery(List<Integer> shards) implements Request<Recoveries> {}
+
+    /** Carries out a plan. It is safe to repeat. */
+    @Tag(142)
+    public record Recover(List<Recovered> plan) implements Request<Recoveries> {}
+
+    @Tag(136)
+    public record Recoveries(List<Recovered> steps) implements Message {}
 
     /**
      * A forced recovery, or its preview.
@@ -174,10 +181,29 @@ public final class AdminProtocol implements Vocabulary.Protocol {
      * @param survivor the node whose log is kept
      * @param stamp the last in that log that is known to be committed; acknowledged changes above it may be lost
      * @param missing the nodes that are down or have lost their replica, and may have had more
+     * @param lastStamp where that log ends
+     * @param voters the nodes that hold the shard afterwards, before it is given more
+     * @param other null if no second voter has a log
+     * @param recoveries how many the cluster had had before the preview
      */
-    @Tag(136)
-    public record Recovered(int shard, int survivor, long stamp, List<Integer> missing, List<Stalled> streams)
-            implements Message {}
+    public record Recovered(
+            int shard,
+            int survivor,
+            long stamp,
+            List<Integer> missing,
+            List<Stalled> streams,
+            long lastStamp,
+            List<Integer> voters,
+            @Nullable OtherSurvivor other,
+            int recoveries) {}
+
+    /**
+     * The voter with the second best log. Every acknowledged change is in the better of two, unless a disk has lost data.
+     *
+     * @param agrees whether its whole log is known to be part of the survivor's
+     * @param entriesBehind if so, how many entries it lacks
+     */
+    public record OtherSurvivor(int node, boolean agrees, long entriesBehind) {}
 
     /** Asks what other settings would do. A null leaves a setting as it is. */
     @Tag(137)

@@ -2,12 +2,12 @@ package braid.cli;
 
 import braid.client.BraidClient;
 import braid.model.Stamps;
-import braid.model.Words;
+import braid.protocol.AdminProtocol.OtherSurvivor;
 import braid.protocol.AdminProtocol.Recovered;
 import braid.protocol.AdminProtocol.Restored;
 import braid.protocol.AdminProtocol.Stalled;
-import java.time.Instant;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -15,12 +15,13 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "recover",
         description = {
-            "Force a shard that has lost its majority for good back to life, from its best surviving replica.",
+            "Force shards that have lost their majority for good back to life, each from its best surviving replica.",
             "Acknowledged changes may be lost. Without --force it only shows the risk.",
             "With --restored, tell Kafka clients that all nodes were started from older copies of their folders."
         },
         footer = {
-            "  braid cluster recover 7",
+            "  braid cluster recover all",
+            "  braid cluster recover all --force",
             "  braid cluster recover 7 --force",
             "  braid cluster recover catalog",
             "  braid cluster recover --restored --force"
@@ -29,11 +30,22 @@ final class RecoverCommand extends ClientCommand {
     private static final int CATALOG = -1;
 
     private record Result(
-            int shard, boolean applied, int survivor, String keptUntil, List<Integer> missing, List<Stalled> streams) {}
+            int shard,
+            boolean applied,
+            int survivor,
+            String keptUntil,
+            List<Integer> missing,
+            List<Stalled> streams,
+            @Nullable OtherSurvivor otherSurvivor) {}
+
+    private record Results(List<Result> shards) {}
 
     private record Restore(boolean applied, String keptUntil) {}
 
-    @Parameters(paramLabel = "SHARD", arity = "0..1", description = "The shard's number, or 'catalog'.")
+    @Parameters(
+            paramLabel = "SHARD",
+            arity = "0..1",
+            description = "'all' for every shard that is stuck, a shard's number, or 'catalog'.")
     String name = "";
 
     @Option(names = "--force", description = "Do it. First make sure that the missing nodes are really stopped.")
@@ -48,6 +60,8 @@ final class RecoverCommand extends ClientCommand {
             throw invalid("--restored is about the whole cluster. Give no shard with it.");
         } else if (restored) {
             recordRestore(client);
+        } else if (name.equals("all")) {
+            recoverAll(client);
         } else {
             recoverShard(client);
         }
@@ -68,40 +82,28 @@ final class RecoverCommand extends ClientCommand {
 
     private void recoverShard(BraidClient client) {
         if (!name.matches("catalog|\\d{1,9}")) {
-            throw invalid("'" + name + "' is not a shard. Give one shard's number, or 'catalog'.");
+            throw invalid("'" + name + "' is not a shard. Give 'all', one shard's number, or 'catalog'.");
         }
         int shard = name.equals("catalog") ? CATALOG : Integer.parseInt(name);
-        Recovered recovered = client.await(
+        Recovered step = client.await(
                 force ? client.admin().recover(shard) : client.admin().previewRecovery(shard));
-        Instant end = Stamps.toInstant(recovered.stamp());
-        String keptUntil = end.toString();
-        StringBuilder text = new StringBuilder("%s %s from node %d, whose log %s.\n"
-                .formatted(
-                        force ? "Recovered" : "This would recover",
-                        Words.shards(List.of(shard)),
-                        recovered.survivor(),
-                        end.equals(Instant.EPOCH)
-                                ? "has no changes that are certain"
-                                : "is certain up to " + keptUntil));
-        text.append("Whatever was saved later, only on nodes %s, %s lost.\n"
-                .formatted(Words.ranges(recovered.missing()), force ? "is" : "would be"));
-        if (!recovered.streams().isEmpty()) {
-            text.append("Readers of these streams get CURSOR_UNSAFE if they have read past that point: ")
-                    .append(StatusCommand.streams(recovered.streams()))
-                    .append('\n');
-        }
-        if (!force) {
-            text.append("Nothing was changed. If one of those nodes can come back with its disk, start it instead.")
-                    .append(" Otherwise add --force.");
-        }
-        output().print(
-                        new Result(
-                                shard,
-                                force,
-                                recovered.survivor(),
-                                keptUntil,
-                                recovered.missing(),
-                                recovered.streams()),
-                        text.toString());
+        output().print(resultOf(step), RecoveryReport.of(List.of(step), force));
+    }
+
+    private void recoverAll(BraidClient client) {
+        List<Recovered> plan = client.await(client.admin().previewRecovery());
+        List<Recovered> steps = force ? client.await(client.admin().recover(plan)) : plan;
+        output().print(new Results(steps.stream().map(this::resultOf).toList()), RecoveryReport.of(steps, force));
+    }
+
+    private Result resultOf(Recovered step) {
+        return new Result(
+                step.shard(),
+                force,
+                step.survivor(),
+                Stamps.toInstant(step.stamp()).toString(),
+                step.missing(),
+                step.streams(),
+                step.other());
     }
 }

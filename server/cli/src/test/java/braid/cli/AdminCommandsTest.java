@@ -85,8 +85,14 @@ class AdminCommandsTest {
             cluster.kill(1);
             cluster.kill(2);
 
-            shell.run("cluster", "recover", "all").failedWith(ErrorCode.INVALID_ARGUMENT, "or 'catalog'");
+            shell.run("cluster", "recover", "every").failedWith(ErrorCode.INVALID_ARGUMENT, "or 'catalog'");
             assertThat(shell.run("cluster", "recover", 0).succeeded()).contains("whose log has no changes");
+
+            assertThat(json(shell, "cluster", "recover", "all").get("shards"))
+                    .hasSameSizeAs(json(shell, "cluster", "status").get("shards"));
+            assertThat(shell.run("cluster", "recover", "all", "--force").succeeded())
+                    .contains("Recovered", "the catalog", "from node 0", "no second log");
+            assertThat(shell.run("cluster", "recover", "all").succeeded()).contains("No shard needs a recovery");
         }
     }
 

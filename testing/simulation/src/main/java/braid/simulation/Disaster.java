@@ -1,17 +1,25 @@
 package braid.simulation;
 
 import static braid.model.Invariants.check;
+import static java.util.Objects.requireNonNull;
 
 import braid.catalog.Catalog;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.protocol.AdminProtocol.Recovered;
+import braid.replication.ReplicaStatus;
 import braid.simulation.check.Loss;
 import braid.testing.SimDisk;
 import braid.testing.World;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Loses more than Braid can make up for, and then does what the manual tells an operator to. Clients go on all the while. */
 final class Disaster {
@@ -20,6 +28,8 @@ final class Disaster {
     private final RandomGenerator random;
     private final Faults faults;
     private final Consumer<String> log;
+    /** By shard, a stamp that the survivors are sure to have. */
+    private final Map<Integer, Long> mustKeep = new HashMap<>();
 
     Disaster(SimCluster cluster, Faults faults, Consumer<String> log) {
         this.cluster = cluster;
@@ -53,8 +63,17 @@ final class Disaster {
         }
     }
 
-    /** Cuts off one replica of a shard, often its leader, lets the others go on, and then loses those. */
+    /** Loses so much that only an operator can revive some shards. */
     void loseMajorityAfter(long micros) {
+        if (random.nextInt(3) == 0) {
+            loseOneOfAllAfter(micros);
+        } else {
+            loseTwoAfter(micros);
+        }
+    }
+
+    /** Cuts off one replica of a shard, often its leader, lets the others go on, and then loses those. */
+    private void loseTwoAfter(long micros) {
         faults.suspend();
         cluster.await("the cluster to heal", cluster::isHealthy, cluster::toString);
         int shard = random.nextInt(cluster.plan.shards());
@@ -79,42 +98,113 @@ final class Disaster {
             survivor.restart();
         }
         world.runFor(random.nextLong(1_000_000, 3_000_000));
-        for (int each = Catalog.SHARD; each < cluster.plan.shards(); each++) {
-            recover(each, loss);
-        }
+        recover(loss, survivor);
         lost.forEach(node -> world.schedule(random.nextLong(1_000_000), node::startIfDown));
         faults.resume();
     }
 
-    private void recover(int shard, Loss loss) {
-        cluster.await("shard " + shard + " to be recovered", () -> tryToRecover(shard, loss), cluster::toString);
+    /** Cuts the power everywhere, after which one node stays down. The other two of its shards have all that was committed. */
+    private void loseOneOfAllAfter(long micros) {
+        faults.suspend();
+        cluster.await("the cluster to heal", faults::isWhole, cluster::toString);
+        world.runFor(micros);
+        List<SimNode> voters = cluster.votersOf(random.nextInt(cluster.plan.shards()));
+        SimNode lost = cluster.pick(voters);
+        log.accept("cutting all power, and losing " + lost.name());
+        for (int shard = 0; shard < cluster.plan.shards(); shard++) {
+            mustKeep.put(shard, highestOf(shard, ReplicaStatus::commitStamp));
+        }
+        Loss loss = cluster.history.expectForcedRecovery();
+        cluster.nodes.forEach(node -> node.host.crash());
+        loss.onHistoryEnded();
+        cluster.nodes.stream().filter(node -> node != lost).forEach(SimNode::restart);
+        world.runFor(random.nextLong(3_000_000, 4_000_000));
+        recover(loss, cluster.pick(voters.stream().filter(node -> node != lost).toList()));
+        world.schedule(random.nextLong(1_000_000), lost::startIfDown);
+        faults.resume();
     }
 
-    private long logEndOf(int shard) {
+    /** Recovers the shards all at once, or one by one. A survivor may lose power in the midst. */
+    private void recover(Loss loss, SimNode survivor) {
+        boolean atOnce = random.nextInt(3) > 0;
+        boolean[] powerFails = {random.nextBoolean()};
+        cluster.await(
+                "every shard to be recovered",
+                () -> {
+                    List<Recovered> plan = preview(atOnce, loss);
+                    if (!plan.isEmpty()) {
+                        carryOut(plan, powerFails[0] ? survivor : null);
+                        powerFails[0] = false;
+                    }
+                    return IntStream.range(Catalog.SHARD, cluster.plan.shards()).allMatch(this::serves);
+                },
+                cluster::toString);
+    }
+
+    private List<Recovered> preview(boolean atOnce, Loss loss) {
+        List<Recovered> all = ask(cluster.operator.admin().previewRecovery());
+        if (all.stream().anyMatch(this::overlooksALog)) {
+            return List.of();
+        }
+        List<Recovered> plan =
+                atOnce ? all : all.stream().limit(1 + all.size() / 4).toList();
+        for (Recovered step : plan) {
+            log.accept("recovering " + step);
+            check(step.lastStamp() >= mustKeep.getOrDefault(step.shard(), 0L), "A recovery would lose a commit", step);
+            if (step.shard() != Catalog.SHARD) {
+                loss.ofShard(step.shard(), step.stamp(), highestOf(step.shard(), ReplicaStatus::lastStamp));
+            }
+        }
+        return plan;
+    }
+
+    /** An operator who has just started a node does not go ahead while the preview calls it missing. */
+    private boolean overlooksALog(Recovered step) {
+        return step.missing().stream()
+                .map(cluster.nodes::get)
+                .anyMatch(node -> node.host.isUp()
+                        && (!node.isRunning()
+                                || (cluster.replicasOf(step.shard()).contains(node)
+                                        && SimCluster.shardOn(node, step.shard())
+                                                        .replica()
+                                                        .lastStamp()
+                                                > 0)));
+    }
+
+    private void carryOut(List<Recovered> plan, @Nullable SimNode losingPower) {
+        CompletableFuture<List<Recovered>> answer = cluster.operator.admin().recover(plan);
+        if (losingPower != null) {
+            losingPower.host.crashAfterDiskOperations(random.nextInt(1 << random.nextInt(2, 7)));
+            world.tryRunUntil(() -> !losingPower.host.isUp(), 3_000_000);
+            log.accept("the power of " + losingPower.name() + " fails");
+            losingPower.host.crash();
+            world.runFor(random.nextLong(2_000_000));
+            losingPower.restart();
+        }
+        ask(answer);
+    }
+
+    private List<Recovered> ask(CompletableFuture<List<Recovered>> answer) {
+        try {
+            return world.await(answer);
+        } catch (BraidException refusal) {
+            log.accept("refused: " + refusal.getMessage());
+            check(refusal.isRetryable() || refusal.code() == ErrorCode.CONFLICT, "A recovery was refused", refusal);
+            return List.of();
+        }
+    }
+
+    private long highestOf(int shard, ToLongFunction<ReplicaStatus> stamp) {
         return cluster.replicasOf(shard).stream()
-                .mapToLong(node -> SimCluster.shardOn(node, shard).replica().lastStamp())
+                .map(node -> requireNonNull(node.node().shards().replicas().status(shard)))
+                .mapToLong(stamp)
                 .max()
                 .orElse(0);
     }
 
-    private boolean tryToRecover(int shard, Loss loss) {
-        if (cluster.leaderOf(shard)
+    private boolean serves(int shard) {
+        return cluster.leaderOf(shard)
                 .filter(node -> SimCluster.shardOn(node, shard).replica().isInTouch())
-                .isPresent()) {
-            return true;
-        }
-        try {
-            Recovered preview = world.await(cluster.operator.admin().previewRecovery(shard));
-            if (shard != Catalog.SHARD) {
-                loss.ofShard(shard, preview.stamp(), logEndOf(shard));
-            }
-            log.accept("recovering " + preview);
-            world.await(cluster.operator.admin().recover(shard));
-            return true;
-        } catch (BraidException refusal) {
-            log.accept("refused: " + refusal.getMessage());
-            check(refusal.isRetryable() || refusal.code() == ErrorCode.CONFLICT, "A recovery was refused", refusal);
-            return false;
-        }
+                .isPresent();
     }
 }

@@ -1,0 +1,171 @@
+package braid.control;
+
+import braid.catalog.CatalogCopy;
+import braid.catalog.Schema;
+import braid.catalog.Schema.Holding;
+import braid.catalog.Schema.Takeover;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.model.Stamps;
+import braid.model.Words;
+import braid.protocol.AdminProtocol.OtherSurvivor;
+import braid.protocol.AdminProtocol.Recovered;
+import braid.protocol.AdminProtocol.Stalled;
+import braid.raft.Members;
+import braid.replication.ReplicaStatus;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Works out from one survey which shards only an operator can revive, and from whose log. */
+final class RecoveryPlanner {
+    private static final Comparator<ReplicaStatus> BY_LOG =
+            Comparator.comparingLong(ReplicaStatus::lastTerm).thenComparingLong(ReplicaStatus::lastIndex);
+
+    private final CatalogCopy catalog;
+    private final Census census;
+    private final Map<Integer, List<Stalled>> streamsByShard;
+
+    RecoveryPlanner(CatalogCopy catalog, Census census) {
+        this.catalog = catalog;
+        this.census = census;
+        this.streamsByShard = Assessment.streamsByShard(catalog.feeds());
+    }
+
+    /** Plans for every shard that is stuck, and for the catalog. */
+    List<Recovered> planAll(int fallback) {
+        return catalog.holdings().stream()
+                .map(holding -> planIfStuck(holding.shard(), fallback))
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    Recovered plan(int shard, int fallback) {
+        Recovered step = planIfStuck(shard, fallback);
+        if (step == null) {
+            throw needless(shard);
+        }
+        return step;
+    }
+
+    /** Returns whether a shard is still stuck. Throws unless it would be recovered from the same log as was planned. */
+    boolean isStillDue(Recovered step) {
+        Recovered now = planIfStuck(step.shard(), step.survivor());
+        String shard = Words.shards(List.of(step.shard()));
+        if (now == null) {
+            return false;
+        } else if (!census.isUp(step.survivor())) {
+            throw new BraidException(
+                    ErrorCode.UNAVAILABLE,
+                    "Node %d, from which %s was to be recovered, is down. Start it.".formatted(step.survivor(), shard));
+        } else if (now.survivor() != step.survivor()
+                || now.lastStamp() != step.lastStamp()
+                || step.stamp() > step.lastStamp()
+                || !now.voters().containsAll(step.voters())
+                || step.voters().indexOf(step.survivor()) != 0
+                || Set.copyOf(step.voters()).size() < step.voters().size()) {
+            throw new BraidException(
+                    ErrorCode.CONFLICT,
+                    "The replicas of %s have changed since the preview. Look again.".formatted(shard));
+        }
+        return true;
+    }
+
+    BraidException needless(int shard) {
+        String why = census.isLed(shard)
+                ? "has a majority, and needs no recovery."
+                : "has enough replicas up, and will elect a leader if they can reach each other.";
+        return new BraidException(
+                ErrorCode.CONFLICT, "Nothing was changed: " + Words.shards(List.of(shard)) + " " + why);
+    }
+
+    /**
+     * Returns null if the shard needs no help.
+     *
+     * @param preferred the survivor if no log is better than its own; if there is none, the shard starts empty there
+     */
+    private @Nullable Recovered planIfStuck(int shard, int preferred) {
+        Set<Integer> missing = nodesOf(shard);
+        Map<Integer, ReplicaStatus> found = new TreeMap<>();
+        for (int node : List.copyOf(missing)) {
+            ReplicaStatus replica = census.replica(node, shard);
+            if (replica != null) {
+                found.put(node, replica);
+                missing.addAll(replica.members().voters());
+            }
+        }
+        missing.removeIf(node -> found.containsKey(node) && found.get(node).lastIndex() > 0);
+        List<Integer> ranked = found.keySet().stream()
+                .sorted(Comparator.<Integer, ReplicaStatus>comparing(found::get, BY_LOG.reversed())
+                        .thenComparing(node -> node != preferred))
+                .toList();
+        int survivor = ranked.isEmpty() ? preferred : ranked.get(0);
+        ReplicaStatus best = found.get(survivor);
+        if (census.isLed(shard) || (best != null && canElect(shard, best.members()))) {
+            return null;
+        }
+        // The rest of its log is kept too, but a deposed leader's may differ from what the others committed.
+        return new Recovered(
+                shard,
+                survivor,
+                best == null ? Stamps.NONE : best.commitStamp(),
+                List.copyOf(missing),
+                streamsByShard.getOrDefault(shard, List.of()),
+                best == null ? Stamps.NONE : best.lastStamp(),
+                Stream.concat(Stream.of(survivor), ranked.stream())
+                        .distinct()
+                        .limit(ReplicaSets.COPIES)
+                        .toList(),
+                best == null ? null : otherSurvivor(best, ranked.subList(1, ranked.size()), found),
+                catalog.recoveries().size());
+    }
+
+    /** Until a recovery is carried out, the nodes that it left out keep their replicas, and may be the better choice. */
+    private Set<Integer> nodesOf(int shard) {
+        Holding holding = catalog.holding(shard);
+        if (holding == null) {
+            throw new BraidException(
+                    ErrorCode.NOT_FOUND,
+                    "There is no shard %d: the cluster has %d, from 0.".formatted(shard, catalog.shards()));
+        }
+        Set<Integer> nodes = new TreeSet<>(holding.replicas());
+        holding.target().stream()
+                .filter(node -> census.replica(node, shard) != null)
+                .forEach(nodes::add);
+        Takeover unfinished = catalog.get(Schema.TAKEOVER, shard);
+        if (unfinished != null) {
+            nodes.addAll(unfinished.missing());
+        }
+        return nodes;
+    }
+
+    private boolean canElect(int shard, Members members) {
+        return members.presentOrFormer().stream().allMatch(node -> is(node, shard, replica -> replica.lastIndex() > 0))
+                || members.hasMajority(node -> is(node, shard, ReplicaStatus::trusted));
+    }
+
+    private boolean is(int node, int shard, Predicate<ReplicaStatus> test) {
+        ReplicaStatus replica = census.replica(node, shard);
+        return replica != null && test.test(replica);
+    }
+
+    private static @Nullable OtherSurvivor otherSurvivor(
+            ReplicaStatus best, List<Integer> others, Map<Integer, ReplicaStatus> found) {
+        for (int node : others) {
+            ReplicaStatus other = Objects.requireNonNull(found.get(node));
+            if (other.lastIndex() > 0 && best.members().isVoter(node)) {
+                // A term has one log, and a later leader's has all that was committed before.
+                boolean agrees = other.lastTerm() == best.lastTerm() || other.commitIndex() == other.lastIndex();
+                return new OtherSurvivor(node, agrees, best.lastIndex() - other.lastIndex());
+            }
+        }
+        return null;
+    }
+}
