@@ -18,11 +18,13 @@ import braid.protocol.KafkaProtocol.ClaimOffset;
 import braid.protocol.KafkaProtocol.FindOffset;
 import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.KafkaProtocol.Offset;
+import braid.shard.Shard;
 import braid.shard.ShardProtocol.Close;
 import braid.shard.ShardProtocol.Count;
 import braid.shard.ShardProtocol.Counted;
 import braid.shard.ShardProtocol.Earliest;
 import braid.shard.ShardProtocol.Stamped;
+import braid.topic.TopicProtocol.FindTimestamp;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
@@ -89,6 +91,7 @@ final class Offsets {
             case LATEST -> latest();
             case RECENT -> recent();
             case TIME -> within((first, last) -> atTime(request.given(), first, last));
+            case TIMESTAMP -> within((first, last) -> atTimestamp(request.given(), first, last));
             case OFFSET -> within((first, last) -> near(request.given(), first, last));
             case POSITION -> within((first, last) -> after(request.position(), first, last));
         };
@@ -153,6 +156,27 @@ final class Offsets {
         }
         return each((shard, set) -> position.changesIn(set, (part, stamp) -> count(new Count(shard, part, stamp))))
                 .thenApply(counts -> new Point(counts.sum(), position.stamp()))
+                .exceptionallyCompose(Offsets::retryIfTrimmed);
+    }
+
+    /** Is refused like a search by the time of saving. What else was trimmed may have had any timestamp. */
+    private CompletableFuture<Point> atTimestamp(long millis, Point first, Point last) {
+        return atTime(millis, first, last)
+                .thenCompose(kept -> each(
+                        (shard, set) -> leaders.call(new FindTimestamp(shard, set, first.stamp(), last.stamp(), millis))
+                                .thenApply(Stamped::stamp)))
+                .thenApply(stamps -> stamps.min().orElse(Long.MAX_VALUE))
+                .thenCompose(stamp ->
+                        stamp <= last.stamp() ? at(stamp - 1) : completedFuture(new Point(Offset.NONE, last.stamp())));
+    }
+
+    static CompletableFuture<Stamped> search(Shard shard, FindTimestamp request) {
+        if (shard.closedStamp() < request.through()) {
+            throw new BraidException(ErrorCode.NOT_LEADER, "Shard " + shard.id() + " has a newer leader.", 10);
+        }
+        return shard.logs()
+                .firstStampReaching(request.partitions(), request.after(), request.millis())
+                .thenApply(stamp -> new Stamped(stamp.orElse(Long.MAX_VALUE)))
                 .exceptionallyCompose(Offsets::retryIfTrimmed);
     }
 

@@ -1,11 +1,13 @@
 package braid.topic;
 
 import braid.link.Request;
+import braid.model.PartitionSet;
 import braid.peer.ToShard;
 import braid.protocol.KafkaProtocol.Broker;
 import braid.protocol.KafkaProtocol.Produced;
 import braid.protocol.KafkaProtocol.ProducerBatch;
 import braid.protocol.WriteProtocol.Batch;
+import braid.shard.ShardProtocol.Stamped;
 import braid.wire.Message;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;
@@ -24,6 +26,11 @@ public final class TopicProtocol implements Vocabulary.Protocol {
     /** Asks the intake in a shard for its parts for another, which knows of so many forced recoveries. */
     @Tag(227)
     public record ReadBacklog(int shard, int target, int recoveries) implements ToShard<Backlog> {}
+
+    /** Asks for the stamp of the first change up to {@code through} whose timestamp is late enough, or one beyond that. */
+    @Tag(229)
+    public record FindTimestamp(int shard, PartitionSet partitions, long after, long through, long millis)
+            implements ToShard<Stamped> {}
 
     /** The parts that were committed before the intake's shard last started from its disks, in order. */
     @Tag(228)

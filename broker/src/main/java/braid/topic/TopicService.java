@@ -17,6 +17,7 @@ import braid.protocol.WriteProtocol.Batch;
 import braid.proxy.Proxy;
 import braid.shard.Shard;
 import braid.shard.Shards;
+import braid.topic.TopicProtocol.FindTimestamp;
 import braid.topic.TopicProtocol.GetBroker;
 import braid.topic.TopicProtocol.ReadBacklog;
 import braid.topic.TopicProtocol.Submit;
@@ -43,6 +44,7 @@ public final class TopicService implements Shards.Observer {
                 ReadBacklog.class,
                 (shard, read) -> CompletableFuture.completedFuture(
                         topics.intakeOf(shard).backlogFor(read.target(), read.recoveries())));
+        shards.serve(FindTimestamp.class, Offsets::search);
         proxy.onOwnAnswer(topics::onAnswer);
         context.peers().onLost(node -> topics.intakes.values().forEach(Intake::resend));
 

@@ -70,7 +70,9 @@ public final class KafkaProtocol implements Vocabulary.Protocol {
         /** After the given number of changes, or shortly before; {@code CURSOR_EXPIRED} if the next was trimmed. */
         OFFSET,
         /** Exactly at the given position, or at the latest if that is before it. */
-        POSITION
+        POSITION,
+        /** Like {@link #TIME}, but by the timestamps that Kafka consumers see. Changes of the same stamp may come first. */
+        TIMESTAMP
     }
 
     /** Looks for a point in a stream of a feed's first layout. */

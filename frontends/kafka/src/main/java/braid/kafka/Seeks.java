@@ -43,8 +43,9 @@ final class Seeks {
                 ? completedFuture(refusal(Errors.UNSUPPORTED_VERSION))
                 : call.caller()
                         .topic(topic, stream)
-                        .thenCompose(feed ->
-                                time >= 0 ? atTime(call, feed, stream, time) : atEdge(call, feed, stream, time));
+                        .thenCompose(feed -> time >= 0
+                                ? TimeSearch.find(call, feed, stream, time)
+                                : atEdge(call, feed, stream, time));
         return Refusals.orElse(answer, why -> {
                     if (!why.isRetryable()) {
                         call.complain("cannot seek in " + topic + "-" + stream + ": " + why.getMessage());
@@ -64,15 +65,6 @@ final class Seeks {
                         : completedFuture(edge))
                 .thenApply(edge -> new ListOffsetsPartitionResponse()
                         .setOffset(Numbering.of(edge).offsetAt(edge.changes())));
-    }
-
-    private static CompletableFuture<ListOffsetsPartitionResponse> atTime(
-            Call<?> call, Feed feed, int stream, long millis) {
-        return TimeSearch.find(call, feed, stream, millis).thenApply(first -> {
-            ListOffsetsPartitionResponse answer = new ListOffsetsPartitionResponse();
-            first.ifPresent(record -> answer.setOffset(record.offset()).setTimestamp(record.timestamp()));
-            return answer;
-        });
     }
 
     private static ListOffsetsPartitionResponse refusal(Errors error) {

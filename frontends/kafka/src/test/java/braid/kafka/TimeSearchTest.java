@@ -9,6 +9,7 @@ import java.util.stream.LongStream;
 import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -39,6 +40,24 @@ class TimeSearchTest extends ClusterFixture {
                         .orElse(null);
                 assertThat(consumer.offsetsForTimes(Map.of(partition, time))).containsEntry(partition, expected);
             }
+        }
+    }
+
+    @Test
+    void loneRecordWhoseTimestampRunsAheadIsFound() {
+        cluster.braid.await(cluster.braid.admin().createTable("lone", 1, "", 1));
+        long now = System.currentTimeMillis();
+        long ahead = now + 1_800_000;
+        try (var producer = cluster.producer()) {
+            for (int i = 0; i < 50_000; i++) {
+                var unused = producer.send(new ProducerRecord<>("lone", 0, i == 7 ? ahead : now, "k", "v"));
+            }
+        }
+
+        TopicPartition partition = new TopicPartition("lone", 0);
+        try (var consumer = cluster.consumer()) {
+            assertThat(consumer.offsetsForTimes(Map.of(partition, ahead - 1)))
+                    .containsEntry(partition, new OffsetAndTimestamp(7, ahead));
         }
     }
 }
