@@ -3,7 +3,7 @@
  * {@link braid.simulation.check.History}, which throws an {@link java.lang.AssertionError} that names the broken
  * promise.
  *
- * <p>May use: wire, model.
+ * <p>May use: protocol.
  */
 @NullMarked
 package braid.simulation.check;
