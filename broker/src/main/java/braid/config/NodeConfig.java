@@ -47,7 +47,7 @@ public record NodeConfig(
      * @param tickMicros how long busy senders batch; 0 to let the load decide
      * @param windowBytes the log bytes of a window; the same on every node, like {@code windowsPerFile}
      * @param ringBytes the memory for pages that wait for slower subscribers
-     * @param historyBytesPerSecond how fast all readers together may read history on this node
+     * @param historyBytesPerSecond how fast all readers together read history on this node at first. It then follows the live readers' wait
      * @param readersTogether how many readers of the same streams share a relay while another relay is idle
      * @param headStartMicros how long trimming waits for a reader that has asked where history begins
      * @param catalogBytesBeforePruning the size above which the catalog drops the layouts whose changes are gone

@@ -14,17 +14,20 @@ import java.util.function.BooleanSupplier;
  * using up the time of those in it.
  */
 final class HistoryPace {
-    private record Turn(long micros, BooleanSupplier passOn) {}
+    /** A timer fires late, and turns are short. So much lost time is made up for, or the rate could never be reached. */
+    private static final long CATCH_UP_MICROS = 1_000;
+
+    private record Turn(long bytes, BooleanSupplier passOn) {}
 
     private final Loop loop;
-    private final long bytesPerSecond;
+    private final HistoryRate rate;
     private final ArrayDeque<Turn> queue = new ArrayDeque<>();
     private long freeAt = Long.MIN_VALUE / 2;
     private boolean scheduled;
 
-    HistoryPace(Loop loop, long bytesPerSecond) {
+    HistoryPace(Loop loop, HistoryRate rate) {
         this.loop = loop;
-        this.bytesPerSecond = bytesPerSecond;
+        this.rate = rate;
     }
 
     /** Runs {@code passOn} when its turn has come. It returns false if the reader has left, which then costs no time. */
@@ -36,7 +39,7 @@ final class HistoryPace {
         if (live || bytes == 0) {
             var unused = passOn.getAsBoolean(); // A sparse reader, skipping what is not for it, waits for nobody.
         } else {
-            queue.add(new Turn(bytes * 1_000_000 / bytesPerSecond, passOn));
+            queue.add(new Turn(bytes, passOn));
             serve();
         }
     }
@@ -45,7 +48,7 @@ final class HistoryPace {
         while (!queue.isEmpty() && freeAt <= loop.nowMicros()) {
             Turn turn = queue.remove();
             if (turn.passOn.getAsBoolean()) {
-                freeAt = loop.nowMicros() + turn.micros;
+                freeAt = Math.max(freeAt, loop.nowMicros() - CATCH_UP_MICROS) + rate.microsFor(turn.bytes);
             }
         }
         if (!queue.isEmpty() && !scheduled) {

@@ -211,6 +211,10 @@ public final class Shard implements StateMachine {
         BraidException refusal = null;
         if (command instanceof Block block) {
             shards.replicas().keptSegments().noteLasting(blocks.add(entry, block));
+            if ((replica.isLeader() || watches.size() > 0) && replica.isTrusted()) {
+                long tickStart = Stamps.toMillis(entry.stamp()) * 1000 - context.tickMicros();
+                shards.historyRate.onLiveWait(context.beat().micros() - tickStart);
+            }
         } else if (command instanceof Update update) {
             refusal = applyUpdate(update);
         } else if (command instanceof Trim trim) {

@@ -71,6 +71,7 @@ public final class Shards {
     final Storage storage;
     final Fetcher fetcher;
     final Leading leading;
+    final HistoryRate historyRate;
 
     private final OutgoingSubscriptions outgoingSubscriptions;
     private final HistoryPace historyPace;
@@ -86,8 +87,9 @@ public final class Shards {
         this.storage = storage;
         this.fetcher = fetcher;
         this.outgoingSubscriptions = outgoingSubscriptions;
-        this.historyPace =
-                new HistoryPace(context.loop(), context.config().tuning().historyBytesPerSecond());
+        this.historyRate = new HistoryRate(
+                context.loop(), context::tickMicros, context.config().tuning().historyBytesPerSecond());
+        this.historyPace = new HistoryPace(context.loop(), historyRate);
         this.leading = new Leading(context);
 
         SoleCopies soleCopies = new SoleCopies(context, this);

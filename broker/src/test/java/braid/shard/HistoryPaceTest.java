@@ -2,6 +2,7 @@ package braid.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.host.Loop;
 import braid.model.Piece;
 import braid.model.Run;
 import braid.testing.World;
@@ -16,7 +17,8 @@ class HistoryPaceTest {
             Piece.of(List.of(new Run(1, 1, 1, 1, Bytes.of(new byte[100_000]))));
 
     private final World world = new World(1);
-    private final HistoryPace pace = new HistoryPace(world.host("node").loop(), 100_000);
+    private final Loop loop = world.host("node").loop();
+    private final HistoryPace pace = new HistoryPace(loop, new HistoryRate(loop, () -> 10_000, 100_000));
     private final List<String> passed = new ArrayList<>();
 
     @Test
