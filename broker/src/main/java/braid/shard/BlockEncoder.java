@@ -18,6 +18,16 @@ final class BlockEncoder {
     /** About the most that the reader of one partition expands for the sake of its neighbours. */
     private static final int PIECE_BYTES = 16 << 10;
 
+    /**
+     * Only a block of this many times the size that compresses well is compressed here. That saves a busy shard's replicas
+     * a second write. A quiet one's changes are better left raw: its live readers get LZ4, which is quicker to expand,
+     * and its history is grouped by partition.
+     */
+    private static final int LARGE_BLOCK_FACTOR = 10;
+
+    /** In a large block, even this part of that size is compressed, since raw bytes would be kept in vain. */
+    private static final int SMALL_PIECE_DIVISOR = 4;
+
     private static final int INDEX_BITS = 22;
 
     private final List<Batch> batches;
@@ -52,7 +62,7 @@ final class BlockEncoder {
      *
      * @param admits asked of each batch in turn, before it is parsed; the others are left out
      * @param cuts rising partition ids that no piece should span, because readers' shares begin or end there
-     * @param compressFrom the size from which a piece is compressed
+     * @param compressFrom the size from which a piece compresses well
      */
     static Block encode(List<Batch> batches, Predicate<Batch> admits, long[] cuts, int compressFrom) {
         BlockEncoder encoder = new BlockEncoder(batches);
@@ -108,6 +118,8 @@ final class BlockEncoder {
     }
 
     private List<Piece> cut(long[] cuts, int compressFrom) {
+        int rawBelow =
+                bytes / LARGE_BLOCK_FACTOR < compressFrom ? Integer.MAX_VALUE : compressFrom / SMALL_PIECE_DIVISOR;
         List<Piece> pieces = new ArrayList<>();
         ByteWriter body = new ByteWriter(Math.min(bytes, 2 * PIECE_BYTES));
         for (int rank = 0; rank < count; ) {
@@ -126,7 +138,7 @@ final class BlockEncoder {
                 } while (rank < last && (body.size() < evenBytes || shareBytes - body.size() < compressFrom));
                 shareBytes -= body.size();
                 Piece piece = index.build(body.view());
-                pieces.add(body.size() < compressFrom ? piece.withBody(Bytes.of(body.toArray())) : piece.compressed());
+                pieces.add(body.size() < rawBelow ? piece.withBody(Bytes.of(body.toArray())) : piece.compressed());
             }
         }
         return pieces;
