@@ -190,12 +190,13 @@ public final class Simulation {
             default -> new Policy(forEver, 0, replaceAfter);
         };
         Tuning tuning = tuning(
-                pick(600, 3_000, 20_000),
-                pick(1, 3, 8),
-                pick(1, 500, 256 << 10),
-                pick(1_000, 20_000, 1 << 20),
-                pick(0, 0, 0, 500_000, 5_000_000),
-                0);
+                        pick(600, 3_000, 20_000),
+                        pick(1, 3, 8),
+                        pick(1, 500, 256 << 10),
+                        pick(1_000, 20_000, 1 << 20),
+                        pick(0, 0, 0, 500_000, 5_000_000),
+                        0)
+                .keepingFrom(pick(0, 0, 1_000, Integer.MAX_VALUE));
         boolean large = random.nextInt(30) == 0;
         // With 200 shards there are three districts, and writers go through entrances.
         return new Plan(large ? 12 : pick(5, 5, 5, 6, 7), large ? pick(12, 12, 200) : pick(2, 3, 4, 6), policy, tuning);
