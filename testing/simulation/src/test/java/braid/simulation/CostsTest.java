@@ -73,9 +73,14 @@ class CostsTest extends Story {
         start(3, 6, 2_500, 4);
         fillHistory(40);
         List<SimReader> teams = new ArrayList<>(List.of(team().fromLatest().open()));
-        long withOne = bytesReadByARestart(teams);
+        bytesReadByARestart(teams);
+        assertThat(node(0).counter("history_read_bytes_total")).isZero();
         Stream.generate(() -> team().fromLatest().open()).limit(59).forEach(teams::add);
-        assertThat(bytesReadByARestart(teams)).isCloseTo(withOne, withinPercentage(10));
+        long withSixty = bytesReadByARestart(teams);
+        assertThat(node(0).counter("history_read_bytes_total")).isZero();
+        // What is left is the journal, whose files of 16 KiB come and go whatever the teams do.
+        assertThat(withSixty)
+                .isLessThan(2 * 16_384L * node(0).host.disk().list("journal-").size());
     }
 
     @Test
