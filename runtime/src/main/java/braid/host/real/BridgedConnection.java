@@ -58,7 +58,7 @@ final class BridgedConnection implements Connection {
 
     @Override
     public boolean isWritable() {
-        if (!awaitingRoom && posted - sent >= NettyConnection.HIGH_WATER_BYTES) {
+        if (!awaitingRoom && posted - sent >= ConnectionOutput.HIGH_WATER_BYTES) {
             awaitingRoom = true;
             thread.there.post(() -> tell(owner -> {
                 awaitingRoom = false;

@@ -151,12 +151,12 @@ final class NettyNetworkTest {
         try (ServerSocket slow = loopbackServer()) {
             Connection connection = connect(slow.getLocalPort());
             boolean writable = onLoop(() -> {
-                connection.send(text(12 * NettyConnection.HIGH_WATER_BYTES));
+                connection.send(text(12 * ConnectionOutput.HIGH_WATER_BYTES));
                 return connection.isWritable();
             });
             assertThat(writable).isFalse();
             try (Socket socket = slow.accept()) {
-                socket.getInputStream().readNBytes(12 * NettyConnection.HIGH_WATER_BYTES);
+                socket.getInputStream().readNBytes(12 * ConnectionOutput.HIGH_WATER_BYTES);
                 assertThat(client.next()).isEqualTo("writable");
                 assertThat(onLoop(connection::isWritable)).isTrue();
             }
@@ -168,7 +168,7 @@ final class NettyNetworkTest {
         try (ServerSocket deaf = loopbackServer()) {
             Connection connection = connect(deaf.getLocalPort());
             Envelope megabyte = text(1 << 20);
-            for (int i = 0; i < 2 * (NettyConnection.MAX_BACKLOG_BYTES >> 20); i++) {
+            for (int i = 0; i < 2 * (ConnectionOutput.MAX_BACKLOG_BYTES >> 20); i++) {
                 loop.execute(() -> connection.send(megabyte));
             }
             Object event;
@@ -183,7 +183,7 @@ final class NettyNetworkTest {
     void soDoesASenderThatNeverAsksWithinOneTurn() throws Exception {
         Connection connection = connect(port);
         Envelope megabyte = text(1 << 20);
-        loop.execute(() -> Collections.nCopies(2 * (NettyConnection.MAX_BACKLOG_BYTES >> 20), megabyte)
+        loop.execute(() -> Collections.nCopies(2 * (ConnectionOutput.MAX_BACKLOG_BYTES >> 20), megabyte)
                 .forEach(connection::send));
         assertThat(client.next()).asString().contains("64 MiB unread");
     }
