@@ -99,10 +99,10 @@ public final class ControlProtocol implements Vocabulary.Protocol {
     /**
      * What a node has lately seen.
      *
-     * @param excused whether it has just started, or has more work than it can do
+     * @param excusedMicros how much delay its own work can explain
      */
     @Tag(178)
-    record Delays(int node, List<Echoes> echoes, Delay syncs, boolean excused) implements Message {
+    record Delays(int node, List<Echoes> echoes, Delay syncs, long excusedMicros) implements Message {
         Delay to(int neighbour) {
             return echoes.stream()
                     .filter(each -> each.node == neighbour)

@@ -6,6 +6,7 @@ import braid.control.ControlProtocol.Echoes;
 import braid.host.Host.CpuTime;
 import braid.link.Link;
 import braid.peer.NodeContext;
+import braid.replication.Replicas;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Set;
@@ -15,7 +16,7 @@ import java.util.TreeMap;
 final class DelayMeter {
     static final long LOOK_MICROS = 250_000;
 
-    /** A node this busy is slow because of its work, which would slow any other node as much. */
+    /** On a node this busy, work queues up, and would on any other node too. */
     private static final double BUSY_SHARE = 0.6;
 
     /** A process that has just started compiles its code and catches up. */
@@ -38,13 +39,15 @@ final class DelayMeter {
     }
 
     private final NodeContext context;
+    private final Replicas replicas;
     private final Map<Integer, Looks> echoes = new TreeMap<>();
     private final Looks syncs = new Looks();
     private final Looks work = new Looks();
     private CpuTime used;
     private long looks;
 
-    DelayMeter(NodeContext context) {
+    DelayMeter(NodeContext context, Replicas replicas) {
+        this.replicas = replicas;
         this.context = context;
         this.used = context.host().cpuTime();
     }
@@ -56,6 +59,7 @@ final class DelayMeter {
             Link link = context.peers().to(node);
             echoes.computeIfAbsent(node, key -> new Looks()).add(link == null ? 0 : link.takeSlowestEchoMicros());
         }
+        syncs.add(replicas.takeSlowestSyncMicros());
         CpuTime before = used;
         used = context.host().cpuTime();
         work.add(Math.max(used.loopMicros() - before.loopMicros(), used.perCoreMicros() - before.perCoreMicros()));
@@ -68,6 +72,12 @@ final class DelayMeter {
                         .map(each -> new Echoes(each.getKey(), each.getValue().read()))
                         .toList(),
                 syncs.read(),
-                looks < WARM_UP_LOOKS || work.read().recurringMicros() > BUSY_SHARE * LOOK_MICROS);
+                excusedMicros());
+    }
+
+    /** A burst of work, or of collecting or compiling, holds up an answer for as long as it lasts. */
+    private long excusedMicros() {
+        long busiest = work.read().recurringMicros();
+        return looks < WARM_UP_LOOKS || busiest > BUSY_SHARE * LOOK_MICROS ? Long.MAX_VALUE : busiest;
     }
 }

@@ -66,7 +66,7 @@ final class SlowCheck {
         this.context = context;
         this.shards = shards;
         this.catalog = context.catalog();
-        this.meter = new DelayMeter(context);
+        this.meter = new DelayMeter(context, shards.replicas());
     }
 
     void start(Editor editor) {

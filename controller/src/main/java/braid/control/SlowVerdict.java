@@ -12,7 +12,7 @@ import java.util.stream.Stream;
  */
 final class SlowVerdict {
     /** Delays below this are not worth a move, however fast the others are. */
-    private static final long HARMLESS_MICROS = 30_000;
+    private static final long HARMLESS_MICROS = 40_000;
 
     private static final int TIMES_SLOWER = 4;
 
@@ -26,24 +26,22 @@ final class SlowVerdict {
 
     /** Returns what shows that the suspect is slow, if it is. */
     static Optional<String> evidence(Delays suspect, Delays one, Delays other) {
-        if (suspect.excused()) {
-            return Optional.empty();
-        }
         Delay toOne = between(suspect, one);
         Delay toOther = between(suspect, other);
         // Rare losses recur only on the busier link, so on the other, once is enough.
         long network =
                 Math.min(toOne.or(toOther).recurringMicros(), Math.min(toOne.worstMicros(), toOther.worstMicros()));
-        return compare("round trips", network, between(one, other))
+        return compare(suspect, "round trips", network, between(one, other))
                 .or(() -> compare(
+                        suspect,
                         "syncs to disk",
                         suspect.syncs().recurringMicros(),
                         one.syncs().or(other.syncs())));
     }
 
-    private static Optional<String> compare(String what, long micros, Delay others) {
-        if (micros
-                <= Math.max(HARMLESS_MICROS, Math.max(others.worstMicros(), TIMES_SLOWER * others.recurringMicros()))) {
+    private static Optional<String> compare(Delays suspect, String what, long micros, Delay others) {
+        long usual = Math.max(others.worstMicros(), TIMES_SLOWER * others.recurringMicros());
+        if (micros <= Math.max(usual, Math.max(HARMLESS_MICROS, suspect.excusedMicros()))) {
             return Optional.empty();
         }
         return Optional.of("Its slower %s took %d ms, and its neighbours' %d ms."

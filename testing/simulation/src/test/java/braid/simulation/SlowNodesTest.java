@@ -31,7 +31,7 @@ final class SlowNodesTest extends Story {
     private boolean ailing;
 
     @ParameterizedTest
-    @EnumSource(names = "SLOW_DISK", mode = EnumSource.Mode.EXCLUDE)
+    @EnumSource
     void aLeadersWorkMovesStaysAwayAndComesBack(Ailment ailment) {
         startUnderLoad();
         SimNode slow = leaderOf(5);
