@@ -99,6 +99,17 @@ final class Nodes {
         return connect(contact(address), address).answers();
     }
 
+    boolean isDoubted(String address) {
+        Link link = contact(address).link;
+        return link != null && link.isDoubted();
+    }
+
+    /** Returns whether a node has been dialled, and has yet to greet. */
+    boolean isDialling(String address) {
+        Link link = contact(address).link;
+        return link != null && link.remote() == null;
+    }
+
     /** Returns whether a node was lost a moment ago, and has not been heard since. */
     boolean isShunned(String address) {
         Contact contact = contact(address);

@@ -3,10 +3,11 @@ package braid.client;
 import braid.link.Link;
 import braid.model.BraidException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Which node a session, a subscription or a call goes through: the first choice while it works, and else the next. */
 final class Route {
@@ -15,12 +16,19 @@ final class Route {
     private static final long MAX_PAUSE_MICROS = 250_000;
     private static final long DETOUR_MICROS = 5_000_000;
 
+    /** A node that takes this long to greet may have gone with the last, as in a lost zone. The next few are then dialled. */
+    private static final long HEAD_START_MICROS = 50_000;
+
+    private static final int DIALLED_AHEAD = 4;
+
     private final Nodes nodes;
     private final boolean pinned;
     private List<String> preferred;
     private String address;
     private long movedAt;
     private int failures;
+    private boolean untried;
+    private boolean dialledAhead;
 
     private Route(Nodes nodes, List<String> preferred, boolean pinned) {
         this.nodes = nodes;
@@ -62,6 +70,11 @@ final class Route {
     }
 
     Link link() {
+        // A doubt that came up in the pause after a move has passed this route's user by.
+        if (untried && nodes.isDoubted(address)) {
+            moveOn();
+        }
+        untried = false;
         return nodes.link(address);
     }
 
@@ -84,18 +97,20 @@ final class Route {
     }
 
     void moveOn() {
-        Set<String> all = new LinkedHashSet<>(preferred);
-        if (!pinned) {
-            all.addAll(nodes.known());
-        }
-        List<String> ring = new ArrayList<>(all);
-        int at = ring.indexOf(address);
-        movedAt = nodes.loop.nowMicros();
-        address = IntStream.range(1, ring.size())
-                .mapToObj(step -> ring.get((at + step) % ring.size()))
-                .filter(next -> !nodes.isShunned(next))
+        List<String> others = others();
+        List<String> unshunned =
+                others.stream().filter(next -> !nodes.isShunned(next)).toList();
+        Stream<String> proven =
+                dialledAhead ? unshunned.stream().limit(DIALLED_AHEAD).filter(nodes::probe) : Stream.empty();
+        String next = Stream.of(proven, unshunned.stream(), others.stream())
+                .flatMap(each -> each)
                 .findFirst()
-                .orElse(ring.get((at + 1) % ring.size()));
+                .orElse(address);
+        address = next;
+        movedAt = nodes.loop.nowMicros();
+        untried = true;
+        dialledAhead = false;
+        nodes.loop.schedule(HEAD_START_MICROS, () -> dialAheadIfSilent(next));
     }
 
     /** Goes back to the first choice if the detour has lasted a while and that node answers; returns whether it did. */
@@ -106,5 +121,27 @@ final class Route {
         }
         address = first;
         return true;
+    }
+
+    private void dialAheadIfSilent(String tried) {
+        if (address.equals(tried) && nodes.isDialling(tried)) {
+            dialledAhead = true;
+            others().stream()
+                    .filter(next -> !nodes.isShunned(next))
+                    .limit(DIALLED_AHEAD)
+                    .forEach(nodes::probe);
+        }
+    }
+
+    /** Returns the nodes to try after the present one, in order. */
+    private List<String> others() {
+        Set<String> all = new LinkedHashSet<>(preferred);
+        if (!pinned) {
+            all.addAll(nodes.known());
+        }
+        List<String> ring = new ArrayList<>(all);
+        Collections.rotate(ring, -ring.indexOf(address) - 1);
+        ring.remove(address);
+        return ring;
     }
 }

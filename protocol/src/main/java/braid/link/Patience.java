@@ -15,10 +15,12 @@ final class Patience {
     static final int MOST_SWEEPS = 18;
 
     /** An answer may wait for a sweep before it leaves, and a healthy process stops for its collector. */
-    private static final int LEAST_SWEEPS = 4;
+    private static final int LEAST_SWEEPS = 3;
 
     /** A greeting also waits for the handshakes. */
-    private static final int LEAST_GREETING_SWEEPS = 5;
+    private static final int LEAST_GREETING_SWEEPS = 4;
+
+    private static final int GREETING_ROUND_TRIPS = 3;
 
     /** A wait is this many times the delay that it must allow for. */
     private static final int MARGIN = 2;
@@ -43,16 +45,16 @@ final class Patience {
     /** How late this process's own sweeps come. A machine that is too busy for it is so for its neighbours too. */
     private final Peak lateness = new Peak();
 
-    /** The middle one counts, since a greeting that sat out a cut says nothing about the next. */
-    private final long[] greetingMicros = new long[5];
+    /** The last few, on any link. The quickest tells the distance to nodes that have yet to be dialled. */
+    private final long[] roundTripMicros = new long[5];
 
+    private long roundTrips;
     private long lateMicros;
-    private long greetings;
-    private long usualGreetingMicros = LONGEST_DELAY_MICROS;
 
     /** Starts with the longest waits: nothing has been seen yet, and new processes stall while they load their code. */
     Patience() {
         lateness.observe(LONGEST_DELAY_MICROS);
+        Arrays.fill(roundTripMicros, LONGEST_DELAY_MICROS);
     }
 
     void onSweep(long sinceLastMicros) {
@@ -66,19 +68,17 @@ final class Patience {
         return lateMicros;
     }
 
-    void onGreeted(long afterMicros) {
-        greetingMicros[(int) (greetings++ % greetingMicros.length)] = afterMicros;
-        long[] sorted = Arrays.copyOf(greetingMicros, (int) Math.min(greetings, greetingMicros.length));
-        Arrays.sort(sorted);
-        usualGreetingMicros = sorted[sorted.length / 2];
+    void onRoundTrip(long micros) {
+        roundTripMicros[(int) (roundTrips++ % roundTripMicros.length)] = micros;
     }
 
-    int sweepsForEcho(Peak roundTrips) {
-        return sweepsFor(Math.max(roundTrips.micros, lateness.micros), LEAST_SWEEPS);
+    int sweepsForEcho(Peak echoes) {
+        return sweepsFor(Math.max(echoes.micros, lateness.micros), LEAST_SWEEPS);
     }
 
     int sweepsForGreeting() {
-        return sweepsFor((double) usualGreetingMicros, LEAST_GREETING_SWEEPS);
+        long quickest = Arrays.stream(roundTripMicros).min().orElseThrow();
+        return sweepsFor((double) GREETING_ROUND_TRIPS * quickest, LEAST_GREETING_SWEEPS);
     }
 
     private static int sweepsFor(double delayMicros, int least) {

@@ -35,9 +35,10 @@ final class Prober implements Liveness {
     /** The longest that this end has sent nothing, from the last request but one to the last. */
     private int ownSilence;
 
-    private boolean workInThisSweep;
+    /** A bit for each recent sweep in which the users sent or received anything, the present one lowest. */
+    private int work;
+
     private boolean workSinceAsked;
-    private int sweepsOfWork;
     private boolean doubted;
     private long slowestEcho;
 
@@ -53,17 +54,17 @@ final class Prober implements Liveness {
             check();
         }
         noteSending();
+        work |= 1;
     }
 
     @Override
     public void onMessage(Message message) {
         if (!(message instanceof Signal || message instanceof Hello)) {
-            workInThisSweep = true;
+            work |= 1;
             workSinceAsked = true;
         } else if (asking && message instanceof Ping ping) {
             judge(ping.silentSweeps() - ownSilence - 1, "it does not hear this side");
         } else if (asking && message instanceof Hello) {
-            links.patience.onGreeted(links.loop.nowMicros() - askedAt);
             onAnswered();
         } else if (asking && message instanceof EchoReply reply) {
             long micros = links.loop.nowMicros() - askedAt;
@@ -75,9 +76,8 @@ final class Prober implements Liveness {
 
     @Override
     public void sweep(boolean heard) {
-        boolean flowHasStopped = !heard && sweepsOfWork >= 2;
-        sweepsOfWork = workInThisSweep ? sweepsOfWork + 1 : 0;
-        workInThisSweep = false;
+        boolean flowHasStopped = (work & 1) == 0 && Integer.bitCount(work & 0b1_1110) >= 2;
+        work <<= 1;
         sweepsSinceHeard = heard ? 0 : sweepsSinceHeard + 1;
         sweepsSinceAsked++;
         sweepsSinceSent++;
@@ -87,7 +87,7 @@ final class Prober implements Liveness {
             link.giveUp("no answer");
         } else if (asking) {
             judge(Math.min(sweepsSinceAsked, sweepsSinceHeard + 1), "no answer");
-        } else if (flowHasStopped
+        } else if ((flowHasStopped && sweepsSinceAsked >= ECHO_SWEEPS)
                 || sweepsSinceHeard > PING_SWEEPS
                 || sweepsSinceAsked >= (workSinceAsked ? LISTENING_SWEEPS : IDLE_SWEEPS)) {
             check();
@@ -113,7 +113,7 @@ final class Prober implements Liveness {
 
     @Override
     public long takeSlowestEchoMicros() {
-        long soFar = asking && sweepsSinceHeard <= ECHO_SWEEPS && link.remote() != null
+        long soFar = asking && !doubted && sweepsSinceHeard <= ECHO_SWEEPS && link.remote() != null
                 ? links.loop.nowMicros() - askedAt - Patience.SWEEP_MICROS
                 : 0;
         long slowest = Math.max(slowestEcho, soFar);
@@ -129,6 +129,7 @@ final class Prober implements Liveness {
     }
 
     private void onAnswered() {
+        links.patience.onRoundTrip(links.loop.nowMicros() - askedAt);
         // The other end's count of silence may have run since the request.
         ownSilence = sweepsSinceSent == sweepsSinceAsked ? 0 : sweepsSinceAsked;
         asking = false;
