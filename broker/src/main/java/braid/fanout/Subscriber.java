@@ -5,6 +5,7 @@ import braid.link.Link;
 import braid.link.LinkProtocol;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.model.Limits;
 import braid.model.Lineage;
 import braid.model.Page;
 import braid.model.Position;
@@ -23,6 +24,7 @@ final class Subscriber extends OutgoingSubscription {
     final long subscribedAt;
     final long openedAt;
     private final Flows flows;
+    private final String group;
     private Position position;
     private Lineage lineage;
     private @Nullable Flow flow;
@@ -38,11 +40,17 @@ final class Subscriber extends OutgoingSubscription {
     Subscriber(Flows flows, Link link, Subscribe request) {
         super(link, request.id(), request.creditBytes());
         this.flows = flows;
+        this.group = request.group().length() <= Limits.GROUP_NAME_CHARS ? request.group() : "";
         this.lineage = request.lineage().at(request.after());
         this.topic = new Topic(request.view(), lineage.earliestAt(), link.node() == LinkProtocol.CLIENT);
         this.subscribedAt = flows.dispatcher.wallMicros();
         this.openedAt = flows.now();
         this.position = request.after();
+    }
+
+    @Override
+    protected String group() {
+        return group;
     }
 
     Position position() {

@@ -25,18 +25,17 @@ import org.jspecify.annotations.Nullable;
 
 /** The changes that can be asked of a group, and the reasons to refuse them. */
 final class Edits {
-    private static final int MAX_NAME_LENGTH = 255;
 
     private Edits() {}
 
     static void checkName(String what, String name) {
         require(
                 !name.isBlank()
-                        && name.length() <= MAX_NAME_LENGTH
+                        && name.length() <= Limits.GROUP_NAME_CHARS
                         && name.chars().noneMatch(Character::isISOControl),
                 "A %s's name must have 1 to %d characters, and no control characters.",
                 what,
-                MAX_NAME_LENGTH);
+                Limits.GROUP_NAME_CHARS);
     }
 
     static GroupRecord join(@Nullable GroupRecord present, Join join, Feed feed, String caller) {

@@ -2,6 +2,7 @@ package braid.peer;
 
 import static braid.model.Invariants.check;
 
+import braid.host.Loop;
 import braid.protocol.StatsProtocol.Counter;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,10 +14,19 @@ import java.util.function.LongSupplier;
 public final class Counters {
     private final Map<String, LongSupplier> byName = new TreeMap<>();
     private final Waits waits = new Waits();
+    private final Tenants tenants;
+
+    public Counters(Loop loop) {
+        this.tenants = new Tenants(loop::nowMicros);
+    }
 
     /** Adds a number, which will be read on the loop. */
     public void add(String name, LongSupplier value) {
         check(byName.put(name, value) == null, "Two counters have one name", name);
+    }
+
+    public Tenants tenants() {
+        return tenants;
     }
 
     public Waits waits() {

@@ -6,16 +6,22 @@ import braid.model.BraidException;
 import braid.model.Stamps;
 import braid.protocol.ReadProtocol.Ended;
 import braid.wire.Message;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The sending end of a subscription. It sends only while it has credit and the link has room. */
 public abstract class OutgoingSubscription {
+    /** What is sent is counted in steps, so that a delivery costs one addition. */
+    private static final int COUNTED_BYTES = 32 << 10;
+
     private final Link link;
     private final int id;
     private long credit;
     private long awaited = Stamps.NONE;
     private @Nullable Runnable unregister;
     private Runnable onBlocked = () -> {};
+    private LongConsumer meter = bytes -> {};
+    private long uncounted;
 
     protected OutgoingSubscription(Link link, int id, int credit) {
         this.link = link;
@@ -28,6 +34,11 @@ public abstract class OutgoingSubscription {
 
     /** Lets go of everything. Called once, however the subscription ends. */
     protected abstract void onClosed();
+
+    /** Returns the group for which the receiver says it reads, or the empty string. */
+    protected String group() {
+        return "";
+    }
 
     public final Link link() {
         return link;
@@ -71,10 +82,16 @@ public abstract class OutgoingSubscription {
 
     protected final void send(Message message, int weight) {
         credit -= weight;
+        uncounted += weight;
+        if (uncounted >= COUNTED_BYTES) {
+            meter.accept(uncounted);
+            uncounted = 0;
+        }
         link.send(message);
     }
 
-    final void opened(Runnable whenBlocked, Runnable onClose) {
+    final void opened(Runnable whenBlocked, LongConsumer onSent, Runnable onClose) {
+        meter = onSent;
         onBlocked = whenBlocked;
         unregister = onClose;
     }

@@ -3,11 +3,16 @@ package braid.peer;
 import braid.link.Dispatcher;
 import braid.link.Link;
 import braid.link.LinkProtocol;
+import braid.link.LinkProtocol.Failure;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.model.FairShare;
 import braid.protocol.ReadProtocol.Await;
 import braid.protocol.ReadProtocol.Credit;
+import braid.protocol.ReadProtocol.Ended;
 import braid.protocol.ReadProtocol.Unsubscribe;
+import braid.protocol.Use.Resource;
+import braid.protocol.Use.Tenant;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -20,19 +25,26 @@ import java.util.function.Consumer;
 public final class OutgoingSubscriptions {
     private static final int MAX_FOR_A_LINK = 16_384;
 
-    /** Several times what a subscription of its own view takes, with its flow and its merger. */
-    private static final int HEAP_BYTES_FOR_ONE = 8 << 10;
+    /**
+     * A subscription of its own view takes over 4 KiB with its flows and its merger, for good. The collector keeps up only
+     * while such things take a small part of the heap.
+     */
+    private static final int HEAP_BYTES_FOR_ONE = 32 << 10;
 
     /** A link's outgoing subscriptions, and those of them that have found it full, in the order of their turns. */
     private record OfLink(
-            Map<Integer, OutgoingSubscription> outgoingSubscriptions, Set<OutgoingSubscription> blocked) {}
+            String token,
+            Map<Integer, OutgoingSubscription> outgoingSubscriptions,
+            Set<OutgoingSubscription> blocked) {}
 
     private final Map<Link, OfLink> byLink = new HashMap<>();
-    private final long maxForClients;
-    private int ofClients;
+    private final Tenants tenants;
+    private final FairShare ofClients;
 
-    public OutgoingSubscriptions(Dispatcher dispatcher, long heapBytes) {
-        maxForClients = heapBytes / HEAP_BYTES_FOR_ONE;
+    public OutgoingSubscriptions(Dispatcher dispatcher, Tenants tenants, long heapBytes) {
+        this.tenants = tenants;
+        this.ofClients = new FairShare(heapBytes / HEAP_BYTES_FOR_ONE);
+        tenants.watch(Resource.SUBSCRIPTIONS, ofClients::holdings);
         dispatcher.on(
                 Credit.class, (link, credit) -> with(link, credit.id(), outgoing -> outgoing.grant(credit.bytes())));
         dispatcher.on(Await.class, (link, await) -> with(link, await.id(), outgoing -> outgoing.await(await.stamp())));
@@ -40,7 +52,7 @@ public final class OutgoingSubscriptions {
     }
 
     /**
-     * Opens an outgoing subscription. A client's is ended at once if the node has too many, and throws if its link has.
+     * Opens an outgoing subscription. A client's is ended at once if its token has had its share, and throws if its link has.
      * A node's is never refused: it is on behalf of clients that were admitted, and the link also carries replication.
      */
     public void open(OutgoingSubscription outgoing) {
@@ -52,20 +64,27 @@ public final class OutgoingSubscriptions {
             throw new BraidException(
                     ErrorCode.TOO_LARGE, "A connection may have " + MAX_FOR_A_LINK + " subscriptions.");
         }
-        outgoingSubscriptions.put(outgoing.id(), outgoing);
-        ofClients += toClient ? 1 : 0;
-        outgoing.opened(() -> ofLink.blocked.add(outgoing), () -> {
-            ofLink.blocked.remove(outgoing);
-            outgoingSubscriptions.remove(outgoing.id());
-            ofClients -= toClient ? 1 : 0;
-        });
-        if (ofClients > maxForClients) {
-            outgoing.end(new BraidException(
-                    ErrorCode.OVERLOADED,
-                    "This node has its limit of " + maxForClients
-                            + " subscriptions. Read fewer streams, or add memory.",
-                    1000));
+        Runnable giveBack;
+        try {
+            giveBack = toClient
+                    ? tenants.take(ofClients, Resource.SUBSCRIPTIONS, ofLink.token, "subscriptions")
+                    : () -> {};
+        } catch (BraidException refusal) {
+            outgoing.link().send(new Ended(outgoing.id(), Failure.of(refusal)));
+            return;
         }
+        outgoingSubscriptions.put(outgoing.id(), outgoing);
+        outgoing.opened(
+                () -> ofLink.blocked.add(outgoing), bytes -> count(ofLink.token, outgoing.group(), bytes), () -> {
+                    ofLink.blocked.remove(outgoing);
+                    outgoingSubscriptions.remove(outgoing.id());
+                    giveBack.run();
+                });
+    }
+
+    private void count(String token, String group, long bytes) {
+        tenants.count(Resource.READS, Tenant.token(token), bytes, false);
+        tenants.count(Resource.READS, Tenant.group(group), bytes, false);
     }
 
     private OfLink follow(Link link) {
@@ -83,7 +102,7 @@ public final class OutgoingSubscriptions {
             byLink.remove(link);
             List.copyOf(outgoingSubscriptions.values()).forEach(OutgoingSubscription::close);
         });
-        return new OfLink(outgoingSubscriptions, blocked);
+        return new OfLink(tenants.tokenOf(link), outgoingSubscriptions, blocked);
     }
 
     private void with(Link link, int id, Consumer<OutgoingSubscription> action) {

@@ -28,6 +28,7 @@ public final class GroupOptions {
     private GroupOptions(String group, String feed) {
         this.group = group;
         this.reading = ReadOptions.feed(feed);
+        reading.group = group;
     }
 
     public static GroupOptions of(String group, String feed) {

@@ -34,6 +34,7 @@ final class Intake {
 
     final Inbox inbox;
     final Scan scan;
+    final String group;
     /** A subscription ends once it is complete up to here. */
     final long lastStamp;
 
@@ -57,6 +58,7 @@ final class Intake {
         this.gate = gate;
         this.switchboard = switchboard;
         this.feed = feed;
+        this.group = options.group;
         this.firstLayout = options.firstLayout;
         this.via = options.via;
         this.bufferBytes = options.bufferBytes;

@@ -16,6 +16,7 @@ public final class ReadOptions {
     Start start = Start.earliest();
     boolean untilNow;
     boolean firstLayout;
+    String group = "";
     List<String> via = List.of();
     int bufferBytes = DEFAULT_BUFFER_BYTES;
     private List<Integer> streams = List.of();

@@ -170,7 +170,7 @@ final class Subscription {
         link = route.link();
         id = switchboard.add(this);
         credit = Math.max(0, room());
-        link.send(new Subscribe(id, view, position, lineage, credit));
+        link.send(new Subscribe(id, view, position, lineage, credit, intake.group));
         if (intake.lastStamp != Intake.NEVER) {
             link.send(new Await(id, intake.lastStamp));
         }

@@ -10,10 +10,12 @@ import braid.link.LinkProtocol.Failure;
 import braid.link.LinkProtocol.Hello;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.model.FairShare;
 import braid.model.Right;
 import braid.model.Right.Level;
 import braid.model.Token;
 import braid.peer.NodeContext;
+import braid.peer.Tenants;
 import braid.protocol.AdminProtocol.ClusterStatus;
 import braid.protocol.AdminProtocol.Feeds;
 import braid.protocol.AdminProtocol.ShardStatus;
@@ -86,8 +88,7 @@ final class TokenGuard implements Access {
         } else if (token.revoked()) {
             throw revoked(token);
         } else {
-            clients.put(link, new Client(token, new Writes(context.catalog(), token), new KafkaGroups(token)));
-            link.onClosed(reason -> clients.remove(link));
+            admit(link, token);
         }
     }
 
@@ -150,6 +151,19 @@ final class TokenGuard implements Access {
                 ? token.mayEverywhere(Level.SEE)
                 : (request instanceof SeekGroup || request instanceof DropGroup) && token.mayEverywhere(Level.ADMIN);
         return anyGroup ? "" : token.owner();
+    }
+
+    /** What the frontends read for all their callers together is no tenant's. */
+    private void admit(Link link, Token token) {
+        Tenants tenants = context.counters().tenants();
+        String tenant = tokens.isOfFrontends(token) ? FairShare.EVERYONE : token.name();
+        Runnable disconnect = tenants.connect("native", tenant);
+        tenants.identify(link, tenant);
+        clients.put(link, new Client(token, new Writes(context.catalog(), token), new KafkaGroups(token)));
+        link.onClosed(reason -> {
+            clients.remove(link);
+            disconnect.run();
+        });
     }
 
     /** A revoked admin must not make itself a new token through a node whose copy of the catalog is behind. */

@@ -84,6 +84,10 @@ final class Tokens {
         return hash.equals(security.frontends().hash()) ? security.frontends() : null;
     }
 
+    boolean isOfFrontends(Token token) {
+        return token.equals(security.frontends());
+    }
+
     private List<Token> all() {
         List<Token> tokens = new ArrayList<>(catalog.all(TOKEN, ""));
         if (catalog.get(TOKEN, security.first().hash()) == null) {

@@ -71,14 +71,15 @@ public final class Node {
                 new Leaders(loop, catalog, peers),
                 beat,
                 rounds,
-                new Counters());
+                new Counters(host.loop()));
 
         context.leaders().serve(dispatcher);
         reach = new Reach(context, ReadClosedStamp::new);
         router = new Router(context);
         Storage storage = new Storage(host, config.tuning().windowsPerFile());
         Upkeep upkeep = new Upkeep(context);
-        OutgoingSubscriptions outgoingSubscriptions = new OutgoingSubscriptions(dispatcher, host.heapBytes());
+        OutgoingSubscriptions outgoingSubscriptions =
+                new OutgoingSubscriptions(dispatcher, context.counters().tenants(), host.heapBytes());
         IncomingSubscriptions incomingSubscriptions = new IncomingSubscriptions(context);
         new Locator(context);
         shards = new Shards(context, storage, upkeep, outgoingSubscriptions);

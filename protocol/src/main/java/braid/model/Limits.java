@@ -13,6 +13,7 @@ public final class Limits {
     public static final int FRAME_BYTES = 16 << 20;
     public static final int PARTITIONS = 1 << 23;
     public static final int STREAMS = 4096;
+    public static final int GROUP_NAME_CHARS = 255;
     /** Tables ever created in one cluster. */
     public static final int TABLES = 65_534;
 

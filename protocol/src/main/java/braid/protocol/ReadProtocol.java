@@ -101,9 +101,14 @@ public final class ReadProtocol implements Vocabulary.Protocol {
         }
     }
 
-    /** Starts a subscription after a cursor. */
+    /** Starts a subscription after a cursor. A {@code group} that is not empty is named as the reader in the metrics. */
     @Tag(36)
-    public record Subscribe(int id, View view, Position after, Lineage lineage, int creditBytes) implements Message {}
+    public record Subscribe(int id, View view, Position after, Lineage lineage, int creditBytes, String group)
+            implements Message {
+        public Subscribe(int id, View view, Position after, Lineage lineage, int creditBytes) {
+            this(id, view, after, lineage, creditBytes, "");
+        }
+    }
 
     @Tag(37)
     public record Deliver(int id, Page page) implements Message {

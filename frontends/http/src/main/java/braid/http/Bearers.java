@@ -7,6 +7,7 @@ import braid.model.ErrorCode;
 import braid.server.Callers;
 import braid.server.Callers.Visit;
 import braid.server.FrontendContext;
+import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import java.util.concurrent.CompletableFuture;
@@ -25,11 +26,12 @@ final class Bearers {
 
     private static final String SCHEME = "Bearer ";
 
-    /** One token's way into the cluster. */
-    record Bearer(BraidClient client, BatchSender sender) implements Callers.Caller {
+    /** One token's way into the cluster. Large writes go through {@code bulk}, so that small ones do not queue behind them. */
+    record Bearer(BraidClient client, BraidClient bulk, BatchSender sender) implements Callers.Caller {
         @Override
         public void close() {
             client.abort();
+            bulk.abort();
             sender.close();
         }
     }
@@ -56,14 +58,14 @@ final class Bearers {
         return context.isSecured() && !header(request).regionMatches(true, 0, SCHEME, 0, SCHEME.length());
     }
 
-    Visit<Bearer> admit(HttpRequest request, Consumer<BraidException> onRevoked) {
+    Visit<Bearer> admit(HttpRequest request, Channel channel, Consumer<BraidException> onRevoked) {
         if (anyone != null) {
             return new Visit<>(CompletableFuture.completedFuture(anyone), () -> {});
         }
         if (isAnonymous(request)) {
             return new Visit<>(CompletableFuture.failedFuture(noToken()), () -> {});
         }
-        return callers.admit(secretOf(request), onRevoked);
+        return callers.admit(secretOf(request), "HTTP", channel, onRevoked);
     }
 
     String secretOf(HttpRequest request) {
@@ -74,9 +76,12 @@ final class Bearers {
     }
 
     private Bearer open(String token) {
-        BraidClient client =
-                context.client(token).timeout(Site.PATIENCE).failOnFullDisk().build();
-        return new Bearer(client, new BatchSender(loop, context.network(), context.nodeAddress(), token));
+        BraidClient.Builder clients =
+                context.client(token).timeout(Site.PATIENCE).failOnFullDisk();
+        return new Bearer(
+                clients.build(),
+                clients.build(),
+                new BatchSender(loop, context.network(), context.nodeAddress(), token));
     }
 
     private static String header(HttpRequest request) {

@@ -103,6 +103,10 @@ final class Exchange {
         return site.bearers.secretOf(request);
     }
 
+    Channel channel() {
+        return channel;
+    }
+
     HttpRequest request() {
         return request;
     }

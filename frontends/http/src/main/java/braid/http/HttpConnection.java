@@ -64,8 +64,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private HttpConnection(DuplexChannel channel, Site site) {
         this.channel = channel;
         this.site = site;
-        this.unfinished = site.budget.newShare(channel.eventLoop(), this::onBodyEvicted);
-        this.unanswered = site.budget.newShare(channel.eventLoop(), () -> Sockets.closeNow(channel));
+        this.unfinished =
+                site.budget.newShare(channel.eventLoop(), this::onBodyEvicted).chargedTo(channel);
+        this.unanswered = site.budget
+                .newShare(channel.eventLoop(), () -> Sockets.closeNow(channel))
+                .chargedTo(channel);
         this.body = new InputBuffer(unfinished);
     }
 
@@ -160,7 +163,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     /** Reads no further until the token has passed, so that strangers cannot use up the room for bodies. */
     private void checkTokenBeforeBody(HttpRequest request) {
-        var visit = site.bearers.admit(request, revoked -> {});
+        var visit = site.bearers.admit(request, channel, revoked -> {});
         channel.config().setAutoRead(visit.caller().isDone());
         visit.caller().whenComplete((bearer, failure) -> {
             visit.leave().run();

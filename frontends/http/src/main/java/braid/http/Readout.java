@@ -71,7 +71,8 @@ final class Readout {
         this.answer = Answer.in(query, exchange);
         this.reader = reader;
         this.group = group;
-        this.held = site.context.newShare(() -> exchange.attempt(this::onEvicted));
+        this.held =
+                site.context.newShare(() -> exchange.attempt(this::onEvicted)).chargedTo(exchange.channel());
         reader.start().forEach(cursor -> places.put(cursor.stream(), Place.at(cursor)));
         exchange.onEnd(held::close);
         exchange.onEnd(reader::close);

@@ -1,6 +1,8 @@
 package braid.http;
 
+import braid.client.BraidClient;
 import braid.client.Saved;
+import braid.host.real.MemoryBudget;
 import braid.json.ChangeInput;
 import braid.json.ChangeLines;
 import braid.json.Receipt;
@@ -52,7 +54,8 @@ final class WriteRoutes {
             throw Exchange.invalid(
                     "Idempotency-Key would have no effect. For safe retries, give a writer and a number.");
         }
-        if (!site.budget.admits(exchange.body().length())) {
+        String account = exchange.name() + " " + MemoryBudget.tokenOf(exchange.channel());
+        if (!site.budget.admits(account, exchange.body().length())) {
             throw new BraidException(
                     ErrorCode.OVERLOADED, "This node has too many unsaved writes. Try later, or another node.", 1000);
         }
@@ -68,8 +71,8 @@ final class WriteRoutes {
         long bytes = changes.stream()
                 .mapToLong(change -> 2L * change.bytes() + CHANGE_OVERHEAD_BYTES)
                 .sum();
-        site.budget.addWork(bytes);
-        var unused = saved.whenComplete((all, failure) -> site.budget.addWork(-bytes));
+        site.budget.addWork(account, bytes);
+        var unused = saved.whenComplete((all, failure) -> site.budget.addWork(account, -bytes));
         exchange.reply(
                 HttpResponseStatus.OK,
                 saved.thenApply(all -> new Written(
@@ -80,13 +83,14 @@ final class WriteRoutes {
     }
 
     private CompletableFuture<List<Saved>> writePlainly(Exchange exchange, List<ChangeInput> changes) {
+        BraidClient client = exchange.body().length() > MemoryBudget.SMALL_BYTES
+                ? exchange.bearer().bulk()
+                : exchange.client();
         List<CompletableFuture<Saved>> writes = new ArrayList<>();
         try {
             for (ChangeInput input : changes) {
                 ChangeFormat change = input.decode();
-                writes.add(exchange.client()
-                        .writer()
-                        .write(exchange.name(), change.key(), change.value(), change.headers()));
+                writes.add(client.writer().write(exchange.name(), change.key(), change.value(), change.headers()));
             }
         } catch (BraidException full) {
             throw writes.isEmpty() ? full : inDoubt(full.code(), full.getMessage());

@@ -71,7 +71,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     String software = "";
 
     private final Broker broker;
-    private final Channel channel;
+    final Channel channel;
     private final String host;
     private final MemoryBudget budget;
     private final Queue<ByteBuffer> waiting = new ConcurrentLinkedQueue<>();
@@ -103,9 +103,12 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         this.channel = channel;
         this.host = host;
         this.budget = broker.budget;
-        this.unfinished = budget.newShare(channel.eventLoop(), () -> evict("its request was unfinished"));
-        this.unanswered = budget.newShare(channel.eventLoop(), () -> evict("its requests were waiting"));
-        this.remembered = budget.newShare(channel.eventLoop(), () -> evict("it had asked for many partitions"));
+        this.unfinished = budget.newShare(channel.eventLoop(), () -> evict("its request was unfinished"))
+                .chargedTo(channel);
+        this.unanswered = budget.newShare(channel.eventLoop(), () -> evict("its requests were waiting"))
+                .chargedTo(channel);
+        this.remembered = budget.newShare(channel.eventLoop(), () -> evict("it had asked for many partitions"))
+                .chargedTo(channel);
         this.frames = new FrameReader(unfinished, REQUEST_BYTES);
         if (!login.isDone()) {
             channel.pipeline().addLast(login.limit(this, broker.loop));

@@ -116,7 +116,9 @@ final class Login {
         String message = new String(call.request().authBytes(), UTF_8);
         String password = message.substring(message.lastIndexOf('\0') + 1).strip();
         Connection connection = call.connection();
-        Visit<Caller> started = call.broker().callers.admit(password, why -> connection.drop(why.getMessage()));
+        Visit<Caller> started = call.broker()
+                .callers
+                .admit(password, "Kafka", connection.channel, why -> connection.drop(why.getMessage()));
         visit = started;
         if (!connection.isOpen()) {
             end();

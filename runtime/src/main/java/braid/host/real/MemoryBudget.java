@@ -1,9 +1,18 @@
 package braid.host.real;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.summingLong;
+
+import braid.model.FairShare;
+import io.netty.channel.Channel;
+import io.netty.util.AttributeKey;
 import io.netty.util.concurrent.EventExecutor;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -11,6 +20,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,14 +28,19 @@ import org.slf4j.LoggerFactory;
  * The memory that a node spends on its connections, of every protocol. Any thread may call. It is spent in two ways.
  *
  * <p>A {@link Share} waits for the other side: a request that is unfinished, or output that is unsent. Only closing the
- * connection is sure to free it. So when the budget is exceeded, those with the most bytes times waiting time are closed.
+ * connection is sure to free it. So when the budget is exceeded, those with the most bytes times waiting time are closed,
+ * but first those of a token that holds more than all others together.
  *
  * <p><em>Work</em> is requests that the node has begun, which closing would not free. It ends without the other side's
- * help, so it is bounded by making new requests wait. Shares never make anyone wait, or stalled clients could stop all.
+ * help, so it is bounded by making new requests wait, first those of an account that has its share.
+ * Shares never make anyone wait, or stalled clients could stop all.
  */
 public final class MemoryBudget {
     /** Heartbeats and fetches are smaller than this, and go on while larger requests wait. */
     public static final int SMALL_BYTES = 32 << 10;
+
+    /** The name of the token that a connection has shown. */
+    public static final AttributeKey<String> TOKEN = AttributeKey.valueOf("token");
 
     private static final Logger LOG = LoggerFactory.getLogger(MemoryBudget.class);
 
@@ -44,6 +59,7 @@ public final class MemoryBudget {
     private final LongSupplier nanoClock;
     private final AtomicLong held = new AtomicLong();
     private final AtomicLong work = new AtomicLong();
+    private final FairShare workByAccount;
     private final AtomicLong evictions = new AtomicLong();
     private final Set<Share> shares = ConcurrentHashMap.newKeySet();
 
@@ -52,10 +68,11 @@ public final class MemoryBudget {
 
     private long warnedAt;
 
-    /** What one connection holds for one purpose. It counts as waiting since it was last empty, or last shrank. */
+    /** What one connection holds for one purpose. It counts as waiting since it was last nearly empty, or last shrank. */
     public final class Share {
         private final EventExecutor owner;
         private final Runnable onEvicted;
+        private volatile Supplier<String> token = () -> FairShare.EVERYONE;
         private volatile long bytes;
         private volatile long waitingSince;
         private volatile int priority = 1;
@@ -81,6 +98,12 @@ public final class MemoryBudget {
             if (more != 0 && change(more) && more > 0) {
                 onGrown();
             }
+        }
+
+        /** Counts this share as that of whichever token the channel shows. */
+        public Share chargedTo(Channel channel) {
+            token = () -> tokenOf(channel);
+            return this;
         }
 
         /** Says that the other side has not stalled, though the share has not shrunk. */
@@ -109,7 +132,7 @@ public final class MemoryBudget {
             if (!listed) {
                 listed = shares.add(this);
             }
-            if (bytes == 0 || more < 0) {
+            if (bytes <= FREE_BYTES || more < 0) {
                 onProgress();
             }
             bytes += more;
@@ -127,10 +150,11 @@ public final class MemoryBudget {
         }
     }
 
-    private record Ranked(Share share, double cost) {}
+    private record Ranked(Share share, String token, long bytes, double cost) {}
 
     public MemoryBudget(long limit, LongSupplier nanoClock) {
         this.limit = limit;
+        this.workByAccount = new FairShare(limit / 4);
         this.nanoClock = nanoClock;
         this.warnedAt = nanoClock.getAsLong() - WARNINGS_APART_NANOS;
     }
@@ -143,6 +167,10 @@ public final class MemoryBudget {
     /** Returns the budget of a client, which talks only to nodes. */
     static MemoryBudget unlimited() {
         return new MemoryBudget(Long.MAX_VALUE, System::nanoTime);
+    }
+
+    public static String tokenOf(Channel channel) {
+        return Objects.requireNonNullElse(channel.attr(TOKEN).get(), FairShare.EVERYONE);
     }
 
     /** Returns an empty share. {@code onEvicted} runs on the owner's thread, and must free the memory. */
@@ -158,6 +186,19 @@ public final class MemoryBudget {
     /** Returns whether a request of this size may begin, or go on arriving. */
     public boolean admits(long requestBytes) {
         return work.get() < (requestBytes <= SMALL_BYTES ? limit / 2 : limit / 4);
+    }
+
+    /** Like {@link #addWork(long)}, for a write of an account, such as a token or a table. */
+    public void addWork(String account, long bytes) {
+        workByAccount.add(account, bytes);
+        addWork(bytes);
+    }
+
+    /** Like {@link #admits(long)}, but an account has only its share of the room, and for its small writes too. */
+    public boolean admits(String account, long requestBytes) {
+        return workByAccount.heldBy(account) == 0
+                ? work.get() < limit / 2
+                : workByAccount.admits(account) && admits(requestBytes);
     }
 
     /** Returns whether work alone fills the budget, so that even what was admitted must not add to it. */
@@ -176,6 +217,11 @@ public final class MemoryBudget {
 
     public long used() {
         return held.get() + work.get();
+    }
+
+    /** Returns what the connections of each token hold. It takes a look at them all. */
+    public Map<String, Long> byToken() {
+        return shares.stream().collect(groupingBy(share -> share.token.get(), summingLong(Share::bytes)));
     }
 
     public long evictions() {
@@ -208,9 +254,18 @@ public final class MemoryBudget {
         long now = nanoClock.getAsLong();
         List<Ranked> ranking = shares.stream()
                 .filter(candidate)
-                .map(share -> new Ranked(share, share.costAt(now)))
+                .map(share -> new Ranked(share, share.token.get(), share.bytes, share.costAt(now)))
                 .sorted(Comparator.comparingDouble(Ranked::cost).reversed())
                 .toList();
+        Map<String, Long> byToken = new HashMap<>(byToken());
+        for (Ranked ranked : ranking) {
+            long ofToken = byToken.getOrDefault(ranked.token, 0L);
+            boolean hasMost = !ranked.token.equals(FairShare.EVERYONE) && 2 * ofToken > held.get();
+            if (hasMost && held.get() > heldBytes) {
+                byToken.put(ranked.token, ofToken - ranked.bytes);
+                evict(ranked.share, now);
+            }
+        }
         for (int i = 0; i < ranking.size() && held.get() > heldBytes; i++) {
             evict(ranking.get(i).share, now);
         }

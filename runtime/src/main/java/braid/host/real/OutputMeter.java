@@ -16,9 +16,10 @@ public final class OutputMeter extends ChannelOutboundHandlerAdapter {
     /** Makes the handler for one channel. {@code onEvicted} runs just before it is closed. */
     public OutputMeter(MemoryBudget budget, Channel channel, Runnable onEvicted) {
         this.unsent = budget.newShare(channel.eventLoop(), () -> {
-            onEvicted.run();
-            Sockets.closeNow(channel);
-        });
+                    onEvicted.run();
+                    Sockets.closeNow(channel);
+                })
+                .chargedTo(channel);
         var unused = channel.closeFuture().addListener(closed -> unsent.close());
     }
 

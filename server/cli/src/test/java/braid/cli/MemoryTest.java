@@ -98,7 +98,7 @@ final class MemoryTest extends SmallHeapFixture {
     @Test
     void subscriptionsBeyondANodesLimitAreEndedWithARetryHint() throws IOException {
         Feed many = client.await(client.admin().createTable("many", 100_000));
-        int each = 11_000; // Three such connections exceed the 32,768 of this heap.
+        int each = 11_000; // Three such connections exceed the limit of this heap.
         List<Failure> failures = new ArrayList<>();
         for (int connection = 0; connection < 3; connection++) {
             RawSocket raw = keep(RawSocket.greeting(cluster.address(0)));

@@ -1,6 +1,8 @@
 package braid.server;
 
 import braid.host.Loop;
+import braid.host.real.MemoryBudget;
+import braid.host.real.Sockets;
 import braid.host.tls.Secrets;
 import braid.link.Dispatcher;
 import braid.link.Futures;
@@ -13,6 +15,7 @@ import braid.model.ErrorCode;
 import braid.model.Token;
 import braid.protocol.SecurityProtocol.Identity;
 import braid.protocol.SecurityProtocol.WhoAmI;
+import io.netty.channel.Channel;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -30,6 +33,9 @@ public final class Callers<C extends Callers.Caller> {
     private static final int MAX_UNCHECKED = 128;
     private static final long CHECK_MICROS = 3_000_000;
     private static final long UNUSED_MICROS = 60_000_000;
+
+    /** How long a refused connection stays, for its client to read why. */
+    private static final long REFUSAL_MICROS = 200_000;
 
     /** One token's way into the cluster. */
     public interface Caller {
@@ -53,8 +59,13 @@ public final class Callers<C extends Callers.Caller> {
         loop.every(UNUSED_MICROS / 2, () -> List.copyOf(byHash.values()).forEach(Holder::endIfUnused));
     }
 
-    /** Starts to use a token. {@code onRevoked} is called if it ends after it was accepted, and before the visit does. */
-    public Visit<C> admit(String secret, Consumer<BraidException> onRevoked) {
+    /**
+     * Starts to use a token, and counts the connection as the token's until it closes. If the token has its share of the
+     * port's connections already, the visit is refused and the connection closed soon after.
+     *
+     * @param onRevoked is called if the token ends after it was accepted, and before the visit does
+     */
+    public Visit<C> admit(String secret, String port, Channel channel, Consumer<BraidException> onRevoked) {
         if (!Secrets.isToken(secret)) {
             return refused(
                     ErrorCode.UNAUTHENTICATED, "That is not a token. One is 'braid_' and 64 hexadecimal digits.");
@@ -69,7 +80,21 @@ public final class Callers<C extends Callers.Caller> {
             byHash.put(hash, holder);
             holder.start();
         }
-        return holder.visit(onRevoked);
+        return holder.visit(port, channel, onRevoked);
+    }
+
+    private void seat(String token, String port, Channel channel) {
+        if (channel.attr(MemoryBudget.TOKEN).get() != null) {
+            return;
+        }
+        try {
+            Runnable disconnect = context.tenants().connect(port, token);
+            channel.attr(MemoryBudget.TOKEN).set(token);
+            var unused = channel.closeFuture().addListener(closed -> disconnect.run());
+        } catch (BraidException refusal) {
+            loop.schedule(REFUSAL_MICROS, () -> Sockets.closeNow(channel));
+            throw refusal;
+        }
     }
 
     private Visit<C> refused(ErrorCode code, String why) {
@@ -83,6 +108,7 @@ public final class Callers<C extends Callers.Caller> {
         private final CompletableFuture<C> caller = new CompletableFuture<>();
         private final Set<Consumer<BraidException>> visitors = new LinkedHashSet<>();
         private long usedAt = loop.nowMicros();
+        private String name = "";
         private boolean ended;
 
         Holder(String hash, String secret) {
@@ -98,9 +124,13 @@ public final class Callers<C extends Callers.Caller> {
             watch();
         }
 
-        Visit<C> visit(Consumer<BraidException> onRevoked) {
+        Visit<C> visit(String port, Channel channel, Consumer<BraidException> onRevoked) {
             visitors.add(onRevoked);
-            return new Visit<>(caller.copy(), () -> {
+            CompletableFuture<C> seated = caller.thenApply(accepted -> {
+                seat(name, port, channel);
+                return accepted;
+            });
+            return new Visit<>(seated, () -> {
                 visitors.remove(onRevoked);
                 usedAt = loop.nowMicros();
             });
@@ -133,6 +163,7 @@ public final class Callers<C extends Callers.Caller> {
 
         private void onAccepted(Identity identity) {
             if (!caller.isDone()) {
+                name = identity.token().name();
                 caller.complete(opener.apply(secret, identity.token().owner()));
             }
         }

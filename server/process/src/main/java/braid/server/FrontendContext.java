@@ -7,6 +7,7 @@ import braid.host.real.Address;
 import braid.host.real.MemoryBudget;
 import braid.model.BraidException;
 import braid.node.Node;
+import braid.peer.Tenants;
 import braid.protocol.MonitorProtocol.Metrics;
 import braid.protocol.MonitorProtocol.Readiness;
 import io.netty.util.concurrent.EventExecutor;
@@ -75,6 +76,10 @@ public final class FrontendContext {
     /** Begins a client of this node that runs on the loop. */
     public BraidClient.Builder client(String token) {
         return BraidClient.builder().servers(nodeAddress()).token(token).loop(loop, network);
+    }
+
+    public Tenants tenants() {
+        return shared.node.context().counters().tenants();
     }
 
     /** Returns a share of the budget for state that the loop owns. Its eviction is a task of its own. */

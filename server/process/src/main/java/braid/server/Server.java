@@ -9,6 +9,8 @@ import braid.host.real.RealHost;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.node.Node;
+import braid.peer.Tenants;
+import braid.protocol.Use.Resource;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
@@ -103,6 +105,9 @@ public final class Server implements AutoCloseable {
                 boolean switched = file.get(Settings.FAULT_SWITCH).orElse(false);
                 Node node = Node.start(switched ? FaultSwitch.fit(host) : host, config, protection.security());
                 ProcessCounters.addTo(node.context().counters());
+                Tenants tenants = node.context().counters().tenants();
+                tenants.limitConnections(Settings.maxConnectionsIn(file));
+                tenants.watch(Resource.MEMORY, budget::byToken);
                 host.loop().every(SWEEP_MICROS, budget::sweep);
                 Farewell.arrange(node, host, failure);
                 started.complete(node);
