@@ -17,11 +17,14 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import org.agrona.collections.Int2IntCounterMap;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /** Batches that wait to go on to their next stop, in one message for each node. */
 final class Onward {
     private static final int MESSAGE_BYTES = 2 << 20;
+    private static final int SMALL_BATCH_BYTES = 32 << 10;
+    private static final int RETRY_MILLIS = 50;
 
     private final NodeContext context;
     private final IntUnaryOperator firstOfRun;
@@ -35,6 +38,9 @@ final class Onward {
 
     /** By node, the shards whose batches went there. One that has turned to another node since may still have lost some. */
     private final Int2ObjectHashMap<BitSet> sentTo = new Int2ObjectHashMap<>();
+
+    /** By node, the bytes of small batches that have come since its link became full. */
+    private final Int2IntCounterMap overdrawn = new Int2IntCounterMap(0);
 
     /**
      * Makes a way on.
@@ -93,11 +99,32 @@ final class Onward {
         Link link = node == Leaders.UNKNOWN ? null : context.peers().to(node);
         if (link == null) {
             batches.forEach(stranded);
-        } else if (!link.isWritable()) {
-            BraidException slow = new BraidException(ErrorCode.OVERLOADED, "Node " + node + " is slow to take writes.");
-            batches.forEach(batch -> refusals.accept(Ack.refusing(batch, slow)));
-        } else {
-            Batch.inMessages(batches, MESSAGE_BYTES, part -> link.send(envelope.apply(part)));
+            return;
         }
+        if (link.isWritable()) {
+            overdrawn.remove(node);
+        }
+        Batch.inMessages(
+                link.isWritable() ? batches : keepSmall(node, batches),
+                MESSAGE_BYTES,
+                part -> link.send(envelope.apply(part)));
+    }
+
+    /** A full link still takes some small batches, so that one writer's large ones do not keep out everybody's. */
+    private List<Batch> keepSmall(int node, List<Batch> batches) {
+        // Writers that are refused together must not come back together.
+        int retryMillis = context.loop().random().nextInt(RETRY_MILLIS, 5 * RETRY_MILLIS);
+        BraidException slow =
+                new BraidException(ErrorCode.OVERLOADED, "Node " + node + " is slow to take writes.", retryMillis);
+        List<Batch> kept = new ArrayList<>();
+        for (Batch batch : batches) {
+            int bytes = batch.changes().length();
+            if (bytes <= SMALL_BATCH_BYTES && overdrawn.getAndAdd(node, bytes) < MESSAGE_BYTES) {
+                kept.add(batch);
+            } else {
+                refusals.accept(Ack.refusing(batch, slow));
+            }
+        }
+        return kept;
     }
 }

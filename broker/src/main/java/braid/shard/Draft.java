@@ -29,6 +29,9 @@ final class Draft {
         @Nullable
         BraidException refusal;
 
+        /** Null until it has passed the gate. */
+        WriteGate.@Nullable Pass pass;
+
         Write(Link sender, Batch batch) {
             this.sender = sender;
             this.batch = batch;

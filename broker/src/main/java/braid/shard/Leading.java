@@ -25,6 +25,8 @@ final class Leading {
     /** A block of at least this part of a window is made off the loop. For less, the trip costs more. */
     private static final int OFF_LOOP_DIVISOR = 16;
 
+    final WriteGate gate;
+
     private final NodeContext context;
     private final Gather gather;
 
@@ -36,6 +38,7 @@ final class Leading {
 
     Leading(NodeContext context) {
         this.context = context;
+        this.gate = WriteGate.of(context);
         this.gather = new Gather(context.loop(), context::tickMicros, this::flush);
     }
 

@@ -3,12 +3,14 @@ package braid.shard;
 import braid.link.Link;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.model.PartitionIds;
 import braid.model.Stamps;
 import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;
 import braid.raft.Entry;
 import braid.replication.Replica;
 import braid.shard.Draft.Write;
+import braid.wire.MalformedException;
 import braid.wire.Records;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -49,6 +51,32 @@ final class Proposer {
     private boolean entryWanted;
     private long lowestStamp = Stamps.NONE;
 
+    /** A batch at the node's gate. */
+    private final class AtGate implements WriteGate.Waiter {
+        final Write write;
+
+        AtGate(Write write) {
+            this.write = write;
+        }
+
+        Proposer proposer() {
+            return Proposer.this;
+        }
+
+        @Override
+        public void enter(WriteGate.Pass pass, boolean hasWaited) {
+            write.pass = pass;
+            gathered.add(write);
+            gatheredBytes += weightOf(write.batch);
+            if (!hasWaited) {
+                leading.flushAfterProxies(Proposer.this, write.sender);
+            }
+            if (hasWaited || gatheredBytes >= ENTRY_BYTES) {
+                leading.flushNow(Proposer.this);
+            }
+        }
+    }
+
     Proposer(Shard shard, Leading leading) {
         this.shard = shard;
         this.replica = shard.replica();
@@ -59,13 +87,11 @@ final class Proposer {
         return gatheredBytes;
     }
 
+    /** Takes a batch for a coming entry, or throws {@code OVERLOADED}. */
     void add(Link sender, Batch batch) {
-        gathered.add(new Write(sender, batch));
-        gatheredBytes += weightOf(batch);
-        leading.flushAfterProxies(this, sender);
-        if (gatheredBytes >= ENTRY_BYTES) {
-            leading.flushNow(this);
-        }
+        Write write = new Write(sender, batch);
+        WriteGate.Source source = new WriteGate.Source(batch.token(), tableOf(batch));
+        leading.gate.offer(source, batch.session() * 31 + batch.shard(), weightOf(batch), new AtGate(write));
     }
 
     /** Asks for an entry soon, even an empty one, at or above a stamp. Returns that entry's stamp. */
@@ -156,8 +182,8 @@ final class Proposer {
         int saved = 0;
         for (Write write : proposal.writes) {
             Batch batch = write.batch;
-            leading.answer(
-                    write.sender,
+            answer(
+                    write,
                     write.fresh
                             ? new Ack(
                                     batch.shard(),
@@ -210,7 +236,9 @@ final class Proposer {
     }
 
     private void abandonGathered() {
-        List<Write> writes = List.copyOf(gathered);
+        List<Write> writes = new ArrayList<>(gathered);
+        leading.gate.withdraw(
+                waiter -> waiter instanceof AtGate own && own.proposer() == this && writes.add(own.write));
         CompletableFuture<Long> wanted = nextEntry;
         gathered.clear();
         gatheredBytes = 0;
@@ -222,7 +250,23 @@ final class Proposer {
 
     private void refuse(List<Write> writes) {
         BraidException notLeader = leading.notLeader(replica.shard());
-        writes.forEach(write -> leading.answer(write.sender, Ack.refusing(write.batch, notLeader)));
+        writes.forEach(write -> answer(write, Ack.refusing(write.batch, notLeader)));
+    }
+
+    private void answer(Write write, Ack ack) {
+        if (write.pass != null) {
+            leading.gate.leave(write.pass, write.fresh && ack.failure() == null);
+        }
+        leading.answer(write.sender, ack);
+    }
+
+    /** A batch of several tables counts as its first change's, which on average is right and costs no walk. */
+    private static int tableOf(Batch batch) {
+        try {
+            return PartitionIds.table(batch.changes().reader().readVarint());
+        } catch (MalformedException e) {
+            throw new BraidException(ErrorCode.INVALID_ARGUMENT, "A batch is malformed: " + e.getMessage() + ".");
+        }
     }
 
     private static int weightOf(Batch batch) {

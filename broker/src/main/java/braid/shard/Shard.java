@@ -36,8 +36,10 @@ public final class Shard implements StateMachine {
     /** What an entry counts toward its window beyond its payload, so that empty ones do not pile up either. */
     private static final int ENTRY_OVERHEAD_BYTES = 128;
 
-    /** Beyond this much that is not applied yet, writers are pushed back. */
-    private static final long BACKLOG_BYTES = 4 << 20;
+    /** The {@link WriteGate} bounds a node's backlog. These bound that of a shard that is stuck, or has many light writers. */
+    private static final long LEAST_BACKLOG_BYTES = 4 << 20;
+
+    private static final int BACKLOG_PART_OF_HEAP = 128;
 
     /** The state in a checkpoint. */
     private record Saved(
@@ -168,7 +170,8 @@ public final class Shard implements StateMachine {
             throw new BraidException(
                     ErrorCode.OVERLOADED, "Node " + context.self() + " is behind with writing history.");
         }
-        if (replica.unappliedBytes() + proposer.gatheredBytes() > BACKLOG_BYTES) {
+        long most = Math.max(LEAST_BACKLOG_BYTES, context.host().heapBytes() / BACKLOG_PART_OF_HEAP);
+        if (replica.unappliedBytes() + proposer.gatheredBytes() > most) {
             throw new BraidException(ErrorCode.OVERLOADED, "Shard " + id() + " is behind with its writes.");
         }
     }

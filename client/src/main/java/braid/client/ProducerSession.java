@@ -65,6 +65,7 @@ final class ProducerSession {
     private final Loop loop;
     private final Outcomes outcomes;
     private final Progress progress;
+    private final Overdrafts overdrafts;
     private final Runnable wantsToSend;
     private final ArrayDeque<PendingWrites> waiting = new ArrayDeque<>();
     private final ArrayDeque<InFlight> inFlight = new ArrayDeque<>();
@@ -90,7 +91,15 @@ final class ProducerSession {
     /** How many proxies have been left since the last progress. */
     private int stalls;
 
-    ProducerSession(int shard, Loop loop, Route route, Outcomes outcomes, Progress progress, Runnable wantsToSend) {
+    ProducerSession(
+            int shard,
+            Loop loop,
+            Route route,
+            Outcomes outcomes,
+            Progress progress,
+            Overdrafts overdrafts,
+            Runnable wantsToSend) {
+        this.overdrafts = overdrafts;
         this.shard = shard;
         this.loop = loop;
         this.route = route;
@@ -153,11 +162,16 @@ final class ProducerSession {
         int bytes = 0;
         for (InFlight each : inFlight) {
             if (!each.sent && window.hasRoom(bytes)) {
+                if (!mayGo(each.changes.length(), bytes)) {
+                    return;
+                }
                 out.accept(through, sending(each, opened, now));
             }
             bytes += each.changes.length();
         }
-        while (window.hasRoom(bytes) && isBatchDue(now)) {
+        while (window.hasRoom(bytes)
+                && isBatchDue(now)
+                && mayGo(waiting.element().batchBytes(), bytes)) {
             InFlight next = nextBatch();
             inFlight.add(next);
             out.accept(through, sending(next, opened, now));
@@ -290,6 +304,15 @@ final class ProducerSession {
                 || 3 * (now - inFlight.getLast().sentAt) >= now - inFlight.getFirst().sentAt;
     }
 
+    /** Waiting for a turn with nothing on its way is no sign of a bad proxy. */
+    private boolean mayGo(int batchBytes, int bytesAhead) {
+        if (window.fits(batchBytes) || overdrafts.tryTake(this, batchBytes)) {
+            return true;
+        }
+        waitingSince = bytesAhead == 0 ? loop.nowMicros() : waitingSince;
+        return false;
+    }
+
     /** Says anew each time what has been acknowledged, by which a shard that has lost some of that can tell. */
     private Batch sending(InFlight batch, SessionOpened session, long now) {
         batch.sent = true;
@@ -311,6 +334,7 @@ final class ProducerSession {
     }
 
     private void onProgress() {
+        overdrafts.repay(this);
         savedAt = loop.nowMicros();
         waitingSince = savedAt;
         silentStalls = 0;
@@ -364,6 +388,7 @@ final class ProducerSession {
         opening = false;
         paused = true;
         window.onSetback();
+        overdrafts.repay(this);
         for (InFlight each : inFlight) {
             if (!each.isSaved()) {
                 each.sent = false;

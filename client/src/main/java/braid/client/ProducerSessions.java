@@ -28,6 +28,7 @@ final class ProducerSessions {
     private final Nodes nodes;
     private final Outcomes outcomes;
     private final Progress progress;
+    private final Overdrafts overdrafts;
     private final Runnable wantsToSend;
     private final TreeMap<Integer, List<String>> proxiesFromShard = new TreeMap<>();
     private final List<@Nullable ProducerSession> byShard = new ArrayList<>();
@@ -44,6 +45,7 @@ final class ProducerSessions {
     ProducerSessions(Nodes nodes, Outcomes outcomes, Runnable wantsToSend) {
         this.nodes = nodes;
         this.outcomes = outcomes;
+        this.overdrafts = new Overdrafts(nodes.loop);
         this.progress = new Progress(nodes.loop);
         this.wantsToSend = wantsToSend;
         nodes.dispatcher.on(Written.class, this::onWritten);
@@ -103,6 +105,10 @@ final class ProducerSessions {
         forgetIdle();
         busy.forEach(session -> session.send(out));
         byProxy.forEach(ProducerSessions::send);
+        if (overdrafts.takeRefused()) {
+            Collections.rotate(busy, 1); // So that the next turn is another's.
+            wantsToSend.run();
+        }
         keepWatching();
     }
 
@@ -169,7 +175,13 @@ final class ProducerSessions {
         ProducerSession session = find(shard);
         if (session == null) {
             session = new ProducerSession(
-                    shard, nodes.loop, Route.preferring(nodes, proxiesOf(shard)), outcomes, progress, wantsToSend);
+                    shard,
+                    nodes.loop,
+                    Route.preferring(nodes, proxiesOf(shard)),
+                    outcomes,
+                    progress,
+                    overdrafts,
+                    wantsToSend);
             byShard.addAll(Collections.nCopies(Math.max(0, shard + 1 - byShard.size()), null));
             byShard.set(shard, session);
             all.add(session);

@@ -46,17 +46,14 @@ final class Writes {
         this.everywhere = token.mayEverywhere(Level.WRITE);
     }
 
-    /** Answers the refused batches, and returns the others. */
+    /** Answers the refused batches, and returns the others with the token's name. */
     Write screen(Link writer, Write write) {
-        if (everywhere) {
-            return write;
-        }
         List<Batch> passed = new ArrayList<>(write.batches().size());
         List<Ack> refused = new ArrayList<>();
         for (Batch batch : write.batches()) {
-            BraidException refusal = refusalOf(batch);
+            BraidException refusal = everywhere ? null : refusalOf(batch);
             if (refusal == null) {
-                passed.add(batch);
+                passed.add(batch.ofToken(token.name()));
             } else {
                 refused.add(Ack.refusing(batch, refusal));
             }

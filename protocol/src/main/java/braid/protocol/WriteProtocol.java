@@ -8,6 +8,7 @@ import braid.wire.ByteReader;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
 import braid.wire.Fields;
+import braid.wire.MalformedException;
 import braid.wire.Message;
 import braid.wire.Records;
 import braid.wire.Tag;
@@ -82,6 +83,7 @@ public final class WriteProtocol implements Vocabulary.Protocol {
      * and
      *     finishes each before the next
      * @param recoveries from {@link SessionOpened}. A batch from before a forced recovery of its shard is refused.
+     * @param token the name of the writer's token, by which leaders share their time. The first node fills it in.
      */
     public record Batch(
             int shard,
@@ -91,7 +93,9 @@ public final class WriteProtocol implements Vocabulary.Protocol {
             long acknowledged,
             Bytes changes,
             boolean sparse,
-            int recoveries) {
+            int recoveries,
+            String token) {
+        private static final int TOKEN_CHARS = 64;
         private static final int OVERHEAD_BYTES = 64;
 
         static final Fields<Batch> FIELDS = new Fields<>() {
@@ -105,6 +109,7 @@ public final class WriteProtocol implements Vocabulary.Protocol {
                 out.writeSized(batch.changes);
                 out.writeByte(batch.sparse ? 1 : 0);
                 out.writeSigned(batch.recoveries);
+                out.writeSized(Bytes.utf8(batch.token));
             }
 
             @Override
@@ -117,14 +122,37 @@ public final class WriteProtocol implements Vocabulary.Protocol {
                         in.readSigned(),
                         in.readSized(),
                         in.readByte() != 0,
-                        in.hasRemaining() ? (int) in.readSigned() : 0);
+                        in.hasRemaining() ? (int) in.readSigned() : 0,
+                        in.hasRemaining() ? in.readSized().text() : "");
             }
         };
+
+        public Batch {
+            if (token.length() > TOKEN_CHARS) {
+                throw new MalformedException("a token's name has over " + TOKEN_CHARS + " characters");
+            }
+        }
+
+        public Batch(
+                int shard,
+                long session,
+                long since,
+                long number,
+                long acknowledged,
+                Bytes changes,
+                boolean sparse,
+                int recoveries) {
+            this(shard, session, since, number, acknowledged, changes, sparse, recoveries, "");
+        }
 
         /** Makes a batch whose sender sees to forced recoveries by other means. */
         public Batch(
                 int shard, long session, long since, long number, long acknowledged, Bytes changes, boolean sparse) {
             this(shard, session, since, number, acknowledged, changes, sparse, Integer.MAX_VALUE);
+        }
+
+        public Batch ofToken(String name) {
+            return new Batch(shard, session, since, number, acknowledged, changes, sparse, recoveries, name);
         }
 
         /** Hands over batches in order, in lists that end with the batch that reaches {@code messageBytes}. */
