@@ -77,7 +77,8 @@ final class Probe {
                     context.counters().waits().live(),
                     context.counters().waits().catchUp(),
                     replicas().map(Probe::metricsOf).toList(),
-                    cluster);
+                    cluster,
+                    context.counters().tenants().heaviest());
         });
     }
 
@@ -119,7 +120,8 @@ final class Probe {
                 List.of(),
                 List.of(),
                 tallies.tables(),
-                tallies.feeds());
+                tallies.feeds(),
+                List.of());
     }
 
     private Seen health(long free) {
@@ -142,7 +144,8 @@ final class Probe {
                         .flatMap(shard -> GroupProbe.namesIn(shard).stream())
                         .toList(),
                 List.of(),
-                List.of());
+                List.of(),
+                context.counters().tenants().heaviest());
     }
 
     private boolean isCalm() {

@@ -3,6 +3,7 @@ package braid.monitor;
 import braid.link.LinkProtocol.Failure;
 import braid.link.Request;
 import braid.protocol.MonitorProtocol.Summary;
+import braid.protocol.Use;
 import braid.shard.ShardProtocol.Count;
 import braid.wire.Bytes;
 import braid.wire.Message;
@@ -37,7 +38,8 @@ public final class ProbeProtocol implements Vocabulary.Protocol {
             List<Integer> damagedShards,
             List<String> groups,
             List<Tally> tables,
-            List<Tally> feeds)
+            List<Tally> feeds,
+            List<Use> heaviest)
             implements Message {}
 
     /** A shard that the node leads, and the age at which a change may be trimmed from it. */

@@ -105,7 +105,8 @@ final class Reporter {
                             cluster.nodes().size(),
                             context.catalog().shards(),
                             measured.map(List::size).orElse(0),
-                            findings);
+                            findings,
+                            TenantDoctor.heaviest(seen));
                 }));
     }
 
@@ -189,6 +190,7 @@ final class Reporter {
                 ofAbandoned.addAll(found);
             }
         }
+        findings.addAll(TenantDoctor.examine(seen));
         findings.addAll(TopicDoctor.examine(context.catalog().feeds()));
         // Groups that nobody runs grow ever graver, and would bury the one that a team is waiting for.
         findings.sort(Comparator.<Finding, Boolean>comparing(finding -> finding.severity() == Severity.NOTE)

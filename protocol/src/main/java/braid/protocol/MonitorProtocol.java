@@ -38,7 +38,8 @@ public final class MonitorProtocol implements Vocabulary.Protocol {
             Histogram live,
             Histogram catchUp,
             List<ReplicaMetrics> replicas,
-            @Nullable Summary cluster) {}
+            @Nullable Summary cluster,
+            List<Use> heaviest) {}
 
     /** Counts of times up to each bound and above the one before. The last count has no bound. */
     public record Histogram(long[] boundsMillis, long[] counts, long sumMillis) {}
@@ -112,7 +113,8 @@ public final class MonitorProtocol implements Vocabulary.Protocol {
 
     /** What was looked at, and what was found, the gravest first. */
     @Tag(263)
-    public record Diagnosis(int nodes, int shards, int groups, List<Finding> findings) implements Message {}
+    public record Diagnosis(int nodes, int shards, int groups, List<Finding> findings, List<Use> heaviest)
+            implements Message {}
 
     /** Something that is wrong, and what to do. {@code subject} is such as "node 2" or "group search". */
     public record Finding(Severity severity, Ailment ailment, String subject, String cause, String remedy) {}
@@ -143,6 +145,7 @@ public final class MonitorProtocol implements Vocabulary.Protocol {
         HAND_OFF_HELD,
         GROUP_BEHIND,
         LAG_UNKNOWN,
-        KEYS_PLACED_APART
+        KEYS_PLACED_APART,
+        HELD_BACK
     }
 }

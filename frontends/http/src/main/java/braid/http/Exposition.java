@@ -1,11 +1,15 @@
 package braid.http;
 
+import braid.json.UseView;
 import braid.protocol.MonitorProtocol.GroupLag;
 import braid.protocol.MonitorProtocol.Histogram;
 import braid.protocol.MonitorProtocol.Metrics;
 import braid.protocol.MonitorProtocol.ReplicaMetrics;
 import braid.protocol.MonitorProtocol.Summary;
 import braid.protocol.StatsProtocol.Counter;
+import braid.protocol.Use;
+import braid.protocol.Use.Resource;
+import braid.protocol.Use.Tenant;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
@@ -18,6 +22,7 @@ import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.ResourceBundle;
@@ -42,6 +47,7 @@ final class Exposition {
         metrics.counters().forEach(exposition::add);
         exposition.addWaits(metrics);
         exposition.addReplicas(metrics.replicas());
+        exposition.addHeaviest(metrics.heaviest());
         Summary cluster = metrics.cluster();
         List<GroupLag> groups = cluster == null ? null : cluster.groups();
         exposition.gauge("cluster_known", groups == null ? 0 : 1);
@@ -100,6 +106,22 @@ final class Exposition {
         List<ReplicaMetrics> leaders =
                 replicas.stream().filter(ReplicaMetrics::leads).toList();
         gauges("replication_lag_entries", leaders, shard, ReplicaMetrics::slowestFollowerEntries);
+    }
+
+    /** A resource that nobody uses has one series without a name, so that a graph shows 0 and not a gap. */
+    private void addHeaviest(List<Use> heaviest) {
+        List<Use> uses = new ArrayList<>(heaviest);
+        for (Resource resource : Resource.values()) {
+            if (heaviest.stream().noneMatch(use -> use.resource() == resource)) {
+                uses.add(new Use(resource, Tenant.token(""), 0, false));
+            }
+        }
+        Function<Use, Labels> labels = use -> {
+            UseView view = UseView.of(use);
+            return Labels.of("resource", view.resource(), "kind", view.kind(), "name", view.name());
+        };
+        gauges("tenant_use", uses, labels, Use::amount);
+        gauges("tenant_held_back", uses, labels, use -> use.heldBack() ? 1 : 0);
     }
 
     private void addCluster(Summary cluster) {

@@ -2,6 +2,7 @@ package braid.cli;
 
 import braid.client.BraidClient;
 import braid.json.FindingView;
+import braid.json.UseView;
 import braid.model.Words;
 import braid.protocol.MonitorProtocol.Diagnose;
 import braid.protocol.MonitorProtocol.Diagnosis;
@@ -18,7 +19,8 @@ import picocli.CommandLine.Command;
         },
         footer = {"  braid doctor", "  braid doctor --server db1:7400,db2:7400 --json"})
 final class DoctorCommand extends ClientCommand {
-    private record View(boolean ok, int nodes, int shards, int groups, List<FindingView> findings) {}
+    private record View(
+            boolean ok, int nodes, int shards, int groups, List<FindingView> findings, List<UseView> heaviest) {}
 
     private boolean ok;
 
@@ -34,7 +36,10 @@ final class DoctorCommand extends ClientCommand {
         List<Finding> findings = diagnosis.findings();
         ok = findings.stream().allMatch(finding -> finding.severity() == Severity.NOTE);
         List<FindingView> views = findings.stream().map(FindingView::of).toList();
-        output().print(new View(ok, diagnosis.nodes(), diagnosis.shards(), diagnosis.groups(), views), text(diagnosis));
+        List<UseView> heaviest = diagnosis.heaviest().stream().map(UseView::of).toList();
+        output().print(
+                        new View(ok, diagnosis.nodes(), diagnosis.shards(), diagnosis.groups(), views, heaviest),
+                        text(diagnosis));
     }
 
     @Override
@@ -47,6 +52,11 @@ final class DoctorCommand extends ClientCommand {
         for (Finding finding : diagnosis.findings()) {
             text.append("%s: %s\n  %s\n  Remedy: %s\n\n"
                     .formatted(finding.severity(), finding.subject(), finding.cause(), finding.remedy()));
+        }
+        if (!diagnosis.heaviest().isEmpty()) {
+            text.append("Heaviest:\n");
+            diagnosis.heaviest().forEach(use -> text.append("  " + use.tenant() + " " + use.describe() + "\n"));
+            text.append("\n");
         }
         return text.append("Examined %s, %s and %s.%s"
                         .formatted(

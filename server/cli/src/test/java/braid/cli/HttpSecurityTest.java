@@ -139,6 +139,10 @@ final class HttpSecurityTest extends SecuredFixture {
     }
 
     private static HttpClient trusting(Path ca) throws GeneralSecurityException, IOException {
+        return HttpClient.newBuilder().sslContext(contextTrusting(ca)).build();
+    }
+
+    static SSLContext contextTrusting(Path ca) throws GeneralSecurityException, IOException {
         KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
         store.load(null, null);
         try (InputStream pem = Files.newInputStream(ca)) {
@@ -149,6 +153,6 @@ final class HttpSecurityTest extends SecuredFixture {
         trust.init(store);
         SSLContext tls = SSLContext.getInstance("TLS");
         tls.init(null, trust.getTrustManagers(), null);
-        return HttpClient.newBuilder().sslContext(tls).build();
+        return tls;
     }
 }
