@@ -37,6 +37,7 @@ RULES = [
      "transfer == null && (isSettled() || !self.members().former().isEmpty()) &&"),
     ("the newest log decides", "TermInquiry", "answer.last().isAfter(membersKnownAt)", "false"),
     ("a term more during a change", "TermInquiry", "settled && members.all()", "members.all()"),
+    ("a learner takes a term more if two are silent", "TermInquiry", "&& waitingFor().size() <= 1", ""),
     ("no vote in an older ballot", "Election", "!inquiry.mayPrecede(candidate, self.term())", "true"),
     ("mark a voter absent", "Leadership", "MemberSteps.withAbsent(self.members(), voter)", "self.members()"),
     ("only after five seconds", "RollCall", "5_000_000", "1_000_000"),

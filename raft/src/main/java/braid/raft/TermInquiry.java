@@ -85,7 +85,8 @@ final class TermInquiry {
         if (!voters.stream().allMatch(this::isHeard) && !members.hasMajority(this::vouches)) {
             return OptionalLong.empty();
         }
-        if (!voters.contains(self.node)) {
+        // If an entry made this node a voter and it voted for that log, both the leader and the candidate know.
+        if (!voters.contains(self.node) && waitingFor().size() <= 1) {
             return OptionalLong.of(highestTerm);
         }
         // One that is silent may be a candidate holding an earlier incarnation's vote. But it stood only after a

@@ -288,6 +288,19 @@ class AbsentVoterTest {
         }
     }
 
+    @Test
+    void aLearnerTakesATermMoreIfBothALeaderAndACandidateCouldBeSilent() {
+        Cluster five = Cluster.of(6, 5);
+        long term = five.status(A).term();
+        five.crash(Cluster.E);
+        five.crash(D);
+
+        five.replicas(5).ensure(0, five.history(0).members(), false);
+        five.run(3_000);
+
+        assertThat(five.status(5).term()).isGreaterThan(term);
+    }
+
     private static boolean hasEntries(RaftMessage.Body body) {
         return body instanceof Append append && !append.entries().isEmpty();
     }

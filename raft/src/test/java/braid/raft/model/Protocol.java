@@ -30,14 +30,16 @@ final class Protocol {
 
     // Starting
 
+    /** A leader tells of all that it has appended, saved or not. */
     void answer(State state, int asker, int other) {
         Node node = state.edit(asker);
         Node answer = state.node(other);
         node.heard |= only(other);
         node.heardTrusted = (node.heardTrusted & ~only(other)) | (answer.trusted ? only(other) : 0);
         node.highestTerm = Math.max(node.highestTerm, answer.term);
-        if (answer.log.isAfter(node.newest) && follows(Rule.NEWEST_LOG_DECIDES)) {
-            node.newest = answer.log;
+        Log log = answer.phase == Phase.LEADING ? state.appendedIn(answer.term) : answer.log;
+        if (log.isAfter(node.newest) && follows(Rule.NEWEST_LOG_DECIDES)) {
+            node.newest = log;
         }
     }
 
@@ -56,7 +58,8 @@ final class Protocol {
         int awaited = config.voters() | (follows(Rule.THIRD_ANSWERS) ? config.former() : 0);
         boolean enough = covers(heard, follows(Rule.ABSENT_NOT_AWAITED) ? awaited : config.all())
                 || isQuorum(node.heardTrusted, config, Rule.BOTH_VOTE);
-        return !enough ? UNKNOWN : has(awaited, asker) ? node.highestTerm + 1 : node.highestTerm;
+        boolean termMore = has(awaited, asker) || Integer.bitCount(awaited & ~heard) > 1;
+        return !enough ? UNKNOWN : termMore ? node.highestTerm + 1 : node.highestTerm;
     }
 
     /** Returns whether a log's last change of members is committed, which is the earliest that anyone can know it. */
