@@ -62,7 +62,7 @@ final class BenchCommand extends BraidCommand {
     @Option(names = "--groups", description = "Read as groups even if no event moves partitions.")
     boolean groups;
 
-    @Option(names = "--http", paramLabel = "lines|gzip|pages", description = "Read over HTTP, in this form.")
+    @Option(names = "--http", paramLabel = "lines|gzip|pages|workers", description = "Read over HTTP, in this form.")
     HttpReader.@Nullable Form http;
 
     @Option(names = "--threads", paramLabel = "N", description = "Threads for live teams. Default: by the rate.")
@@ -88,8 +88,8 @@ final class BenchCommand extends BraidCommand {
         Workload workload = run.workload();
         Share share = share();
         Run.validate(workload, share, givenServers().isEmpty());
-        if (http != null && (secure || groups || workload.reshuffles())) {
-            throw invalid("--http reads without TLS and without groups, so not with --secure, --groups or moves.");
+        if (http != null && (secure || groups || (workload.reshuffles() && http != HttpReader.Form.WORKERS))) {
+            throw invalid("--http does not go with --secure or --groups, and only its form workers goes with moves.");
         }
         Report report = givenServers().isPresent() ? runOnRunningCluster(workload, share) : runLocally(workload);
         run.save(report);

@@ -9,7 +9,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class BenchOverHttpTest {
     @ParameterizedTest
-    @ValueSource(strings = {"gzip", "pages"})
+    @ValueSource(strings = {"gzip", "pages", "workers"})
     void teamsThatReadTheWholeFeedOrItsStreamsPassEveryCheck(String form) throws IOException {
         String teams = """
                 teams=[{"name": "whole", "count": 2, "workers": 1}, {"name": "streams", "count": 2, "workers": 2}]""";

@@ -23,6 +23,7 @@ import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Header;
+import braid.model.View;
 import braid.protocol.AdminProtocol.NodeStatus;
 import braid.protocol.AdminProtocol.Shape;
 import braid.protocol.StatsProtocol.GetStats;
@@ -151,7 +152,7 @@ public final class BraidTarget implements Target {
         }
         WorkerClient worker = new WorkerClient(connect(loop), loop, feed, logs, assignment, receiver);
         if (access.groups || (workload.reshuffles() && assignment.set().feed().isMain())) {
-            worker.join(access.namePrefix + "team-" + assignment.team());
+            worker.join(groupOf(assignment));
         } else {
             worker.read();
         }
@@ -229,22 +230,29 @@ public final class BraidTarget implements Target {
         loops.close();
     }
 
-    /** A team's only worker reads the whole feed. Others have a connection for each of their streams. */
+    /** A team's only worker reads the whole feed. Others have a connection for each of their streams, unless a group shares them out. */
     private Reading readOverHttp(
             HttpReader.Form form, NettyLoop loop, Feed feed, Assignment assignment, Receiver receiver) {
-        boolean whole = assignment.set().workers() == 1;
-        List<HttpReader> readers = IntStream.range(0, whole ? 1 : feed.streams())
-                .filter(assignment::includes)
-                .mapToObj(stream -> new HttpReader(
+        Address server = httpServers.get((assignment.team() + assignment.worker()) % httpServers.size());
+        boolean byStream = assignment.set().workers() > 1 && form != HttpReader.Form.WORKERS;
+        // The team keeps what is no single stream under the number of its worker.
+        IntStream places = byStream
+                ? IntStream.range(0, feed.streams()).filter(assignment::includes)
+                : IntStream.of(assignment.worker());
+        List<HttpReader> readers = places.mapToObj(place -> new HttpReader(
                         loop,
                         form,
-                        httpServers.get((assignment.team() + assignment.worker()) % httpServers.size()),
-                        "/v1/feeds/" + feed.name() + "/changes?" + (whole ? "" : "stream=" + stream + "&"),
-                        assignment.cursors().get(stream),
-                        new JsonChanges(stream, logs),
+                        new HttpReader.Source(
+                                server, feed.name(), byStream ? place : View.WHOLE_FEED, groupOf(assignment)),
+                        assignment.cursors().get(place),
+                        new JsonChanges(place, logs),
                         receiver))
                 .toList();
         return () -> readers.forEach(HttpReader::close);
+    }
+
+    private String groupOf(Assignment assignment) {
+        return access.namePrefix + "team-" + assignment.team();
     }
 
     private BraidClient connect(NettyLoop loop) {

@@ -28,7 +28,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
-import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ByteProcessor;
@@ -43,8 +43,17 @@ public final class HttpReader extends SimpleChannelInboundHandler<HttpObject> im
         LINES,
         /** Compressed lines. */
         GZIP,
-        PAGES
+        PAGES,
+        /** Pages of the streams that a group gives each worker, and a commit after each. */
+        WORKERS;
+
+        boolean isPaged() {
+            return this == PAGES || this == WORKERS;
+        }
     }
+
+    /** What to read. A worker has its group and no stream, and -1 is the whole feed. */
+    record Source(Address server, String feed, int stream, String group) {}
 
     private static final int MOST_CHUNK_BYTES = 1 << 20;
 
@@ -53,32 +62,30 @@ public final class HttpReader extends SimpleChannelInboundHandler<HttpObject> im
 
     private final NettyLoop loop;
     private final Form form;
-    private final Address server;
-    private final String path;
+    private final Source source;
     private final JsonChanges changes;
     private final Receiver receiver;
     private final ByteBuf unread = Unpooled.buffer();
     private final Channel channel;
     private String from;
+    private String worker = "";
+    private boolean posting;
     private byte[] reading = {};
     private boolean refused;
     private boolean ended;
     private boolean waiting;
     private volatile boolean closed;
 
-    /** Starts on a path whose query lacks only the start. */
     HttpReader(
             NettyLoop loop,
             Form form,
-            Address server,
-            String path,
+            Source source,
             byte @Nullable [] cursor,
             JsonChanges changes,
             Receiver receiver) {
         this.loop = loop;
         this.form = form;
-        this.server = server;
-        this.path = path + (form == Form.PAGES ? "limit=100000" : "format=lines") + "&from=";
+        this.source = source;
         this.from = cursor == null ? "earliest" : new String(cursor, US_ASCII);
         this.changes = changes;
         this.receiver = receiver;
@@ -95,7 +102,7 @@ public final class HttpReader extends SimpleChannelInboundHandler<HttpObject> im
                                 .addLast(HttpReader.this);
                     }
                 })
-                .connect(server.resolve());
+                .connect(source.server.resolve());
         this.channel = connected.channel();
         connected.addListener(done -> {
             if (!done.isSuccess()) {
@@ -119,20 +126,32 @@ public final class HttpReader extends SimpleChannelInboundHandler<HttpObject> im
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
-        ask(context.channel());
+        if (form == Form.WORKERS) {
+            post(context.channel(), "workers", "{\"feed\": \"" + source.feed + "\"}");
+        } else {
+            ask(context.channel());
+        }
     }
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, HttpObject part) throws IOException {
         if (part instanceof HttpResponse response) {
-            refused = !response.status().equals(HttpResponseStatus.OK);
+            refused = response.status().codeClass() != HttpStatusClass.SUCCESS;
         }
         if (part instanceof HttpContent content) {
             unread.writeBytes(content.content());
         }
         ended = part instanceof LastHttpContent;
-        if (ended && (refused || form != Form.PAGES)) {
+        if (ended && (refused || !form.isPaged())) {
             throw new IOException("The answer ended: " + unread.toString(UTF_8));
+        }
+        if (ended && posting) {
+            worker = JsonChanges.MAPPER
+                    .readTree(unread.toString(UTF_8))
+                    .path("worker")
+                    .asText(worker);
+            unread.clear();
+            ask(channel);
         }
     }
 
@@ -143,7 +162,7 @@ public final class HttpReader extends SimpleChannelInboundHandler<HttpObject> im
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-        fail(new IOException(server + " closed the connection"));
+        fail(new IOException(source.server + " closed the connection"));
     }
 
     @Override
@@ -152,8 +171,25 @@ public final class HttpReader extends SimpleChannelInboundHandler<HttpObject> im
     }
 
     private void ask(Channel through) {
-        HttpRequest request = new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, path + from);
-        request.headers().set(HttpHeaderNames.HOST, server.toString());
+        String part = form == Form.WORKERS
+                ? "group=" + source.group + "&worker=" + worker
+                : "from=" + from + (source.stream < 0 ? "" : "&stream=" + source.stream);
+        String query = part + (form.isPaged() ? "&limit=100000" : "&format=lines");
+        send(through, HttpMethod.GET, "/v1/feeds/" + source.feed + "/changes?" + query, "");
+    }
+
+    private void post(Channel through, String what, String body) {
+        send(through, HttpMethod.POST, "/v1/groups/" + source.group + "/" + what, body);
+    }
+
+    private void send(Channel through, HttpMethod method, String path, String body) {
+        ended = false;
+        posting = method.equals(HttpMethod.POST);
+        HttpRequest request =
+                new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, method, path, Unpooled.copiedBuffer(body, US_ASCII));
+        request.headers()
+                .set(HttpHeaderNames.HOST, source.server.toString())
+                .setInt(HttpHeaderNames.CONTENT_LENGTH, body.length());
         if (form == Form.GZIP) {
             request.headers().set(HttpHeaderNames.ACCEPT_ENCODING, "gzip");
         }
@@ -161,7 +197,7 @@ public final class HttpReader extends SimpleChannelInboundHandler<HttpObject> im
     }
 
     private void takeMore() throws IOException {
-        int length = form != Form.PAGES
+        int length = !form.isPaged()
                 ? unread.forEachByteDesc(ByteProcessor.FIND_LF) + 1
                 : ended ? unread.readableBytes() : 0;
         if (length == 0 || waiting || refused) {
@@ -169,7 +205,7 @@ public final class HttpReader extends SimpleChannelInboundHandler<HttpObject> im
         }
         reading = reading.length < length ? new byte[length + length / 2] : reading;
         unread.readBytes(reading, 0, length).discardReadBytes();
-        changes.open(reading, length, form == Form.PAGES);
+        changes.open(reading, length, form.isPaged());
         offer();
     }
 
@@ -185,8 +221,9 @@ public final class HttpReader extends SimpleChannelInboundHandler<HttpObject> im
                     fail(e);
                 }
             });
+        } else if (ended && form == Form.WORKERS) {
+            post(channel, "checkpoints", changes.commit());
         } else if (ended) {
-            ended = false;
             from = new String(changes.cursor(), US_ASCII);
             ask(channel);
         }

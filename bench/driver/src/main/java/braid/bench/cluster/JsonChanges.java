@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import braid.bench.system.Batch;
 import braid.bench.system.Delivery;
 import braid.bench.system.Write;
-import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -16,7 +15,7 @@ import java.util.Arrays;
 
 /** The changes of one HTTP reader, one piece of its answers at a time. A workload's keys and values are ASCII. */
 final class JsonChanges implements Batch {
-    private static final JsonFactory JSON = new ObjectMapper().getFactory();
+    static final ObjectMapper MAPPER = new ObjectMapper();
 
     private final int stream;
     private final PartitionNumbers logs;
@@ -26,6 +25,7 @@ final class JsonChanges implements Batch {
     private final Ascii cursor = new Ascii();
     private JsonParser json = MissingNode.getInstance().traverse();
     private boolean inPage;
+    private String commit = "";
 
     JsonChanges(int stream, PartitionNumbers logs) {
         this.stream = stream;
@@ -35,7 +35,7 @@ final class JsonChanges implements Batch {
     /** Starts on some whole lines, or on a page. */
     void open(byte[] text, int length, boolean isPage) throws IOException {
         json.close();
-        json = JSON.createParser(text, 0, length);
+        json = MAPPER.createParser(text, 0, length);
         inPage = isPage;
         if (isPage
                 && (json.nextToken() == null || !"changes".equals(json.nextFieldName()) || json.nextToken() == null)) {
@@ -57,12 +57,7 @@ final class JsonChanges implements Batch {
             }
             if (inPage) {
                 inPage = false;
-                if (!"cursor".equals(json.nextFieldName())) {
-                    throw new IOException("A page has no cursor after its changes");
-                }
-                json.nextToken();
-                cursor.copyFrom(json);
-                json.close();
+                readPageEnd();
             }
             return false;
         } catch (IOException e) {
@@ -73,6 +68,22 @@ final class JsonChanges implements Batch {
     @Override
     public byte[] cursor() {
         return Arrays.copyOf(cursor.bytes, cursor.length);
+    }
+
+    /** Returns what a worker posts for its last page. */
+    String commit() {
+        return commit;
+    }
+
+    private void readPageEnd() throws IOException {
+        String name = json.nextFieldName();
+        json.nextToken();
+        switch (String.valueOf(name)) {
+            case "cursor" -> cursor.copyFrom(json);
+            case "commit" -> commit = json.readValueAsTree().toString();
+            default -> throw new IOException("A page has no cursor after its changes");
+        }
+        json.close();
     }
 
     private void readChange(Delivery window) throws IOException {
