@@ -25,6 +25,9 @@ final class Site {
     /** How many are open on all the node's loops. */
     final AtomicInteger connections;
 
+    /** How many streams this loop's workers are reading. */
+    int streamsOfWorkers;
+
     Site(FrontendContext context, AtomicInteger connections) {
         this.context = context;
         this.loop = context.loop();

@@ -38,6 +38,9 @@ final class Worker {
     /** A request that its client has given up may still be listening, and each of the two would wake the other. */
     private static final long LISTEN_AFTER_MICROS = 250_000;
 
+    /** A loop's readers share one link, which breaks for all of them beyond 16,384 subscriptions. Others have one each. */
+    private static final int MOST_STREAMS_ON_A_LOOP = 6_000;
+
     /** What a page has after its changes. */
     private record PageEnding(Commit commit, boolean finished) {}
 
@@ -117,6 +120,14 @@ final class Worker {
 
     private void open(Site site, Query query, Synced synced) {
         List<Cursor> checkpoints = synced.grants().stream().map(Grant::start).toList();
+        if (site.streamsOfWorkers + checkpoints.size() > MOST_STREAMS_ON_A_LOOP) {
+            throw new BraidException(
+                    ErrorCode.OVERLOADED,
+                    "This node's workers are reading too many streams. Try later, or another node.",
+                    1000);
+        }
+        site.streamsOfWorkers += checkpoints.size();
+        exchange.onEnd(() -> site.streamsOfWorkers -= checkpoints.size());
         var options = query.readOptions(Start.after(checkpoints), site)
                 .streams(checkpoints.stream().map(Cursor::stream).toList());
         exchange.when(exchange.client().openReader(options), reader -> {

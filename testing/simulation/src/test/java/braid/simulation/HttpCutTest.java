@@ -64,7 +64,10 @@ final class HttpCutTest extends Story {
 
         pass(11);
 
-        assertThat(heard).startsWith("HTTP/1.1 503").contains("may be saved").doesNotContain("closed by");
+        assertThat(heard)
+                .startsWith("HTTP/1.1 503")
+                .contains("TIMED_OUT", "may be saved")
+                .doesNotContain("closed by");
         List.of(1, 2).forEach(id -> node(id).host.resume());
     }
 
