@@ -107,8 +107,8 @@ final class Disaster {
     private void loseOneOfAllAfter(long micros) {
         faults.suspend();
         cluster.await("the cluster to heal", faults::isWhole, cluster::toString);
-        world.runFor(micros);
         List<SimNode> voters = cluster.votersOf(random.nextInt(cluster.plan.shards()));
+        world.runFor(micros);
         SimNode lost = cluster.pick(voters);
         log.accept("cutting all power, and losing " + lost.name());
         for (int shard = 0; shard < cluster.plan.shards(); shard++) {
