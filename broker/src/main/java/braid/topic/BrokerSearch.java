@@ -51,8 +51,7 @@ final class BrokerSearch {
         return Futures.all(sections)
                 .thenCombine(
                         firstOf(request.client() == 0 ? List.of() : orderFor(request.client())),
-                        (found, own) -> new Brokers(
-                                catalog.cluster(), found, context.tickMicros(), catalog.retentionMillis(), own));
+                        (found, own) -> new Brokers(catalog.cluster(), found, catalog.retentionMillis(), own));
     }
 
     /** Returns a node's frontend, with no address if it cannot serve, or refuses if the node is not heard. */

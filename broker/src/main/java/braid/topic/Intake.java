@@ -159,7 +159,7 @@ final class Intake {
         if (bytes > ROUND_BYTES) {
             throw new BraidException(ErrorCode.TOO_LARGE, "One request may produce " + ROUND_BYTES + " bytes.");
         }
-        if (waitingBytes + bytes > WAITING_BYTES) {
+        if (waitingBytes + bytes > Math.max(WAITING_BYTES, context.host().heapBytes() / 32)) {
             throw new BraidException(ErrorCode.OVERLOADED, "The intake of shard " + shard.id() + " is behind.");
         }
         Submission submission = new Submission(batches, bytes, new ArrayList<>(), new CompletableFuture<>());
@@ -279,6 +279,9 @@ final class Intake {
         }
         if (!committing && !closed && hasLoss()) {
             recordLoss();
+        } else if (isRoundDue() && waitingBytes >= ROUND_BYTES / 2) {
+            context.loop()
+                    .execute(this::commitRound); // A round can hardly grow, so the tick would only limit the rate.
         } else if (isRoundDue()) {
             pacer.setTick(context.tickMicros(), context.tickMicros() - LEAD_MICROS);
             pacer.request();

@@ -43,12 +43,12 @@ public final class KafkaProtocol implements Vocabulary.Protocol {
     }
 
     /**
-     * The coordinator of each section, the tick of the write path, and the retention: {@code Long.MAX_VALUE} if none.
+     * The coordinator of each section, and the retention: {@code Long.MAX_VALUE} if none.
      *
      * @param leader the node that has every partition for this client, which thus needs one connection and request
      */
     @Tag(211)
-    public record Brokers(long cluster, List<Broker> bySection, long tickMicros, long retentionMillis, Broker leader)
+    public record Brokers(long cluster, List<Broker> bySection, long retentionMillis, Broker leader)
             implements Message {}
 
     /** A node, and the address of its Kafka frontend, or empty if it has none. */

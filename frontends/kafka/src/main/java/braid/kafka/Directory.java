@@ -46,9 +46,4 @@ final class Directory {
     boolean coordinates(String group) {
         return known != null && coordinatorOf(known, group).node() == self;
     }
-
-    /** Returns the write path's tick, or 0 while it is not known. */
-    long tickMicros() {
-        return known == null ? 0 : known.tickMicros();
-    }
 }

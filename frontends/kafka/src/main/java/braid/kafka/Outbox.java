@@ -2,11 +2,8 @@ package braid.kafka;
 
 import braid.client.BraidClient;
 import braid.host.Loop;
-import braid.link.Beat;
 import braid.link.Futures;
 import braid.link.LinkProtocol.Failure;
-import braid.link.LinkProtocol.ReadBeat;
-import braid.link.Pacer;
 import braid.protocol.KafkaProtocol;
 import braid.protocol.KafkaProtocol.Produce;
 import braid.protocol.KafkaProtocol.Produced;
@@ -19,7 +16,8 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Takes the batches of all idempotent producers to their sections' intakes, in one request a tick for each.
+ * Takes the batches of all idempotent producers to their sections' intakes, in one request for each turn of the loop.
+ * An intake makes its rounds on the tick, so to wait for one here as well would only add to the wait.
  *
  * <p>Under load it makes producers wait, and never refuses. A refusal puts every later batch out of
  * turn, and a producer then resends them one at a time, which is slower than the load that caused it.
@@ -27,11 +25,11 @@ import java.util.concurrent.CompletableFuture;
 final class Outbox {
     private static final long CROWDED_BYTES = 16 << 20;
 
-    /** With this much from each of a district's brokers, an intake still has room. */
-    private static final long SENT_BYTES = 2L * KafkaProtocol.PRODUCE_BYTES;
+    /** As much as an intake's open rounds hold, and the next. */
+    private static final long SENT_BYTES = 3L * KafkaProtocol.PRODUCE_BYTES;
 
-    /** Time enough to reach the intakes before they make their rounds. */
-    private static final long LEAD_MICROS = 3_000;
+    /** With so many requests unanswered, an intake is no quicker for more. */
+    private static final int SENT_REQUESTS = 8;
 
     private static final class Load {
         final List<ProducerBatch> batches = new ArrayList<>();
@@ -42,25 +40,24 @@ final class Outbox {
     private static final class Section {
         final ArrayDeque<Load> unsent = new ArrayDeque<>();
         long sentBytes;
+        int sentRequests;
     }
 
     private final Loop loop;
     private final BraidClient client;
-    private final Beat beat;
-    private final Pacer pacer;
     private final Map<Integer, Section> sections = new TreeMap<>();
     private long unsavedBytes;
 
     Outbox(Loop loop, BraidClient client) {
         this.loop = loop;
         this.client = client;
-        this.beat = new Beat(loop, () -> client.call(new ReadBeat()));
-        this.pacer = new Pacer(loop, beat::micros, this::flush);
     }
 
-    /** Sends a batch with the next tick. {@code firstTickMicros} serves until the beat has been read. */
-    CompletableFuture<Void> add(int section, ProducerBatch batch, long firstTickMicros) {
+    CompletableFuture<Void> add(int section, ProducerBatch batch) {
         ArrayDeque<Load> unsent = sections.computeIfAbsent(section, key -> new Section()).unsent;
+        if (unsent.isEmpty()) {
+            loop.execute(this::flush);
+        }
         if (unsent.isEmpty() || unsent.getLast().bytes + batch.weight() > KafkaProtocol.PRODUCE_BYTES) {
             unsent.add(new Load());
         }
@@ -70,9 +67,6 @@ final class Outbox {
         load.results.add(result);
         load.bytes += batch.weight();
         unsavedBytes += batch.weight();
-        long tick = beat.tickMicros() > 0 ? beat.tickMicros() : firstTickMicros;
-        pacer.setTick(tick, tick - LEAD_MICROS);
-        pacer.request();
         return result;
     }
 
@@ -83,7 +77,9 @@ final class Outbox {
 
     private void flush() {
         sections.forEach((number, section) -> {
-            while (!section.unsent.isEmpty() && section.sentBytes + section.unsent.peek().bytes <= SENT_BYTES) {
+            while (!section.unsent.isEmpty()
+                    && section.sentRequests < SENT_REQUESTS
+                    && section.sentBytes + section.unsent.peek().bytes <= SENT_BYTES) {
                 send(number, section, section.unsent.remove());
             }
         });
@@ -91,13 +87,15 @@ final class Outbox {
 
     private void send(int number, Section section, Load load) {
         section.sentBytes += load.bytes;
+        section.sentRequests++;
         Futures.whenDone(
                 loop,
                 client.call(new Produce(number, load.batches)).whenComplete((produced, failure) -> {
                     section.sentBytes -= load.bytes;
+                    section.sentRequests--;
                     unsavedBytes -= load.bytes;
                     if (!section.unsent.isEmpty()) {
-                        pacer.request();
+                        loop.execute(this::flush);
                     }
                 }),
                 produced -> answer(load, produced),

@@ -185,8 +185,7 @@ final class Production {
                                 batch.producerEpoch(),
                                 batch.baseSequence(),
                                 decoded.count(),
-                                decoded.changes()),
-                        call.broker().directory.tickMicros());
+                                decoded.changes()));
     }
 
     private void refuse(String topic, PartitionProduceResponse answer, BraidException why) {
