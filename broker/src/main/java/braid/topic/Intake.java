@@ -298,7 +298,12 @@ final class Intake {
         }
         long number = Math.max(head.number + 1, FIRST_NUMBER);
         long oldest = open.isEmpty() ? number : open.peek().round.number;
-        Splitter splitter = new Splitter(context.catalog(), Batch.permanentSession(shard.id()), number, oldest);
+        Splitter splitter = new Splitter(
+                context.catalog(),
+                Batch.permanentSession(shard.id()),
+                number,
+                oldest,
+                Math.min(waitingBytes, ROUND_BYTES));
         List<Submission> submissions = new ArrayList<>();
         long bytes = 0;
         while (!waiting.isEmpty() && (submissions.isEmpty() || bytes + waiting.peek().bytes <= ROUND_BYTES)) {

@@ -14,8 +14,8 @@ import braid.wire.ByteWriter;
 import braid.wire.MalformedException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Sorts the changes of one round by shard. A key's own hash places it, whichever partition its producer chose. */
 final class Splitter {
@@ -25,12 +25,15 @@ final class Splitter {
     private final long session;
     private final long acknowledged;
     private final ChangeFormat change = new ChangeFormat();
-    private final Map<Integer, ByteWriter> open = new TreeMap<>();
+    private final @Nullable ByteWriter[] open;
+    private final int partBytes;
     private final List<Batch> batches = new ArrayList<>();
     private long lastNumber;
 
-    /** Makes batches for a session, numbered above {@code lastNumber}. */
-    Splitter(Catalog catalog, long session, long lastNumber, long acknowledged) {
+    /** Makes batches for a session, numbered above {@code lastNumber}, of about {@code bytes} in all. */
+    Splitter(Catalog catalog, long session, long lastNumber, long acknowledged, long bytes) {
+        this.open = new ByteWriter[catalog.shards()];
+        this.partBytes = (int) (bytes / open.length * 3 / 2);
         this.catalog = catalog;
         this.session = session;
         this.lastNumber = lastNumber;
@@ -64,11 +67,11 @@ final class Splitter {
             int length = in.position() - start;
             int partition = table.partitionOf(change);
             int shard = table.shardOf(partition);
-            ByteWriter out = open.computeIfAbsent(shard, unused -> new ByteWriter(4096));
-            if (out.size() + PARTITION_ID_BYTES + length > Limits.BATCH_BYTES) {
-                end(shard, out);
-                out = new ByteWriter();
-                open.put(shard, out);
+            ByteWriter out = open[shard];
+            if (out == null || out.size() + PARTITION_ID_BYTES + length > Limits.BATCH_BYTES) {
+                end(shard);
+                out = new ByteWriter(partBytes + PARTITION_ID_BYTES + length);
+                open[shard] = out;
             }
             out.writeVarint(PartitionIds.of(table.id(), partition));
             out.writeRaw(in.array(), start, length);
@@ -77,13 +80,16 @@ final class Splitter {
 
     /** Returns the batches, with rising numbers. */
     List<Batch> finish() {
-        open.forEach(this::end);
+        IntStream.range(0, open.length).forEach(this::end);
         return batches;
     }
 
-    private void end(int shard, ByteWriter changes) {
-        // The session is permanent, so no shard can have forgotten it since any stamp.
-        batches.add(new Batch(shard, session, Long.MAX_VALUE, ++lastNumber, acknowledged, changes.view(), true));
+    private void end(int shard) {
+        ByteWriter changes = open[shard];
+        if (changes != null) {
+            // The session is permanent, so no shard can have forgotten it since any stamp.
+            batches.add(new Batch(shard, session, Long.MAX_VALUE, ++lastNumber, acknowledged, changes.view(), true));
+        }
     }
 
     private Table tableOf(ProducerBatch batch) {
