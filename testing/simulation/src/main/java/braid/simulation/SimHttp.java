@@ -68,9 +68,9 @@ final class SimHttp {
         this.nodes = () -> cluster.pick(cluster.members());
     }
 
-    /** Makes half of its connections go to one node. */
+    /** Makes half of its connections go to one node, while that is a member. */
     SimHttp preferring(SimNode node) {
-        nodes = () -> random.nextBoolean() ? node : cluster.pick(cluster.members());
+        nodes = () -> random.nextBoolean() && !node.leaving ? node : cluster.pick(cluster.members());
         return this;
     }
 
