@@ -25,10 +25,10 @@ four workers a team and every delivery checked:
 
 | Teams | p99 | Server cores | As lines without a group |
 | --- | --- | --- | --- |
-| 6 | 78 ms | 6.4 | |
+| 6 | 78 ms; 261 in a starved run with the profiler | 6.4 | |
 | 60 | 918 ms | 7.9 | 19 to 22 ms on an idle machine, 99 to 151 on this one |
 
-So workers do not reach the 25 ms that lines do. Catching up, one takes 44,000 changes a second in pages of 1,000, and 243,000 in pages of 10,000.
+So workers do not reach the 25 ms that lines do. Their profile is flat: no one step stands out. Catching up, one takes 44,000 changes a second in pages of 1,000, and 243,000 in pages of 10,000.
 The next thing to try is to keep a stream's flow for a moment after its last reader, as a whole feed's is kept. Answering the read from the
 coordinator's memory would save a write, but a deposed coordinator could then repeat committed changes to a healthy worker.
 
