@@ -59,7 +59,7 @@ class GatherTest {
             hear(String.valueOf(source), TICK / 100);
         }
         world.runFor(2 * TICK);
-        assertThat(batches).hasSizeLessThan(45);
+        assertThat(batches).hasSizeLessThan(120);
         assertThat(String.join("", batches)).hasSize(1_000);
     }
 

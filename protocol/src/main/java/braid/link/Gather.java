@@ -9,10 +9,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides when a batch goes, further down the line than a {@link Pacer}. Input comes in rounds, one for each tick. A
  * round's batch goes once every source of the last two rounds has been heard, or after a short wait for the others. So
- * a lone message goes at once. Stragglers get two more batches, and whatever comes after those goes with the next round.
+ * a lone message goes at once. Stragglers get a few more batches, and whatever comes after those goes with the next round.
  */
 public final class Gather {
-    private static final int BATCHES_IN_A_ROUND = 3;
+    private static final int BATCHES_IN_A_ROUND = 8;
 
     /** The part of a tick for which a batch waits for missing sources. */
     private static final int LINGER_DIVISOR = 4;
