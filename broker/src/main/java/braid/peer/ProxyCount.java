@@ -12,7 +12,7 @@ final class ProxyCount {
     private static final long BYTES_A_MICROSECOND = 500;
 
     /** So many can bear a sudden load for the seconds in which it is measured. */
-    private static final int MOST_NODES_FOR_A_PROXY = 24;
+    private static final int MOST_NODES_FOR_A_PROXY = 16;
 
     private static final int FEWEST_AT_FIRST = 3;
 

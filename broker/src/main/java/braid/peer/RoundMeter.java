@@ -26,6 +26,9 @@ public final class RoundMeter {
     /** A loop that is this busy for a whole period is behind, and that counts at once. */
     private static final double FULL_LOOP = 0.85;
 
+    /** A new process runs code that is not yet compiled. It counts as this busy, and ever less once it has work. */
+    private static final double COLD_PERCENT = 150;
+
     private record Report(Load load, long heardAt) {}
 
     private final Host host;
@@ -37,6 +40,7 @@ public final class RoundMeter {
     private long measuredAt;
     private CpuTime used;
     private double busy;
+    private double coldPercent;
     private long batches;
     private long proxyMicros;
     private final ProxyCount proxyCount = new ProxyCount();
@@ -51,6 +55,7 @@ public final class RoundMeter {
         this.fixedTickMicros = fixedTickMicros;
         this.measuredAt = host.loop().nowMicros();
         this.used = host.cpuTime();
+        this.coldPercent = used.loopMicros() > 0 ? COLD_PERCENT : 0; // A simulated host has nothing to compile.
         host.loop().every(PERIOD_MICROS, this::measure);
     }
 
@@ -107,7 +112,8 @@ public final class RoundMeter {
     }
 
     private long suiting(Load load) {
-        return BatchInterval.suiting(load, catalog.shards(), catalog.nodes());
+        return BatchInterval.suiting(
+                load.plus(new Load(0, 0, (int) coldPercent, 0)), catalog.shards(), catalog.nodes());
     }
 
     private void measure() {
@@ -129,6 +135,10 @@ public final class RoundMeter {
                 proxyMicros * 1_000_000 / period);
         batches = 0;
         proxyMicros = 0;
+        Load all = load();
+        if (all.proxyMicros() > 0 || all.messages() > 0) {
+            coldPercent -= coldPercent / SMOOTHING;
+        }
         if (own.messages() > 0) {
             beat.keepUp();
             hurryIfOverrun();

@@ -17,7 +17,7 @@ class ProxyCountTest {
         for (int second = 0; second < 30; second++) {
             proxies = count.next(proxies, 0, 96);
         }
-        assertThat(proxies).isEqualTo(4);
+        assertThat(proxies).isEqualTo(6);
     }
 
     @Test
