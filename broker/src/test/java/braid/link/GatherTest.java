@@ -9,7 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class GatherTest {
-    private static final long TICK = 10_000;
+    private static final long TICK = 20_000;
 
     private final World world = new World(1);
     private final Loop loop = world.host("node").loop();

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 public final class Gather {
     private static final int BATCHES_IN_A_ROUND = 8;
 
-    /** The part of a tick for which a batch waits for missing sources. */
-    private static final int LINGER_DIVISOR = 4;
+    /** Threads and networks are late by about this much however short the tick. */
+    private static final long JITTER_MICROS = 3_000;
 
     private final Loop loop;
     private final LongSupplier tickMicros;
@@ -49,7 +49,7 @@ public final class Gather {
     public void heard(Object from) {
         long now = loop.nowMicros();
         long tick = tickMicros.getAsLong();
-        long linger = tick / LINGER_DIVISOR;
+        long linger = Math.max(tick / 4, Math.min(tick / 2, JITTER_MICROS));
         if (now - roundBegan >= tick - linger) {
             beginRound(now, tick);
         }
