@@ -77,7 +77,7 @@ public final class RelayAssigner {
     private Relays seat(Feed feed, List<Integer> streams, String zone) {
         long now = context.loop().nowMicros();
         if (seating == null || now - seatedAt > LULL_MICROS) {
-            seating = new Seating(context.config().tuning().readersTogether());
+            seating = new Seating();
         }
         seatedAt = now;
         Branch branch = branchOf(feed, streams.get(0));
@@ -92,7 +92,10 @@ public final class RelayAssigner {
                 .filter(nodes -> !nodes.isEmpty())
                 .findFirst()
                 .orElseThrow();
+        // One more relay in a zone is one more copy of its streams that crosses into it.
+        int table = context.config().tuning().readersTogether() * (zone.isEmpty() ? 1 : 2);
         int chosen = seating.seat(
+                table,
                 ((long) feed.id() << 32) + streams.stream().sorted().toList().hashCode(),
                 streams.contains(View.WHOLE_FEED) ? 1 : (double) streams.size() / feed.streams(),
                 mergers.size() == 1 ? fitFor(zone, mergers) : List.of(),

@@ -18,24 +18,19 @@ import java.util.stream.Stream;
 final class Seating {
     private static final int MAX_PARTIES = 4096;
 
-    private final int table;
     private final Map<Long, Set<Integer>> relaysOfParty = new HashMap<>();
     private final Map<Integer, Double> loads = new HashMap<>();
-
-    /** Makes a seating with tables for so many readers. Each table costs a message a tick from each of its mergers. */
-    Seating(int table) {
-        this.table = table;
-    }
 
     /**
      * Returns the relay for one more reader.
      *
+     * @param table how many readers a table has. Each costs a message a tick from each of its mergers.
      * @param party equal for readers of the same streams
      * @param weight how much the reader takes, on any scale that all parties share
      * @param holders relays that have the party's streams anyway
      * @param candidates relays that could fetch them; the first of equals is chosen
      */
-    int seat(long party, double weight, List<Integer> holders, List<Integer> candidates) {
+    int seat(int table, long party, double weight, List<Integer> holders, List<Integer> candidates) {
         if (relaysOfParty.size() >= MAX_PARTIES) {
             relaysOfParty.clear();
         }

@@ -9,10 +9,15 @@ import braid.simulation.SimCluster.Plan;
 import braid.simulation.check.Write;
 import braid.testing.SimHost;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -38,6 +43,28 @@ class ZonesTest extends Story {
         assertThat(zonesThatServe(readers.get(1))).containsExactly(1);
     }
 
+    @Test
+    void aPageCrossesOnceIntoEachOtherZoneForSixtyTeams() {
+        start(new Plan(24, 48, Policy.DEFAULT, SMALL).inZones(3), 1_000, 16);
+        List<SimReader> teams =
+                IntStream.range(0, 60).mapToObj(team -> readerIn(team % 3)).toList();
+        Map<String, Integer> zones = new HashMap<>();
+        cluster.nodes.forEach(node -> zones.put(node.name(), node.id() % 3));
+        IntStream.range(0, 60).forEach(team -> zones.put(teams.get(team).host.name(), team % 3));
+        pass(1);
+        AtomicInteger crossed = new AtomicInteger();
+        network.intercept((from, to, envelope, forward) -> {
+            if (envelope.message() instanceof Deliver deliver && !Objects.equals(zones.get(from), zones.get(to))) {
+                crossed.addAndGet(deliver.page().changes());
+            }
+            forward.accept(envelope, 0);
+        });
+        save(500, i -> "key" + i);
+        awaitCaughtUp(teams.toArray(SimReader[]::new));
+
+        assertThat(crossed).hasValue(2 * 500);
+    }
+
     private SimReader readerIn(int zone) {
         SimHost host = cluster.newHost("team");
         BraidClient client = BraidClient.builder()
@@ -50,7 +77,7 @@ class ZonesTest extends Story {
                         host,
                         client,
                         changes,
-                        IntStream.range(0, STREAMS).boxed().toList())
+                        IntStream.range(0, changes.streams()).boxed().toList())
                 .open();
     }
 
