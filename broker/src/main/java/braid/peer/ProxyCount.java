@@ -5,11 +5,14 @@ package braid.peer;
  * as few as can do the work in a small part of a tick.
  */
 final class ProxyCount {
-    /** Of each second. A proxy's work comes all at once, and every batch waits for it. */
-    private static final double MICROS_OF_A_PROXY = 300_000;
+    /** Of each second and core. A proxy's work comes all at once, and every batch waits for it. */
+    private static final double MICROS_OF_A_CORE = 125_000;
+
+    /** With more cores than this, the node's loop is the limit. */
+    private static final int MOST_CORES = 10;
 
     private static final long BATCH_MICROS = 2;
-    private static final long BYTES_A_MICROSECOND = 500;
+    private static final long BYTES_A_MICROSECOND = 250;
 
     /** So many can bear a sudden load for the seconds in which it is measured. */
     private static final int MOST_NODES_FOR_A_PROXY = 16;
@@ -21,7 +24,13 @@ final class ProxyCount {
 
     private static final double MARGIN = 0.8;
 
+    private final double microsOfAProxy;
     private double needed = FEWEST_AT_FIRST;
+
+    /** Makes a count for nodes of so many cores. */
+    ProxyCount(int cores) {
+        microsOfAProxy = MICROS_OF_A_CORE * Math.min(cores, MOST_CORES);
+    }
 
     /** Returns what it costs to take a writer's message, pass it on and answer it. */
     static long costMicros(int batches, long bytes) {
@@ -34,7 +43,7 @@ final class ProxyCount {
 
     /** Returns the number for the next second. It rises at once, and falls when one fewer would have time to spare. */
     int next(int present, long microsASecond, int nodes) {
-        needed = Math.max(microsASecond / MICROS_OF_A_PROXY, needed * MEMORY);
+        needed = Math.max(microsASecond / microsOfAProxy, needed * MEMORY);
         int enough = (int) Math.ceil(needed);
         int ample = (int) Math.ceil(needed / MARGIN);
         return Math.max(fewest(nodes), Math.min(Math.max(present, enough), ample));

@@ -43,12 +43,13 @@ public final class RoundMeter {
     private double coldPercent;
     private long batches;
     private long proxyMicros;
-    private final ProxyCount proxyCount = new ProxyCount();
+    private final ProxyCount proxyCount;
     private Load own = Load.NONE;
 
     /** Makes a meter. With a {@code fixedTickMicros} above 0, that is the node's tick whatever the load. */
     public RoundMeter(Host host, Catalog catalog, Links links, Beat beat, long fixedTickMicros) {
         this.host = host;
+        this.proxyCount = new ProxyCount(host.cores());
         this.catalog = catalog;
         this.links = links;
         this.beat = beat;

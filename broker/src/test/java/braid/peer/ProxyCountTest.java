@@ -10,8 +10,8 @@ import org.junit.jupiter.api.Test;
 class ProxyCountTest {
     @Test
     void itRisesAtOnceAndFallsOnlyAfterALongLullToWhatTheClustersSizeAsks() {
-        ProxyCount count = new ProxyCount();
-        int proxies = count.next(3, 6_000_000, 96);
+        ProxyCount count = new ProxyCount(2);
+        int proxies = count.next(3, 5_000_000, 96);
         assertThat(proxies).isEqualTo(20);
         assertThat(count.next(proxies, 0, 96)).isEqualTo(20);
         for (int second = 0; second < 30; second++) {
@@ -24,7 +24,7 @@ class ProxyCountTest {
     void aLoadThatWaversByATenthDoesNotMoveTheWriters() {
         Random random = new Random(1);
         for (int run = 0; run < 1_000; run++) {
-            ProxyCount count = new ProxyCount();
+            ProxyCount count = new ProxyCount(2);
             double load = 5_000_000 * random.nextDouble();
             int proxies = 3;
             Set<Integer> falls = new HashSet<>();

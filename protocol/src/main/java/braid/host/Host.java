@@ -13,6 +13,10 @@ public interface Host {
         return 1L << 30;
     }
 
+    default int cores() {
+        return 2;
+    }
+
     /** The CPU time of the loop's thread, and that of the whole process divided by its cores. */
     record CpuTime(long loopMicros, long perCoreMicros) {}
 

@@ -59,6 +59,11 @@ public final class FaultSwitch implements Network {
         }
 
         @Override
+        public int cores() {
+            return host.cores();
+        }
+
+        @Override
         public CpuTime cpuTime() {
             return host.cpuTime();
         }

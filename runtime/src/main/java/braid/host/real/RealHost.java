@@ -66,11 +66,15 @@ public final class RealHost implements Host, AutoCloseable {
     }
 
     @Override
+    public int cores() {
+        return Runtime.getRuntime().availableProcessors();
+    }
+
+    @Override
     public CpuTime cpuTime() {
         long process = ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getProcessCpuTime();
         return new CpuTime(
-                ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() / 1000,
-                process / 1000 / Runtime.getRuntime().availableProcessors());
+                ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() / 1000, process / 1000 / cores());
     }
 
     @Override

@@ -284,7 +284,7 @@ class RoutingTest extends Story {
         Map<String, Set<String>> writes = watch(WriteProtocol.Write.class);
         Map<String, Set<String>> passes = watch(WriteProtocol.Pass.class);
         String key = keyIn(20);
-        for (int dead = 0; dead < 6; dead++) {
+        for (int dead = 0; dead < 7; dead++) {
             save(key);
             writes.clear();
             passes.clear();
@@ -316,6 +316,38 @@ class RoutingTest extends Story {
                 .doesNotContainKeys(IntStream.range(0, 48)
                         .mapToObj(shard -> leaderOf(shard).name())
                         .toArray(String[]::new));
+    }
+
+    @Test
+    void writersAndReadersLeaveASlowNode() {
+        start(new Plan(12, 24, Policy.DEFAULT, Tuning.DEFAULT), 2_000, 8);
+        SimReader team = team().open();
+        startLoad(i -> "key" + i);
+        pass(15);
+        for (Class<?> kind : List.of(WriteProtocol.Write.class, Deliver.class)) {
+            Set<String> before = nodesThatServe(kind, team);
+            assertThat(before).hasSize(1);
+            network.delay(before.iterator().next(), Duration.ofMillis(50));
+            pass(4);
+            assertThat(nodesThatServe(kind, team)).hasSize(1).doesNotContainAnyElementsOf(before);
+            network.heal();
+            pass(25);
+        }
+        stopLoad();
+    }
+
+    /** Returns the nodes that, for a second, take the writer's batches or send a reader its pages. */
+    private Set<String> nodesThatServe(Class<?> kind, SimReader reader) {
+        Set<String> nodes = new TreeSet<>();
+        network.intercept((from, to, envelope, forward) -> {
+            if (kind.isInstance(envelope.message())
+                    && (from.equals(writer.host.name()) || to.equals(reader.host.name()))) {
+                nodes.add(to.equals(reader.host.name()) ? from : to);
+            }
+            forward.accept(envelope, 0);
+        });
+        pass(1);
+return Set.copyOf(nodes);
     }
 
     private void startDeep() {
