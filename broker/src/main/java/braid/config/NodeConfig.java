@@ -52,6 +52,7 @@ public record NodeConfig(
      * @param headStartMicros how long trimming waits for a reader that has asked where history begins
      * @param catalogBytesBeforePruning the size above which the catalog drops the layouts whose changes are gone
      * @param keptFromBytesPerSecond the rate of compressed pieces from which the journal keeps its segments as history
+     * @param fanOut the most nodes that a proxy sends to; at least 2, and the same on every node
      */
     public record Tuning(
             long tickMicros,
@@ -63,7 +64,8 @@ public record NodeConfig(
             int readersTogether,
             long headStartMicros,
             long catalogBytesBeforePruning,
-            long keptFromBytesPerSecond) {
+            long keptFromBytesPerSecond,
+            int fanOut) {
         public static final Tuning DEFAULT =
                 new Tuning(0, 1 << 20, 64, 256 << 10, 96 << 20, 400 << 20, 32, 5_000_000, 1 << 20);
 
@@ -87,7 +89,8 @@ public record NodeConfig(
                     readersTogether,
                     headStartMicros,
                     catalogBytesBeforePruning,
-                    8 << 20);
+                    8 << 20,
+                    32);
         }
 
         public Tuning keepingFrom(long bytesPerSecond) {
@@ -101,7 +104,23 @@ public record NodeConfig(
                     readersTogether,
                     headStartMicros,
                     catalogBytesBeforePruning,
-                    bytesPerSecond);
+                    bytesPerSecond,
+                    fanOut);
+        }
+
+        public Tuning withFanOut(int most) {
+            return new Tuning(
+                    tickMicros,
+                    windowBytes,
+                    windowsPerFile,
+                    pageBytes,
+                    ringBytes,
+                    historyBytesPerSecond,
+                    readersTogether,
+                    headStartMicros,
+                    catalogBytesBeforePruning,
+                    keptFromBytesPerSecond,
+                    most);
         }
     }
 }

@@ -32,8 +32,6 @@ import org.jspecify.annotations.Nullable;
  * followers are the relays. A sender prefers its own zone, and a node that the cluster avoids comes last.
  */
 public final class Router {
-    /** The most nodes that a proxy sends to. */
-    private static final int FAN_OUT = 32;
 
     /** Passing on this many bytes costs as much as a message and its answer. */
     private static final int WORTH_A_MESSAGE_BYTES = 32 << 10;
@@ -79,7 +77,7 @@ public final class Router {
             if (catalog.shards() == 0) {
                 throw new BraidException(ErrorCode.UNAVAILABLE, "The cluster is still waiting for its nodes.", 200);
             }
-            tree = new ProxyTree(catalog, FAN_OUT);
+            tree = new ProxyTree(catalog, context.config().tuning().fanOut());
         }
         return tree;
     }

@@ -198,7 +198,8 @@ public final class Simulation {
                         0)
                 .keepingFrom(pick(0, 0, 1_000, Integer.MAX_VALUE));
         boolean large = random.nextInt(30) == 0;
-        // With 200 shards there are three districts, and writers go through entrances.
+        // With a fan-out of 2, writes pass several levels of proxies. With 200 shards, a whole feed's merger is wide.
+        tuning = tuning.withFanOut(pick(2, 32, 32, 32));
         return new Plan(large ? 12 : pick(5, 5, 5, 6, 7), large ? pick(12, 12, 200) : pick(2, 3, 4, 6), policy, tuning);
     }
 

@@ -26,13 +26,10 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** Who carries changes for whom, which is what keeps a node's work and links the same in a larger cluster. */
 class RoutingTest extends Story {
-    /** The smallest cluster with more leaders than one proxy may send to, and one shard for each. */
-    private static final int DEEP_NODES = 102;
-
-    private static final int DEEP_SHARDS = DEEP_NODES / 3;
-
-    /** More than a merger hears from unless it is wide. */
     private static final int SHARDS = 288;
+
+    /** With this, the twelve leaders of 36 nodes are in three branches. */
+    private static final Tuning DEEP = SMALL.withFanOut(4);
 
     private record Watch(Class<?> kind, Map<String, Set<String>> receivers) {}
 
@@ -65,8 +62,10 @@ class RoutingTest extends Story {
 
         String upper = only(writes, writer.host.name());
         writes.remove(writer.host.name());
-        assertThat(passes).isEqualTo(Map.of(upper, writes.keySet()));
-        assertThat(writes.values()).map(Set::size).containsExactly(17, 17);
+        Set<String> lower = new TreeSet<>(writes.keySet());
+        lower.remove(upper); // In so small a branch it may be the next stop itself.
+        assertThat(passes).isEqualTo(Map.of(upper, lower));
+        assertThat(writes.values()).map(Set::size).containsExactly(4, 4, 4);
     }
 
     @Test
@@ -91,7 +90,7 @@ class RoutingTest extends Story {
 
     @Test
     void aReaderGetsOnePageATickHoweverBatchesStraggleIn() {
-        start(new Plan(DEEP_NODES, DEEP_SHARDS, Policy.DEFAULT, withTickOf(20_000, SMALL)), 5_000, DEEP_SHARDS);
+        start(new Plan(36, SHARDS, Policy.DEFAULT, withTickOf(20_000, SMALL).withFanOut(4)), 5_000, 12);
         List<SimWriter> writers =
                 IntStream.range(0, 20).mapToObj(i -> new SimWriter(cluster)).toList();
         String key = keyOfStream(4);
@@ -118,7 +117,7 @@ class RoutingTest extends Story {
 
     @Test
     void aMergerAsksAShardToCloseNoFasterThanItAnswers() {
-        start(36, SHARDS, 5_000, 12);
+        startDeep();
         SimReader whole = reader().open();
         String key = keyIn(0);
         startLoad(i -> key);
@@ -140,7 +139,7 @@ class RoutingTest extends Story {
 
     @Test
     void wholeFeedsAreMergedOnSeveralNodesThatLeadNothing() {
-        start(36, SHARDS, 5_000, 12);
+        startDeep();
         Map<String, Set<String>> raises = watch(Raise.class);
         for (int i = 0; i < 6; i++) {
             changes = cluster.createFeed("feed" + i, List.of("orders"), List.of(), 1);
@@ -158,7 +157,7 @@ class RoutingTest extends Story {
 
     @Test
     void aMergerOfEveryShardKeepsUpOnASlowNetwork() {
-        start(36, SHARDS, 5_000, 12);
+        startDeep();
         SimReader whole = reader().open();
         network.setLatency(20_000, 20_000);
         startLoad(i -> "key" + i);
@@ -172,7 +171,7 @@ class RoutingTest extends Story {
 
     @Test
     void aBusyWriterKeepsToItsProxyWhileALeaderIsReplaced() {
-        start(36, SHARDS, 5_000, 12);
+        startDeep();
         List<String> keys = List.of(keyIn(0), keyIn(100));
         keys.forEach(this::save);
         Map<String, Set<String>> writes = watch(WriteProtocol.Write.class);
@@ -193,7 +192,7 @@ class RoutingTest extends Story {
         SimReader team = team().open();
         Map<String, Set<String>> writes = watch(WriteProtocol.Write.class);
         Map<String, Set<String>> passes = watch(WriteProtocol.Pass.class);
-        String key = keyIn(20);
+        String key = keyIn(100);
         save(key);
         String upper = only(writes, writer.host.name());
         String lower = only(passes, upper);
@@ -210,7 +209,7 @@ class RoutingTest extends Story {
 
     @Test
     void aWriterThatLosesAZoneTriesAnotherNext() {
-        start(new Plan(36, SHARDS, Policy.DEFAULT, Tuning.DEFAULT).inZones(3), 5_000, 12);
+        start(new Plan(36, SHARDS, Policy.DEFAULT, Tuning.DEFAULT.withFanOut(4)).inZones(3), 5_000, 12);
         String key = keyIn(100);
         List<SimWriter> writers =
                 IntStream.range(0, 60).mapToObj(i -> new SimWriter(cluster)).toList();
@@ -226,7 +225,7 @@ class RoutingTest extends Story {
 
     @Test
     void aWriterSettlesWhenEveryProxyIsSlowToGreet() {
-        start(36, SHARDS, 5_000, 12);
+        startDeep();
         String key = keyIn(100);
         SimWriter fresh = new SimWriter(cluster);
         AtomicReference<String> seed = new AtomicReference<>();
@@ -242,7 +241,7 @@ class RoutingTest extends Story {
 
     @Test
     void aSessionThatWasIdleThroughTheLossOfItsProxyDoesNotWaitForIt() {
-        start(36, SHARDS, 5_000, 12);
+        startDeep();
         Map<String, Set<String>> writes = watch(WriteProtocol.Write.class);
         save(keyIn(0));
         network.isolate(only(writes, writer.host.name()));
@@ -268,7 +267,7 @@ class RoutingTest extends Story {
 
     @Test
     void everyShardServesAndFailsOverWhileTheCatalogHasNoMajority() {
-        start(36, SHARDS, 5_000, 12);
+        startDeep();
         SimReader team = team().open();
         List.of(node(0), node(1), leaderOf(100)).forEach(node -> node.host.crash());
 
@@ -283,8 +282,8 @@ class RoutingTest extends Story {
         startDeep();
         Map<String, Set<String>> writes = watch(WriteProtocol.Write.class);
         Map<String, Set<String>> passes = watch(WriteProtocol.Pass.class);
-        String key = keyIn(20);
-        for (int dead = 0; dead < 7; dead++) {
+        String key = keyIn(100);
+        for (int dead = 0; dead < 4; dead++) {
             save(key);
             writes.clear();
             passes.clear();
@@ -295,9 +294,9 @@ class RoutingTest extends Story {
         Write late = writer.write(orders, key, "value");
         assertThat(await(writer::isDone)).isLessThan(Duration.ofSeconds(1));
         passes.clear();
-        save(key);
+        Write last = save(key);
         assertThat(passes).isEmpty();
-        assertThat(readToEnd(team()).changes).contains(late);
+        assertThat(readToEnd(team()).changes).endsWith(late, last);
     }
 
     @Test
@@ -347,11 +346,24 @@ class RoutingTest extends Story {
             forward.accept(envelope, 0);
         });
         pass(1);
-return Set.copyOf(nodes);
+        return Set.copyOf(nodes);
+    }
+
+    @Test
+    void aThirdLevelOfProxiesKeepsToTheFanOutToo() {
+        start(new Plan(48, 16, Policy.DEFAULT, SMALL.withFanOut(3)), 1_000, 4);
+        Map<String, Set<String>> writes = watch(WriteProtocol.Write.class);
+        Map<String, Set<String>> passes = watch(WriteProtocol.Pass.class);
+        save(1_000, i -> "key" + i);
+
+        Set<String> middle = passes.get(only(writes, writer.host.name()));
+        assertThat(middle).hasSize(2).isSubsetOf(passes.keySet());
+        assertThat(passes.values()).allSatisfy(proxies -> assertThat(proxies).hasSizeLessThanOrEqualTo(3));
+        assertThat(writes.values()).allSatisfy(leaders -> assertThat(leaders).hasSizeLessThanOrEqualTo(3));
     }
 
     private void startDeep() {
-        start(DEEP_NODES, DEEP_SHARDS, 5_000, 12);
+        start(new Plan(36, SHARDS, Policy.DEFAULT, DEEP), 5_000, 12);
     }
 
     private static Tuning withTickOf(long micros, Tuning other) {
