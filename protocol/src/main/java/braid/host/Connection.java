@@ -18,7 +18,7 @@ public interface Connection {
         void onClosed(String reason);
     }
 
-    /** Queues a message, also while connecting. All that one turn of the loop sends travels together. */
+    /** Queues a message, also while connecting. All that the tasks now queued send travels together. */
     void send(Envelope envelope);
 
     /** Returns false while so much is queued that senders of bulk data should wait. */

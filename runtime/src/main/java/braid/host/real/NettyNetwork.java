@@ -37,6 +37,7 @@ final class NettyNetwork implements Network {
     private final NetworkOptions options;
     private final Frames.Encoder encoder = new Frames.Encoder();
     private final Queue<NettyConnection> unflushed = new ArrayDeque<>();
+    private final Queue<NettyConnection> awaited = new ArrayDeque<>();
     private final List<SocketThread> socketThreads = new CopyOnWriteArrayList<>();
     private final AtomicInteger accepted = new AtomicInteger();
     private int nextThread;
@@ -49,7 +50,7 @@ final class NettyNetwork implements Network {
 
     @Override
     public Connection connect(String address, Connection.Listener listener) {
-        NettyConnection connection = newConnection();
+        NettyConnection connection = newConnection(this::flushSoon);
         connection.setListener(listener);
         connection.expectNode();
         try {
@@ -98,13 +99,29 @@ final class NettyNetwork implements Network {
     /** Ends a turn with one write for each connection that was sent something. */
     void flush() {
         socketThreads.forEach(thread -> thread.there.handOver());
-        for (NettyConnection next = unflushed.poll(); next != null; next = unflushed.poll()) {
+        flush(awaited);
+        flush(unflushed);
+    }
+
+    private static void flush(Queue<NettyConnection> connections) {
+        for (NettyConnection next = connections.poll(); next != null; next = connections.poll()) {
             next.flush();
         }
     }
 
-    private NettyConnection newConnection() {
-        return new NettyConnection(loop, encoder, buffer, tlsBuffer, options.budget(), unflushed::add);
+    /**
+     * Writes after the tasks that are queued now, and before those that they will add. Another node waits for what
+     * goes on a dialled connection, and can do its part while this one does its own.
+     */
+    private void flushSoon(NettyConnection dialled) {
+        if (awaited.isEmpty()) {
+            loop.execute(() -> flush(awaited));
+        }
+        awaited.add(dialled);
+    }
+
+    private NettyConnection newConnection(Consumer<NettyConnection> flushLater) {
+        return new NettyConnection(loop, encoder, buffer, tlsBuffer, options.budget(), flushLater);
     }
 
     SocketChannel newChannelTo(Address target) {
@@ -132,7 +149,7 @@ final class NettyNetwork implements Network {
     private void adopt(SocketChannel channel, NettyNetwork home, Consumer<NettyConnection> start) {
         home.configure(channel);
         options.onAccept().accept(channel);
-        NettyConnection connection = home.newConnection();
+        NettyConnection connection = home.newConnection(home.unflushed::add);
         connection.attach(channel, () -> {});
         connection.abortUnless(home.loop.eventLoop().register(channel));
         ChannelFuture unused = channel.closeFuture().addListener(closed -> accepted.decrementAndGet());

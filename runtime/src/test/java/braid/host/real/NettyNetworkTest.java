@@ -85,18 +85,23 @@ final class NettyNetworkTest {
     }
 
     @Test
-    void aTurnAndTheTasksItQueuesLeaveInOneWrite() throws Exception {
+    void queuedTasksShareAWriteThatDoesNotWaitForLaterOnes() throws Exception {
         withHandler = true;
         Connection connection = connect(port);
         loop.execute(() -> connection.send(PING));
         server.next();
         int before = onLoop(writes::get);
+        CompletableFuture<Integer> seenByLater = new CompletableFuture<>();
         loop.execute(() -> {
+            loop.execute(() -> {
+                connection.send(PING);
+                loop.execute(() -> seenByLater.complete(writes.get()));
+            });
             connection.send(PING);
-            loop.execute(() -> loop.execute(() -> connection.send(PING)));
         });
         server.next();
         server.next();
+        assertThat(seenByLater.get()).isEqualTo(before + 1);
         assertThat(writes).hasValue(before + 1);
     }
 
