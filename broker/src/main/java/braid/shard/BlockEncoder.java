@@ -40,7 +40,7 @@ final class BlockEncoder {
     /** For each change by its index: its batch, its offset in that batch's array, and its length. */
     private int[] places;
 
-    /** For each change by its index, as far as any has one. */
+    /** For each change by its index, as far as any has one; 0 for none. */
     private long[] timestamps = new long[0];
 
     private int count;
@@ -152,7 +152,7 @@ final class BlockEncoder {
         for (; rank < count && partitionAt(rank) == partition; rank++) {
             int at = 3 * indexAt(rank);
             body.writeRaw(batches.get(places[at]).changes().array(), places[at + 1], places[at + 2]);
-            if (indexAt(rank) < timestamps.length) {
+            if (indexAt(rank) < timestamps.length && timestamps[indexAt(rank)] != 0) {
                 index.noteTimestamp(timestamps[indexAt(rank)]);
             }
         }
