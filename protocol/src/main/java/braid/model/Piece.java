@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Some {@link Run}s in stream order, as the bytes that are replicated, stored and sent. The index is apart from the
@@ -23,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param index for each run: its stamp and partition less the last one's, its first sequence, its count and its length
  * @param highestTimestamp the highest that a Kafka producer gave one of its changes, or 0
  * @param allTimestamped whether every change has one. Only the log's pieces have these two
- * @param codec of the body, or null while the piece waits to be compressed along with its neighbours
+ * @param packing one more than the number of the body's {@link Codec}, or 0 while the piece waits to be compressed along
+ *     with its neighbours
  * @param body the runs' changes
  */
 public record Piece(
@@ -34,7 +34,7 @@ public record Piece(
         Bytes index,
         long highestTimestamp,
         boolean allTimestamped,
-        @Nullable Codec codec,
+        int packing,
         Bytes body) {
     public static final Comparator<Piece> STREAM_ORDER =
             (a, b) -> a.stamp != b.stamp ? Long.compare(a.stamp, b.stamp) : Long.compare(a.partition, b.partition);
@@ -47,9 +47,9 @@ public record Piece(
             out.writeSigned(piece.changes);
             out.writeSigned(piece.rawBytes);
             out.writeSized(piece.index);
-            out.writeVarint(piece.highestTimestamp);
+            out.writeSigned(piece.highestTimestamp);
             out.writeByte(piece.allTimestamped ? 1 : 0);
-            out.writeByte(piece.codec == null ? 0 : 1 + piece.codec.number());
+            out.writeSigned(piece.packing);
             out.writeSized(piece.body);
         }
 
@@ -61,14 +61,10 @@ public record Piece(
                     (int) in.readSigned(),
                     (int) in.readSigned(),
                     in.readSized(),
-                    in.readVarint(),
+                    in.readSigned(),
                     in.readByte() != 0,
-                    codecOf(in.readByte()),
+                    (int) in.readSigned(),
                     in.readSized());
-        }
-
-        private static @Nullable Codec codecOf(int stored) {
-            return stored == 0 ? null : Codec.of(stored - 1);
         }
     };
 
@@ -121,7 +117,7 @@ public record Piece(
                     index.view(),
                     highestTimestamp,
                     timestamped == changes,
-                    null,
+                    0,
                     body);
         }
 
@@ -135,7 +131,7 @@ public record Piece(
                     index.view(),
                     other.highestTimestamp,
                     other.allTimestamped,
-                    other.codec,
+                    other.packing,
                     other.body);
         }
     }
@@ -197,7 +193,7 @@ public record Piece(
 
     /** Returns whether it has been through compression, though that may have gained nothing. */
     public boolean isCompressed() {
-        return codec != null;
+        return packing != 0;
     }
 
     /** Returns the piece compressed for storing. If it was not before, its body is then in an array of its own. */
@@ -207,7 +203,8 @@ public record Piece(
 
     /** Returns a reader of the runs' changes. If they must be expanded, that fills {@code rawBytes} of a buffer. */
     public ByteReader open(byte[] buffer, int offset) {
-        if (codec == null || codec == Codec.PLAIN) {
+        Codec codec = isCompressed() ? Codec.of(packing - 1) : Codec.PLAIN;
+        if (codec == Codec.PLAIN) {
             return body.reader();
         }
         codec.expand(body, buffer, offset, rawBytes);
@@ -215,7 +212,7 @@ public record Piece(
     }
 
     public Piece withBody(Bytes other) {
-        return with(codec, other);
+        return with(packing, other);
     }
 
     /** Returns a piece of the runs that pass a test, which must be at least one. It is this one if all do. */
@@ -267,12 +264,12 @@ public record Piece(
 
     private Piece compressedWith(Codec wanted) {
         Codec.Compressed small = wanted.compress(body);
-        return with(small.codec(), small.bytes());
+        return with(1 + small.codec().number(), small.bytes());
     }
 
-    private Piece with(@Nullable Codec otherCodec, Bytes otherBody) {
+    private Piece with(int otherPacking, Bytes otherBody) {
         return new Piece(
-                stamp, partition, changes, rawBytes, index, highestTimestamp, allTimestamped, otherCodec, otherBody);
+                stamp, partition, changes, rawBytes, index, highestTimestamp, allTimestamped, otherPacking, otherBody);
     }
 
     private void collect(Predicate<RunIndex> wanted, List<Run> into) {

@@ -23,6 +23,8 @@ import braid.wire.Vocabulary;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Damaged input is read as something, or refused in the one way that callers expect. Nothing else may be thrown. */
 class ParserFuzzTest {
@@ -61,24 +63,29 @@ class ParserFuzzTest {
         }
     }
 
-    @Test
-    void aDamagedPageDoesNoHarm() {
+    @ParameterizedTest
+    @EnumSource(names = {"LZ4", "ZSTD"})
+    void aDamagedPageDoesNoHarm(Codec codec) {
         ByteWriter changes = new ByteWriter();
         ChangeFormat.write(
-                changes, Bytes.utf8("key"), Bytes.utf8("value ".repeat(9)), List.of(new Header("a", Bytes.utf8("b"))));
+                changes,
+                Bytes.utf8("key"),
+                Bytes.utf8("value ".repeat(codec == Codec.LZ4 ? 9 : 15)),
+                List.of(new Header("a", Bytes.utf8("b"))));
         ChangeFormat.write(changes, Bytes.utf8("key"), null, List.of());
+        Piece loose = Piece.of(List.of(new Run(5, 1, 1, 2, changes.view()))).get(0);
         Page page = Page.of(
                 Position.START,
                 Position.passed(9),
                 Lineage.NONE,
-                Piece.of(List.of(new Run(5, 1, 1, 2, changes.view()))));
+                codec == Codec.LZ4 ? List.of(loose) : List.of(loose.compressed()));
         Piece piece = page.pieces().get(0);
-        Bytes raw = Codec.LZ4.expand(piece.body(), page.rawBytes());
+        Bytes raw = codec.expand(piece.body(), page.rawBytes());
         int refused = 0;
         for (int round = 0; round < ROUNDS; round++) {
             Bytes body = round % 2 == 0
                     ? nonsense.damage(piece.body())
-                    : Codec.LZ4.compress(nonsense.damage(raw)).bytes();
+                    : codec.compress(nonsense.damage(raw)).bytes();
             Piece bad = round % 3 == 0
                     ? new Piece(
                             5,
@@ -88,7 +95,7 @@ class ParserFuzzTest {
                             nonsense.damage(piece.index()),
                             0,
                             false,
-                            piece.codec(),
+                            piece.packing(),
                             piece.body())
                     : piece.withBody(body);
             Page damaged = new Page(page.from(), page.to(), null, Lineage.NONE, List.of(bad));
