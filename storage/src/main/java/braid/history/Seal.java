@@ -29,24 +29,30 @@ record Seal(
         return !pieces.isEmpty() || endsFile();
     }
 
-    /** Runs on the writer's worker. May be repeated after a failure. */
-    StoredFile write(int shard, HistoryWriter writer) throws IOException {
-        long start = before.openStart();
-        int windows = before.openWindows();
-        if (!pieces.isEmpty()) {
-            if (windows == 0) {
-                writer.write(
-                        start,
-                        0,
-                        Part.of(HistoryFile.encodeHeader(new HistoryFile.Header(
-                                shard, start, before.endPositions().encode()))));
+    /** Writes seals of one file, with one sync for all. Runs on the writer's worker, and may be repeated after a failure. */
+    static StoredFile write(List<Seal> seals, int shard, HistoryWriter writer) throws IOException {
+        Manifest first = seals.get(0).before;
+        long start = first.openStart();
+        int windows = first.openWindows();
+        if (windows == 0) {
+            writer.write(
+                    start,
+                    0,
+                    Part.of(HistoryFile.encodeHeader(new HistoryFile.Header(
+                            shard, start, first.endPositions().encode()))));
+        }
+        for (Seal seal : seals) {
+            if (!seal.pieces.isEmpty()) {
+                writer.write(start, ++windows, WindowEncoder.encode(shard, seal.before.through(), seal.pieces));
             }
-            writer.write(start, ++windows, WindowEncoder.encode(shard, before.through(), pieces));
-            StoredFile file = writer.sync(start, windows == 1);
-            if (!endsFile()) {
+        }
+        Seal last = seals.get(seals.size() - 1);
+        if (windows > first.openWindows()) {
+            StoredFile file = writer.sync(start, first.openWindows() == 0);
+            if (!last.endsFile()) {
                 return file;
             }
         }
-        return writer.end(start, windows, nowMillis);
+        return writer.end(start, windows, last.nowMillis);
     }
 }

@@ -5,6 +5,7 @@ import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -23,6 +24,7 @@ final class Sealer {
     private final Consumer<DamageException> onDamage;
     private final ArrayDeque<Seal> queue = new ArrayDeque<>();
     private boolean busy;
+    private boolean failed;
     private boolean diskFull;
 
     Sealer(
@@ -84,23 +86,43 @@ final class Sealer {
             setDiskFull(false);
             return;
         }
-        CompletableFuture<Runnable> outcome = seal.journaled()
-                .thenCompose(saved -> isNext(seal)
-                        ? archive.writer(shard).submit(() -> seal.write(shard, writer))
-                        : CompletableFuture.completedFuture(null))
-                .handle((file, error) -> () -> onWritten(seal, file, error));
+        Futures.whenDone(archive.loop(), seal.journaled(), saved -> write(seal), archive.loop()::fail);
+    }
+
+    /** Takes along the seals that have queued up behind one, so that a slow disk gets fewer syncs. After a failure it does not. */
+    private void write(Seal first) {
+        if (!isNext(first)) {
+            next();
+            return;
+        }
+        List<Seal> seals = new ArrayList<>();
+        for (Seal seal : queue) {
+            if (!seal.journaled().isDone()) {
+                break;
+            }
+            seals.add(seal);
+            if (seal.endsFile() || failed) {
+                break;
+            }
+        }
+        CompletableFuture<Runnable> outcome = archive.writer(shard)
+                .submit(() -> Seal.write(seals, shard, writer))
+                .handle((file, error) -> () -> onWritten(seals, file, error));
         Futures.whenDone(archive.loop(), outcome, Runnable::run, archive.loop()::fail);
     }
 
-    private void onWritten(Seal seal, @Nullable StoredFile file, @Nullable Throwable error) {
+    private void onWritten(List<Seal> seals, @Nullable StoredFile file, @Nullable Throwable error) {
+        failed = error != null;
         Throwable cause = error == null ? null : Futures.cause(error);
         setDiskFull(cause instanceof Disk.FullException);
         if (cause != null && !diskFull && !(cause instanceof DamageException)) {
             archive.loop().fail(cause);
-        } else if (!isNext(seal)) {
+        } else if (!isNext(seals.get(0))) {
             next(); // It was abandoned meanwhile.
         } else if (cause == null) {
-            finish(file);
+            for (int left = seals.size(); left > 0; left--) {
+                finish(left == 1 ? file : null);
+            }
             next();
         } else {
             skipTrimmed();

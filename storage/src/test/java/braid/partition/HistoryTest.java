@@ -232,6 +232,19 @@ class HistoryTest {
     }
 
     @Test
+    void sealsThatQueueUpShareASync() {
+        TestingShard shard = new TestingShard(1, 64);
+        shard.writeWindows(1, BUSY);
+        long before = shard.disk().syncs();
+
+        shard.writeWindows(10, BUSY);
+
+        assertThat(shard.disk().syncs() - before).isEqualTo(1);
+        shard.restart();
+        shard.assertServesAllAfter(Position.START);
+    }
+
+    @Test
     void aStalledDiskBacksSealsUp() {
         shard.disk().setStalled(true);
         shard.writeWindows(20, BUSY);
