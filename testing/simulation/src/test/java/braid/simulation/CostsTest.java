@@ -73,23 +73,21 @@ class CostsTest extends Story {
         start(3, 6, 2_500, 4);
         fillHistory(40);
         List<SimReader> teams = new ArrayList<>(List.of(team().fromLatest().open()));
-        bytesReadByARestart(teams);
+        readByARestart(teams);
         assertThat(node(0).counter("history_read_bytes_total")).isZero();
         Stream.generate(() -> team().fromLatest().open()).limit(59).forEach(teams::add);
-        long withSixty = bytesReadByARestart(teams);
+        BytesRead withSixty = readByARestart(teams);
         assertThat(node(0).counter("history_read_bytes_total")).isZero();
-        // What is left is the journal, whose files of 16 KiB come and go whatever the teams do.
-        assertThat(withSixty)
-                .isLessThan(2 * 16_384L * node(0).host.disk().list("journal-").size());
+        assertThat(withSixty.onceStarted()).as("the open files' indexes").isLessThan(withSixty.inAll() / 5);
     }
 
     @Test
     void aRestartReadsAboutTheSameWithTenTimesTheHistory() {
         start(new Plan(3, 2, Policy.DEFAULT, tuning(16_384, 16, 1_024, 64 << 10)), 833, 1);
         fillHistory(200); // Enough for the journal to have reached its full size.
-        long withLittle = bytesReadByARestart(List.of());
+        long withLittle = readByARestart(List.of()).inAll();
         fillHistory(1_800);
-        assertThat(bytesReadByARestart(List.of())).isLessThan(withLittle * 3 / 2);
+        assertThat(readByARestart(List.of()).inAll()).isLessThan(withLittle * 3 / 2);
     }
 
     /** etcd, issue 22264: one late reader blocked writes. */
@@ -175,7 +173,10 @@ class CostsTest extends Story {
         IntStream.range(0, hundreds).forEach(round -> save(100, i -> "key" + i * 7));
     }
 
-    private long bytesReadByARestart(List<SimReader> teams) {
+    /** The start reads the journal, more or less of it as its segments turn over, before any team can connect. */
+    private record BytesRead(long inAll, long onceStarted) {}
+
+    private BytesRead readByARestart(List<SimReader> teams) {
         startLoad(i -> "key" + i);
         pass(1);
         SimNode node = node(0);
@@ -183,11 +184,14 @@ class CostsTest extends Story {
         node.host.kill();
         pass(1);
         node.restart();
+        world.runUntil(node::isRunning);
+        long started = node.host.disk().bytesRead();
         awaitHealth();
         pass(1);
         stopLoad();
         assertThat(await(() -> teams.stream().allMatch(SimReader::isCaughtUp))).isLessThan(Duration.ofSeconds(1));
-        return node.host.disk().bytesRead() - before;
+        long after = node.host.disk().bytesRead();
+        return new BytesRead(after - before, after - started);
     }
 
     /** Reads all in small pages, with writes going on that must stay prompt. */
