@@ -59,7 +59,8 @@ final class Cleaner {
 
     void round() {
         noteDeletions();
-        Loans loans = loansFrom(segments.oldestRetired());
+        // Most nodes keep nothing, and need not go through their files.
+        Loans loans = segments.oldestRetired() == KeptSegments.NONE ? Loans.NONE : loansFrom(segments.oldestRetired());
         if (loans == null) {
             return;
         }

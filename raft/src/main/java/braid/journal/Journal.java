@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * still needs from the segments below that number, syncs, and calls {@link #releaseBefore}.
  */
 public final class Journal {
-    private static final int FEWEST_KEPT_SEGMENTS = 2;
+    private static final int FEWEST_LEFT_SEGMENTS = 2;
     private static final int SEGMENTS_BETWEEN_RELEASES = 3;
     private static final long RETRY_MICROS = 100_000;
 
@@ -49,7 +49,7 @@ public final class Journal {
     private SegmentHeader header;
     private long length;
     private long floor;
-    private int keptSegments = FEWEST_KEPT_SEGMENTS;
+    private int leftSegments = FEWEST_LEFT_SEGMENTS;
     private long releaseWanted;
     private long segmentWhenAsked;
     private long segmentToAskAt;
@@ -63,13 +63,13 @@ public final class Journal {
         this.loop = host.loop();
         this.disk = host.disk();
         this.worker = host.worker("journal");
-        this.spares = new Spares(host, segmentBytes, FEWEST_KEPT_SEGMENTS);
+        this.spares = new Spares(host, segmentBytes, FEWEST_LEFT_SEGMENTS);
         this.segmentBytes = segmentBytes;
         this.header = header;
         this.length = length;
         this.floor = floor;
         this.releaseWanted = floor;
-        this.segmentToAskAt = floor + keptSegments + SEGMENTS_BETWEEN_RELEASES;
+        this.segmentToAskAt = floor + leftSegments + SEGMENTS_BETWEEN_RELEASES;
     }
 
     /** Blocks to hand over each surviving record with its place, in order. All of them are durable. */
@@ -144,8 +144,8 @@ public final class Journal {
      * As much is kept ready in spare files, so that on a full disk there is room to copy all that is still needed.
      */
     public void expectObsoleteWithin(long bytes) {
-        keptSegments = (int) Math.max(FEWEST_KEPT_SEGMENTS, bytes / segmentBytes);
-        spares.want(keptSegments);
+        leftSegments = (int) Math.max(FEWEST_LEFT_SEGMENTS, bytes / segmentBytes);
+        spares.want(leftSegments);
     }
 
     /** Returns the number below which the journal would like its segments released. It never falls. */
@@ -224,9 +224,15 @@ public final class Journal {
         }
         boolean due = file == null ? spares.isFull() : header.number() >= segmentToAskAt || spares.isFull();
         if (due && releaseWanted == floor) {
-            releaseWanted = spares.isFull() ? header.number() : Math.max(floor, header.number() - keptSegments);
+            releaseWanted = spares.isFull() ? header.number() : Math.max(floor, header.number() - segmentsToLeave());
             segmentWhenAsked = header.number();
         }
+    }
+
+    /** Kept segments are larger, so fewer of them hold as much. A start reads all that are left. */
+    private long segmentsToLeave() {
+        long bytesEach = openFile().isKept() ? Math.max(kept.segmentBytes(), segmentBytes) : segmentBytes;
+        return Math.max(FEWEST_LEFT_SEGMENTS, (long) leftSegments * segmentBytes / bytesEach);
     }
 
     private void add(int kind, List<Bytes> payload) {

@@ -111,6 +111,10 @@ public final class KeptSegments {
         }
     }
 
+    long segmentBytes() {
+        return segmentBytes;
+    }
+
     /** Counts a record, and returns how large a kept segment may now grow: 0 if it should end. */
     long onAppend(int bytes) {
         long elapsed = host.loop().nowMicros() - periodStart;
