@@ -89,7 +89,7 @@ public record NodeConfig(
                     readersTogether,
                     headStartMicros,
                     catalogBytesBeforePruning,
-                    8 << 20,
+                    48 << 20,
                     32);
         }
 
