@@ -180,6 +180,7 @@ public final class Schema {
     /** A forced recovery of a shard from the log of one survivor. */
     public record Forced(int number, Catalog.Recovery recovery, int survivor, List<Integer> missing, long ticket) {}
 
-    /** Tells a survivor, whose log ends at a stamp, to become a shard's only voter and then to grow to these voters. */
-    public record Takeover(int shard, int survivor, long lastStamp, List<Integer> voters, List<Integer> missing) {}
+    /** Tells a survivor, whose log ends at a term and stamp, to become a shard's only voter and then to grow to these voters. */
+    public record Takeover(
+            int shard, int survivor, long lastTerm, long lastStamp, List<Integer> voters, List<Integer> missing) {}
 }

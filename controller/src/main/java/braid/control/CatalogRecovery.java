@@ -59,7 +59,9 @@ final class CatalogRecovery {
             Replicas replicas = shards.replicas();
             replicas.ensure(Catalog.SHARD, Members.of(request.step().voters()), false);
             ReplicaStatus own = requireNonNull(replicas.status(Catalog.SHARD));
-            if (own.inTouch() || own.lastStamp() != request.step().lastStamp()) {
+            if (own.inTouch()
+                    || !RecoveryPlanner.continues(
+                            own, request.step().lastTerm(), request.step().lastStamp())) {
                 throw new BraidException(ErrorCode.BUSY, "The catalog has changed since it was looked at.");
             }
             takingOver = request.step();

@@ -12,6 +12,7 @@ import braid.protocol.AdminProtocol.OtherSurvivor;
 import braid.protocol.AdminProtocol.Recovered;
 import braid.protocol.AdminProtocol.Stalled;
 import braid.raft.Members;
+import braid.raft.Role;
 import braid.replication.ReplicaStatus;
 import java.util.Comparator;
 import java.util.List;
@@ -26,8 +27,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Works out from one survey which shards only an operator can revive, and from whose log. */
 final class RecoveryPlanner {
-    private static final Comparator<ReplicaStatus> BY_LOG =
-            Comparator.comparingLong(ReplicaStatus::lastTerm).thenComparingLong(ReplicaStatus::lastIndex);
+    /** Of two equal logs a leader's is the better, since it may yet grow. */
+    private static final Comparator<ReplicaStatus> BY_LOG = Comparator.comparingLong(ReplicaStatus::lastTerm)
+            .thenComparingLong(ReplicaStatus::lastIndex)
+            .thenComparing(replica -> replica.role() == Role.LEADER);
 
     private final CatalogCopy catalog;
     private final Census census;
@@ -66,7 +69,7 @@ final class RecoveryPlanner {
                     ErrorCode.UNAVAILABLE,
                     "Node %d, from which %s was to be recovered, is down. Start it.".formatted(step.survivor(), shard));
         } else if (now.survivor() != step.survivor()
-                || now.lastStamp() != step.lastStamp()
+                || !continues(census.replica(step.survivor(), step.shard()), step.lastTerm(), step.lastStamp())
                 || step.stamp() > step.lastStamp()
                 || !now.voters().containsAll(step.voters())
                 || step.voters().indexOf(step.survivor()) != 0
@@ -76,6 +79,11 @@ final class RecoveryPlanner {
                     "The replicas of %s have changed since the preview. Look again.".formatted(shard));
         }
         return true;
+    }
+
+    /** Returns whether a log is one that ended there, or has only grown in that term: a leader without a majority still appends. */
+    static boolean continues(@Nullable ReplicaStatus replica, long lastTerm, long lastStamp) {
+        return replica == null ? lastTerm == 0 : replica.lastTerm() == lastTerm && replica.lastStamp() >= lastStamp;
     }
 
     BraidException needless(int shard) {
@@ -118,6 +126,7 @@ final class RecoveryPlanner {
                 best == null ? Stamps.NONE : best.commitStamp(),
                 List.copyOf(missing),
                 streamsByShard.getOrDefault(shard, List.of()),
+                best == null ? 0 : best.lastTerm(),
                 best == null ? Stamps.NONE : best.lastStamp(),
                 Stream.concat(Stream.of(survivor), ranked.stream())
                         .distinct()

@@ -82,7 +82,7 @@ final class ShardRecovery {
         shards.serve(TakenOver.class, (shard, request) -> editor.edit(draft -> finish(draft, request.takeovers())));
         editor.serve(RecordRestore.class, this::recordRestore);
         new CatalogRecovery(context, shards, catalog, editor).start();
-        new Survivor(context, shards.replicas(), catalog).start();
+        new Survivor(context, shards, catalog).start();
     }
 
     private CompletableFuture<RecoveryPlanner> survey() {
@@ -153,7 +153,13 @@ final class ShardRecovery {
                 draft.put(
                         Schema.TAKEOVER,
                         shard,
-                        new Takeover(shard, step.survivor(), step.lastStamp(), step.voters(), step.missing()));
+                        new Takeover(
+                                shard,
+                                step.survivor(),
+                                step.lastTerm(),
+                                step.lastStamp(),
+                                step.voters(),
+                                step.missing()));
             }
         }
     }

@@ -7,11 +7,12 @@ import braid.catalog.Schema;
 import braid.catalog.Schema.Takeover;
 import braid.control.ControlProtocol.TakenOver;
 import braid.link.Futures;
-import braid.model.Stamps;
 import braid.peer.NodeContext;
 import braid.raft.Members;
 import braid.replication.ReplicaStatus;
 import braid.replication.Replicas;
+import braid.shard.Shard;
+import braid.shard.Shards;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -26,13 +27,15 @@ final class Survivor {
     private static final long PAUSE_MICROS = 20_000;
 
     private final NodeContext context;
+    private final Shards shards;
     private final Replicas replicas;
     private final CatalogCopy catalog;
     private boolean working;
 
-    Survivor(NodeContext context, Replicas replicas, CatalogCopy catalog) {
+    Survivor(NodeContext context, Shards shards, CatalogCopy catalog) {
         this.context = context;
-        this.replicas = replicas;
+        this.shards = shards;
+        this.replicas = shards.replicas();
         this.catalog = catalog;
     }
 
@@ -83,9 +86,8 @@ final class Survivor {
     /** A log that is not the one that the operator was shown is left for the operator to look at again. */
     private boolean isDue(Takeover takeover) {
         ReplicaStatus replica = replicas.status(takeover.shard());
-        return replica == null
-                ? takeover.lastStamp() == Stamps.NONE
-                : !replica.inTouch() && replica.lastStamp() == takeover.lastStamp();
+        return (replica == null || !replica.inTouch())
+                && RecoveryPlanner.continues(replica, takeover.lastTerm(), takeover.lastStamp());
     }
 
     /** The takeover is committed, or the old majority came back before it began and has lost nothing. */
@@ -93,7 +95,13 @@ final class Survivor {
         ReplicaStatus replica = replicas.status(takeover.shard());
         return replica != null
                 && replica.inTouch()
-                && (replica.members().voters().size() > 1 || replica.commitStamp() > takeover.lastStamp());
+                && (replica.members().voters().size() > 1 || leads(takeover.shard()));
+    }
+
+    /** A replica counts as leading only once the first entry of its term is committed. */
+    private boolean leads(int shard) {
+        Shard own = shards.get(shard);
+        return own != null && own.replica().isLeader();
     }
 
     private List<Takeover> own() {

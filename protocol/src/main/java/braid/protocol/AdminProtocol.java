@@ -181,7 +181,7 @@ public final class AdminProtocol implements Vocabulary.Protocol {
      * @param survivor the node whose log is kept
      * @param stamp the last in that log that is known to be committed; acknowledged changes above it may be lost
      * @param missing the nodes that are down or have lost their replica, and may have had more
-     * @param lastStamp where that log ends
+     * @param lastStamp with {@code lastTerm}, where that log ends
      * @param voters the nodes that hold the shard afterwards, before it is given more
      * @param other null if no second voter has a log
      * @param recoveries how many the cluster had had before the preview
@@ -192,6 +192,7 @@ public final class AdminProtocol implements Vocabulary.Protocol {
             long stamp,
             List<Integer> missing,
             List<Stalled> streams,
+            long lastTerm,
             long lastStamp,
             List<Integer> voters,
             @Nullable OtherSurvivor other,

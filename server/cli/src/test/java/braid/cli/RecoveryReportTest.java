@@ -35,6 +35,6 @@ class RecoveryReportTest {
     private static Recovered step(int shard, int second, OtherSurvivor other) {
         long stamp = Stamps.ofMillis(second * 1_000L);
         List<Stalled> streams = List.of(new Stalled("orders", List.of(shard)));
-        return new Recovered(shard, 1, stamp, List.of(0), streams, stamp, List.of(1), other, 0);
+        return new Recovered(shard, 1, stamp, List.of(0), streams, 1, stamp, List.of(1), other, 0);
     }
 }

@@ -102,6 +102,30 @@ class RecoverAllTest extends Story {
         assertRefused(ErrorCode.CONFLICT, () -> world.await(admin().recover(plan)));
     }
 
+    @Test
+    void aLeaderThatGoesOnAppendingWithoutAMajorityIsRecovered() {
+        start(6, 2, 20, 2);
+        put(50);
+        SimNode leader = leaderOf(1);
+        List<SimNode> followers =
+                cluster.votersOf(1).stream().filter(node -> node != leader).toList();
+        // It keeps its role if it always reaches one follower.
+        network.cut(followers.get(0).name(), followers.get(1).name());
+        followers.get(0).restart();
+        pass(1);
+        followers.get(1).host.crash();
+        pass(3);
+        List<Recovered> plan = world.await(admin().previewRecovery());
+
+        var unused = SimCluster.shardOn(leader, 1).close(plan.get(0).lastStamp() + 1);
+        pass(1);
+        assertThat(SimCluster.shardOn(leader, 1).replica().lastStamp())
+                .isGreaterThan(plan.get(0).lastStamp());
+
+        assertThat(world.await(admin().recover(plan))).isEqualTo(plan);
+        assertAllIsKept();
+    }
+
     /** The catalog is on the lost nodes too, and three others are left to take a retry. */
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2, 3, 4, 6, 8, 11, 14, 18, 24})
