@@ -1,11 +1,13 @@
 package braid.audit;
 
+import static braid.audit.check.Promise.ABSENCE;
 import static braid.audit.check.Promise.ACCESS;
 import static braid.audit.check.Promise.BAD_CURSOR;
 import static braid.audit.check.Promise.BY_TIME;
 import static braid.audit.check.Promise.CURSORS;
 import static braid.audit.check.Promise.EARLIEST;
 import static braid.audit.check.Promise.EXPIRY;
+import static braid.audit.check.Promise.FENCING;
 import static braid.audit.check.Promise.FLOOD;
 import static braid.audit.check.Promise.FRESH;
 import static braid.audit.check.Promise.HEAD_START;
@@ -46,8 +48,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -115,6 +120,14 @@ public final class Audit implements Callable<Integer> {
     @Option(names = "--dir", description = "Where the run's folder is made.")
     Path parent = Path.of(".braid", "audit");
 
+    @Option(names = "--jobs", description = "How many scenarios run at a time.")
+    int jobs = 2;
+
+    /** Given to the process that plays one scenario. It is that scenario's folder, and has its name. */
+    @Option(names = "--play", hidden = true)
+    @Nullable
+    Path own;
+
     @Option(names = "--check", description = "Only check this record of an earlier run.")
     @Nullable
     Path earlier;
@@ -122,10 +135,16 @@ public final class Audit implements Callable<Integer> {
     @Option(names = "--help", usageHelp = true, description = "Show this.")
     boolean help;
 
+    private final List<String> arguments;
+
+    private Audit(List<String> arguments) {
+        this.arguments = arguments;
+    }
+
     public static void main(String[] args) {
         // Clients complain of every fault, and the record has what matters.
         System.getProperties().putIfAbsent("org.slf4j.simpleLogger.defaultLogLevel", "off");
-        System.exit(new CommandLine(new Audit())
+        System.exit(new CommandLine(new Audit(List.of(args)))
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .execute(args));
     }
@@ -141,26 +160,52 @@ public final class Audit implements Callable<Integer> {
                         .filter(any -> any != Scenario.UPGRADE || oldRelease != null)
                         .toList();
         if (load < 1
+                || jobs < 1
                 || (chosen.contains(Scenario.UPGRADE) && (oldRelease == null || !Files.isRegularFile(oldRelease)))) {
-            System.err.println(load < 1 ? "--load must be at least 1." : "--upgrade-from must name a braid.jar.");
+            System.err.println(
+                    load < 1 || jobs < 1
+                            ? "--load and --jobs must be at least 1."
+                            : "--upgrade-from must name a braid.jar.");
             return CommandLine.ExitCode.USAGE;
         }
-        Path folder = Files.createTempDirectory(Files.createDirectories(parent), "seed-" + seed + "-");
         Setup setup = new Setup(seed, load, nodes, shards == null ? 2 * nodes : shards, secure, oldRelease);
+        if (own != null) {
+            return play(Scenario.valueOf(own.getFileName().toString().toUpperCase(Locale.ROOT)), setup, own) ? 0 : 1;
+        }
+        Path folder = Files.createTempDirectory(Files.createDirectories(parent), "seed-" + seed + "-");
         if (servers != null) {
             Path record = folder.resolve(RECORD);
             System.out.println("Recording to " + record);
             Director.watch(setup, servers, Duration.ofSeconds(seconds), record);
             return judge(record, underLoadAnd(FLOOD, FRESH)) ? 0 : 1;
         }
-        List<Scenario> failed = new ArrayList<>();
-        for (Scenario scenario : chosen) {
-            if (!play(scenario, setup, Files.createDirectory(folder.resolve(scenario.toString())))) {
-                failed.add(scenario);
-            }
-        }
+        List<Scenario> failed = new CopyOnWriteArrayList<>(chosen);
+        Executors.newFixedThreadPool(jobs)
+                .invokeAll(chosen.stream()
+                        .<Callable<Boolean>>map(
+                                scenario -> () -> playApart(scenario, folder) && failed.remove(scenario))
+                        .toList());
         System.out.println(failed.isEmpty() ? "ALL PASSED: " + chosen : "FAILED: " + failed + " of " + chosen);
         return failed.isEmpty() ? 0 : 1;
+    }
+
+    /** Each has a process of its own, since checking one record would stall the timed clients of another. */
+    private boolean playApart(Scenario scenario, Path folder) throws InterruptedException {
+        String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+        List<String> command =
+                new ArrayList<>(List.of(java, "-cp", System.getProperty("java.class.path"), Audit.class.getName()));
+        command.addAll(arguments);
+        try {
+            command.add("--play=" + Files.createDirectory(folder.resolve(scenario.toString())));
+            Process process =
+                    new ProcessBuilder(command).redirectErrorStream(true).start();
+            Runtime.getRuntime().addShutdownHook(new Thread(process::destroy));
+            process.inputReader().lines().forEach(line -> System.out.println("%-9s | %s".formatted(scenario, line)));
+            return process.waitFor() == 0;
+        } catch (IOException e) {
+            System.out.println("Cannot play " + scenario + ": " + e);
+            return false;
+        }
     }
 
     private static boolean play(Scenario scenario, Setup setup, Path folder) throws IOException, InterruptedException {
@@ -178,10 +223,14 @@ public final class Audit implements Callable<Integer> {
     /** A scenario fails if it did not put these to the test: a recovery that lost nothing shows nothing. */
     private static Set<Promise> testedBy(Scenario scenario) {
         return switch (scenario) {
-            case FAULTS -> underLoadAnd(FLOOD, FRESH, TAKEOVER, RETRY_HINT);
+            case FAULTS -> underLoadAnd(FLOOD, FRESH, TAKEOVER, RETRY_HINT, FENCING);
             case CUTS -> underLoadAnd(FLOOD, TAKEOVER);
+            case ABSENT -> underLoadAnd(FLOOD, TAKEOVER, ABSENCE, FENCING);
+            case SLOW -> underLoadAnd(FLOOD, TAKEOVER, FENCING);
+            case HEAVY -> underLoadAnd(FLOOD, EXPIRY);
+            case BLACKOUT -> underLoadAnd();
             case RETENTION -> underLoadAnd(FRESH, EXPIRY);
-            case RECOVERY, DEPOSED, RESTORE -> underLoadAnd(LOSS_IS_TOLD, OLDER_CURSORS, STAYS_LOST);
+            case RECOVERY, DEPOSED, WHOLESALE, RESTORE -> underLoadAnd(LOSS_IS_TOLD, OLDER_CURSORS, STAYS_LOST);
             case UPGRADE -> underLoadAnd(FLOOD, UPGRADE);
             case PROBES ->
                 EnumSet.of(

@@ -24,6 +24,7 @@ public final class Checker {
         new ReadCheck(history, verdict).run();
         new FreshnessCheck(history, verdict).run();
         new TakeoverCheck(history, verdict).run();
+        new WorkerCheck(history, verdict).run();
         checkIdleness(history, verdict);
         checkFloods(history, verdict);
         checkErrors(history, verdict);
@@ -60,6 +61,7 @@ public final class Checker {
 
     private static Promise promiseOn(Subject subject) {
         return switch (subject) {
+            case ABSENCE -> Promise.ABSENCE;
             case EARLIEST -> Promise.EARLIEST;
             case EXPIRY -> Promise.EXPIRY;
             case HEAD_START -> Promise.HEAD_START;

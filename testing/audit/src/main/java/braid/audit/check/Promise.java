@@ -16,6 +16,8 @@ public enum Promise {
     FLOOD("A flood is saved once and in order, and every reader gets all of it"),
     FRESH("When healthy, a change is readable within 1 s"),
     TAKEOVER("While each shard has a majority, a write is saved and read within 3 s"),
+    ABSENCE("Beside a node that has been dead for 10 s, shards serve again after the others restart"),
+    FENCING("A worker that has lost a stream cannot commit it"),
     TIMES("A change's time is when it was saved, as far as the clocks are right"),
     RETRY_HINT("A refusal carries a retry hint"),
     IDLE("An idle partition is never read"),

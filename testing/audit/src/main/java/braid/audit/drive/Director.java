@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** Plays a scenario: which cluster, which clients and which faults, in which order. */
 public final class Director {
     private static final Duration RETENTION = Duration.ofSeconds(20);
+    private static final Duration HEAVY_RETENTION = Duration.ofSeconds(40);
     private static final long BRIEFLY_MILLIS = 6_000;
 
     /** Clocks are set from outside a running cluster, by at most this much. */
@@ -108,6 +109,8 @@ public final class Director {
                 new HashMap<>(Map.of("testing.fault.switch", "true", "cluster.shards", Integer.toString(setup.shards)));
         if (scenario == Scenario.RETENTION) {
             settings.put("retention", RETENTION.toSeconds() + "s");
+        } else if (scenario == Scenario.HEAVY) {
+            settings.put("retention", HEAVY_RETENTION.toSeconds() + "s");
         }
         return ClusterPlan.of(setup.nodes)
                 .withPrograms(hosts::programOf)
@@ -129,6 +132,7 @@ public final class Director {
         run.define();
         run.startStockClients(Role.EXACT);
         run.startLibraryClients(Role.FOLLOWER);
+        run.startHttpTeams();
         run.startSteadyFlood(load);
         Scene.sleep(Run.HEALTHY_MILLIS);
     }
@@ -141,13 +145,42 @@ public final class Director {
                 run.finish(Run.HEALTHY_MILLIS);
             }
             case CUTS -> cut();
+            case ABSENT -> cause(random -> new Absences(scene, cluster, faults(random), random).causeAll());
+            case SLOW -> cause(random -> new Slowdowns(scene, cluster, faults(random), random).causeAll());
+            case HEAVY -> keepSegments();
             case RETENTION -> trim();
             case RECOVERY -> lose(Losses::recoverFromFollower);
             case DEPOSED -> lose(Losses::recoverFromDeposedLeader);
+            case WHOLESALE -> lose(Losses::recoverAllAtOnce);
+            case BLACKOUT -> lose(Losses::recoverAfterBlackout);
             case RESTORE -> lose(Losses::restore);
             case UPGRADE -> upgrade();
             case PROBES -> throw new IllegalArgumentException("The probes start their own clusters.");
         }
+    }
+
+    private void cause(Scene.Task faults) throws IOException, InterruptedException {
+        startAll(run, setup.load);
+        run.perform("faults", faults);
+        run.finish(0);
+    }
+
+    private void keepSegments() throws IOException, InterruptedException {
+        defineWithRetention(HEAVY_RETENTION);
+        run.startStockClients(Role.EXACT);
+        run.startLibraryClients(Role.FOLLOWER);
+        run.startHttpTeams();
+        run.startHeavyFlood();
+        Scene.sleep(Run.HEALTHY_MILLIS);
+        run.perform("faults", random -> new KeptSegments(scene, cluster, faults(random)).causeAll());
+        run.finish(BRIEFLY_MILLIS);
+    }
+
+    private void defineWithRetention(Duration retention) throws IOException, InterruptedException {
+        scene.recorder.add(new Retained(retention.toMillis()));
+        run.define();
+        run.resize(Scene.MOST_STREAMS);
+        run.startReferences();
     }
 
     private void cut() throws IOException, InterruptedException {
@@ -159,10 +192,7 @@ public final class Director {
     }
 
     private void trim() throws IOException, InterruptedException {
-        scene.recorder.add(new Retained(RETENTION.toMillis()));
-        run.define();
-        run.resize(Scene.MOST_STREAMS);
-        run.startReferences();
+        defineWithRetention(RETENTION);
         startWithBallast(Role.EXACT);
         Scene.sleep(RETENTION.multipliedBy(3).dividedBy(2).toMillis());
         run.perform(

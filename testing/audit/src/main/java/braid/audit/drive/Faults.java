@@ -113,6 +113,12 @@ final class Faults {
         scene.faulty = false;
     }
 
+    /** Returns a shard's replicas, with the leader first. */
+    List<Integer> replicasOfAnyShard() {
+        shards = ask(Admin::awaitReady).shards();
+        return shards.get(1 + random.nextInt(shards.size() - 1)).replicas();
+    }
+
     /** Returns the nodes in a random order, or for a fault that aims at a shard, its replicas with the leader first. */
     private List<Integer> victimsOf(Kind kind) {
         if (kind == Kind.KILL_CATALOG) {

@@ -22,6 +22,13 @@ final class Flood {
     private static final int BURST_CHANGES = 400_000;
     private static final int KEYS = 10_000;
     private static final int WRITERS = 3;
+    private static final int RANDOM_BYTES = 120;
+
+    /** With three replicas, gives each node 12 MB a second that no codec can shrink. */
+    private static final int HEAVY_RANDOM_BYTES = 4_000;
+
+    private static final int HEAVY_WRITES_A_NODE = 1_000;
+    private static final int TRAILING_MILLIS = 15_000;
     private static final Duration PATIENCE = Duration.ofSeconds(60);
 
     private interface Reading {
@@ -30,19 +37,21 @@ final class Flood {
 
     private final Scene scene;
     private final String table;
+    private final int randomBytes;
     private final AtomicLong saved = new AtomicLong();
     private final List<Thread> threads = new CopyOnWriteArrayList<>();
     /** How many changes there are, once the last has been sent. */
     private volatile long total = Long.MAX_VALUE;
 
-    private Flood(Scene scene, String table) {
+    private Flood(Scene scene, String table, int randomBytes) {
         this.scene = scene;
         this.table = table;
+        this.randomBytes = randomBytes;
     }
 
     /** Overloads the cluster by writing as fast as it can. Returns once a quarter has been saved. */
     static Flood burst(Scene scene, String table) {
-        Flood flood = new Flood(scene, table);
+        Flood flood = new Flood(scene, table, RANDOM_BYTES);
         flood.start(sent -> sent < BURST_CHANGES, 5);
         flood.await(() -> flood.saved.get() >= BURST_CHANGES / 4);
         scene.step("  %,d of %,d flooding writes are saved".formatted(flood.saved.get(), BURST_CHANGES));
@@ -51,8 +60,24 @@ final class Flood {
 
     /** Writes at one rate for the whole run, so that every fault meets windows being sealed and histories to copy. */
     static Flood steady(Scene scene, String table, int perSecond) {
-        Flood flood = new Flood(scene, table);
+        Flood flood = new Flood(scene, table, RANDOM_BYTES);
         flood.start(paced(scene, perSecond), 2);
+        return flood;
+    }
+
+    /** Writes enough for the journal to keep its segments. Retention leaves nothing for late readers, so one trails. */
+    static Flood heavy(Scene scene, String table) {
+        Flood flood = new Flood(scene, table, HEAVY_RANDOM_BYTES);
+        int perSecond = HEAVY_WRITES_A_NODE * scene.nodes.size();
+        flood.start(paced(scene, perSecond), 0);
+        long due = scene.now() + TRAILING_MILLIS;
+        flood.spawnReader(
+                "trailing",
+                (tally, more, random) -> new NativeClients(scene).tally(ReadOptions.feed(table), tally, () -> {
+                    Scene.await(
+                            PATIENCE, () -> !scene.writing || scene.now() >= due + tally.changes() * 1_000 / perSecond);
+                    return more.getAsBoolean();
+                }));
         return flood;
     }
 
@@ -63,7 +88,7 @@ final class Flood {
             client.await(client.admin().createTable(table, Scene.PARTITIONS));
             LongPredicate another = paced(scene, perSecond);
             for (long sent = 0; another.test(sent); sent++) {
-                var unused = client.writer().put(table, "key-" + random.nextInt(KEYS), anyValue(random));
+                var unused = client.writer().put(table, "key-" + random.nextInt(KEYS), anyValue(random, RANDOM_BYTES));
             }
             client.abort();
         });
@@ -77,8 +102,8 @@ final class Flood {
         };
     }
 
-    private static String anyValue(Random random) {
-        byte[] bytes = new byte[120];
+    private static String anyValue(Random random, int randomBytes) {
+        byte[] bytes = new byte[randomBytes];
         random.nextBytes(bytes);
         return Base64.getEncoder().encodeToString(bytes);
     }
@@ -106,7 +131,9 @@ final class Flood {
         }
         NativeClients natives = new NativeClients(scene);
         spawnReader("native", (tally, more, random) -> natives.tally(ReadOptions.feed(table), tally, more));
-        spawnReader("http", (tally, more, random) -> new HttpClients(scene).tally(table, tally, more, random));
+        if (randomBytes < HEAVY_RANDOM_BYTES) { // One page at a time, each from another node, is too slow for that.
+            spawnReader("http", (tally, more, random) -> new HttpClients(scene).tally(table, tally, more, random));
+        }
         spawnReader("http-lines", (tally, more, random) -> HttpTail.tally(scene, table, tally, more, random));
         spawnReader("kafka", (tally, more, random) -> new KafkaClients(scene).tally(table, tally, more));
         threads.add(scene.spawn(table, writerRandom -> {
@@ -125,7 +152,7 @@ final class Flood {
         Tally tally = new Tally();
         while (another.test(tally.changes())) {
             int key = random.nextInt(KEYS);
-            String value = anyValue(random);
+            String value = anyValue(random, randomBytes);
             tally.add("key-" + key, value);
             var unused = clients.get(key % WRITERS)
                     .writer()

@@ -112,7 +112,10 @@ final class HttpClients {
     /** Reads a stream for a group. Every page is committed before the next is asked for, so none may come twice. */
     void work(String name, int number, Random random) throws IOException, InterruptedException {
         Scene.await(Duration.ofDays(1), () -> scene.streamsEver.get() > number);
-        Stream stream = Stream.ofFeed(number);
+        work(name, Stream.ofFeed(number), random);
+    }
+
+    void work(String name, Stream stream, Random random) throws IOException, InterruptedException {
         String group = scene.feed + "-" + name;
         String cursor = "";
         while (scene.isReading(name)) {
@@ -121,7 +124,7 @@ final class HttpClients {
             String previous = cursor;
             cursor = record(name, stream, page);
             if (page.hasNonNull("hand_off") && !cursor.equals(previous)) {
-                scene.lastHandOffAt = scene.now();
+                scene.httpGroupsBehindAt = Math.max(scene.httpGroupsBehindAt, scene.now());
             }
             commit.put("cursor", cursor);
             call(random, "/v1/groups/" + group + "/checkpoints", commit.toString());
@@ -201,8 +204,23 @@ final class HttpClients {
         return call(new Random(), path, JSON.writeValueAsString(body));
     }
 
+    /** Tries once, and takes any answer. */
+    void delete(String path) throws InterruptedException {
+        try {
+            http.send(
+                    scene.login
+                            .request(scene.anyNode(new Random()).http(), path)
+                            .timeout(Scene.TIMEOUT)
+                            .DELETE()
+                            .build(),
+                    HttpResponse.BodyHandlers.discarding());
+        } catch (IOException unreachable) {
+            // A worker that cannot leave is dropped at the end of its session.
+        }
+    }
+
     /** Repeats a request, which is a POST if it has a body, until some node accepts it. */
-    private JsonNode call(Random random, String path, @Nullable String body) throws IOException, InterruptedException {
+    JsonNode call(Random random, String path, @Nullable String body) throws IOException, InterruptedException {
         while (true) {
             JsonNode answer = attempt(scene.anyNode(random).http(), path, body, Scene.TIMEOUT);
             if (answer != null) {

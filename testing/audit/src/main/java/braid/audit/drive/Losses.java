@@ -6,6 +6,7 @@ import braid.client.BraidClient;
 import braid.local.LocalCluster;
 import braid.model.Stamps;
 import braid.model.Table;
+import braid.protocol.AdminProtocol.Recovered;
 import braid.protocol.AdminProtocol.ShardStatus;
 import java.util.HashSet;
 import java.util.List;
@@ -27,18 +28,60 @@ record Losses(Scene scene, LocalCluster cluster, Faults faults, Random random) {
     private static final int TICK_SLACK_MILLIS = 100;
 
     long recoverFromFollower() {
-        return recoverFrom(1 + random.nextInt(2));
+        return recoverFrom(1 + random.nextInt(2), false);
     }
 
     long recoverFromDeposedLeader() {
-        return recoverFrom(0);
+        return recoverFrom(0, false);
+    }
+
+    long recoverAllAtOnce() {
+        return recoverFrom(random.nextInt(3), true);
+    }
+
+    /** Kills all nodes, and goes on without one. No disk is damaged, so every partition counts as spared. */
+    long recoverAfterBlackout() {
+        List<Integer> replicas = faults.replicasOfAnyShard();
+        int dead = replicas.get(random.nextInt(replicas.size()));
+        scene.faulty = true;
+        scene.step("all nodes are killed, and node " + dead + " stays dead");
+        long began = System.currentTimeMillis();
+        long from = scene.now() - MOST_LAG_MILLIS;
+        List<Integer> all = cluster.running();
+        faults.kill(all, 0);
+        all.parallelStream().filter(node -> node != dead).forEach(cluster::start);
+        Scene.sleep(CUT_MILLIS);
+        long until = gap();
+        recoverAll();
+        long commanded = scene.now();
+        if (!scene.awaitAnswers(Run.PATIENCE)) {
+            scene.trouble("loss", "writes still wait after the recovery, while node " + dead + " is dead");
+        }
+        faults.heal();
+        end(false, from, from, until, commanded);
+        recordSpared(Set.of());
+        return began;
+    }
+
+    private List<Recovered> recoverAll() {
+        List<Recovered> plan = scene.retrying("preview", () -> faults.ask(Admin::previewRecovery));
+        List<Recovered> done = scene.retrying("recover", () -> faults.ask(admin -> admin.recover(plan)));
+        scene.step("recovered shards " + done.stream().map(Recovered::shard).toList());
+        if (done.isEmpty()) {
+            scene.trouble("loss", "no shard needed a recovery");
+        }
+        return done;
+    }
+
+    private long keptUntil(Recovered step) {
+        return scene.now() + Stamps.toMillis(step.stamp()) - System.currentTimeMillis();
     }
 
     /**
      * Cuts a shard's replica from its peers, and then kills those. One returns empty, and one with its disk. Writes
      * still reach a leader that is cut off so, and its log ends in changes that were never committed.
      */
-    private long recoverFrom(int replica) {
+    private long recoverFrom(int replica, boolean atOnce) {
         List<ShardStatus> shards = faults.ask(Admin::awaitReady).shards();
         List<Integer> replicas =
                 shards.get(1 + random.nextInt(shards.size() - 1)).replicas();
@@ -60,11 +103,20 @@ record Losses(Scene scene, LocalCluster cluster, Faults faults, Random random) {
         long from = cutAt;
         long commanded = until;
         Set<Integer> recovered = new HashSet<>();
+        if (atOnce) {
+            for (Recovered step : recoverAll()) {
+                from = step.shard() < 0 ? from : Math.min(from, keptUntil(step));
+                recovered.add(step.shard());
+            }
+            commanded = scene.now();
+        }
         for (ShardStatus shard : shards) {
-            if (shard.replicas().containsAll(peers)) {
-                long stamp = scene.retrying("recover", () -> faults.ask(admin -> admin.recover(shard.shard())))
-                        .stamp();
-                long keptUntil = scene.now() + Stamps.toMillis(stamp) - System.currentTimeMillis();
+            boolean isStuck = shard.replicas().containsAll(peers);
+            if (atOnce && isStuck != recovered.contains(shard.shard())) {
+                scene.trouble("loss", "one command recovered " + recovered + ", which is wrong for " + shard);
+            } else if (!atOnce && isStuck) {
+                long keptUntil =
+                        keptUntil(scene.retrying("recover", () -> faults.ask(admin -> admin.recover(shard.shard()))));
                 scene.step("recovered shard %d, kept until %.1f s"
                         .formatted(shard.shard(), Math.max(0, keptUntil) / 1000.0));
                 from = shard.shard() < 0 ? from : Math.min(from, keptUntil);

@@ -133,6 +133,17 @@ final class Run {
         floods.add(Flood.steady(scene, scene.feed + "-steady", perSecond));
     }
 
+    void startHeavyFlood() {
+        floods.add(Flood.heavy(scene, scene.feed + "-heavy"));
+    }
+
+    /** Their checks allow for no loss, and the last release has neither kind. */
+    void startHttpTeams() {
+        HttpWorkers.start(scene, http);
+        scene.spawnReader(
+                "http-whole-group", Role.EXACT, 1, (reader, thread, random) -> http.work(reader, Stream.WHOLE, random));
+    }
+
     /** Reads the references during the run. All streams must exist by now. */
     void startReferences() {
         hasReferences = true;
@@ -214,7 +225,7 @@ final class Run {
             awaitEnd(scene.spawn("describe", random -> operator.describe(client)), 1);
             Scene.await(PATIENCE, scene::isAllDelivered);
             floods.forEach(Flood::awaitRead);
-            Scene.await(PATIENCE, () -> scene.now() - scene.lastHandOffAt > QUIET_MILLIS);
+            Scene.await(PATIENCE, () -> scene.now() - scene.httpGroupsBehindAt > QUIET_MILLIS);
             scene.step("quiet");
             Scene.sleep(QUIET_MILLIS);
             operator.quiet = true;

@@ -8,12 +8,22 @@ public enum Scenario {
     FAULTS,
     /** Cuts of one direction or of some links. */
     CUTS,
+    /** Restarts beside a dead node. */
+    ABSENT,
+    /** Faults while the journal's segments are kept as history, and trimmed. */
+    HEAVY,
+    /** Slow links and disks. */
+    SLOW,
     /** Faults while history is being trimmed. */
     RETENTION,
     /** A forced recovery from a follower that is behind. */
     RECOVERY,
     /** A forced recovery from a leader that was deposed. */
     DEPOSED,
+    /** One command recovers every shard of a replica that is behind. */
+    WHOLESALE,
+    /** All nodes are killed and one stays dead. One command recovers its shards, and loses nothing. */
+    BLACKOUT,
     /** All nodes go back to older copies of their folders. */
     RESTORE,
     /** All nodes stop on the last release, and start on this one. */

@@ -99,8 +99,8 @@ final class Scene {
 
     final Bookmarks offsets = new Bookmarks();
 
-    /** When an HTTP group last came to a hand-off. One that is behind reads on, though it has had every change. */
-    volatile long lastHandOffAt;
+    /** When an HTTP group last came to a hand-off or lost a worker. It then reads on, though it has had every change. */
+    volatile long httpGroupsBehindAt;
 
     volatile boolean writing = true;
     volatile boolean reading = true;
@@ -249,10 +249,10 @@ final class Scene {
         return unanswered.isEmpty();
     }
 
-    /** Waits until the writes that have been sent so far have their answers. The checks report any that do not. */
-    void awaitAnswers(Duration limit) {
+    /** Waits until the writes that have been sent so far have their answers, and returns whether they do. */
+    boolean awaitAnswers(Duration limit) {
         int sent = writes.get();
-        await(limit, () -> unanswered.lower(sent) == null);
+        return await(limit, () -> unanswered.lower(sent) == null);
     }
 
     /** Records a loss that is over now. Readers are no longer waited for to get what came before. */

@@ -116,6 +116,12 @@ public sealed interface Event {
     /** The cursor of a batch or a page, which follows all that the reader has got from the stream. */
     record Reached(String reader, Stream stream, String cursor) implements Event {}
 
+    /** An HTTP worker's page had this stream. {@code firstCursor} is that of its first change there, or empty. */
+    record Paged(long askedAt, long at, String worker, int stream, long epoch, String firstCursor) implements Event {}
+
+    /** An HTTP worker's commit named this stream. */
+    record Committed(long askedAt, long at, int stream, long epoch, String cursor, boolean accepted) implements Event {}
+
     /** A read until now has ended. */
     record Finished(String reader, Stream stream) implements Event {}
 
@@ -167,6 +173,7 @@ public sealed interface Event {
     /** The outcome of a request whose answer is known beforehand: an error's code, or what came. */
     record Probed(Subject subject, String request, String expected, String outcome) implements Event {
         public enum Subject {
+            ABSENCE,
             EARLIEST,
             EXPIRY,
             HEAD_START,

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import braid.audit.record.Event;
 import braid.audit.record.Event.Acknowledged;
 import braid.audit.record.Event.Clocks;
+import braid.audit.record.Event.Committed;
 import braid.audit.record.Event.Content;
 import braid.audit.record.Event.Counters;
 import braid.audit.record.Event.Finished;
@@ -14,6 +15,7 @@ import braid.audit.record.Event.Got;
 import braid.audit.record.Event.Health;
 import braid.audit.record.Event.Opened;
 import braid.audit.record.Event.Outage;
+import braid.audit.record.Event.Paged;
 import braid.audit.record.Event.Probed;
 import braid.audit.record.Event.Probed.Subject;
 import braid.audit.record.Event.Reached;
@@ -72,6 +74,11 @@ class CheckerTest {
         events.add(new Probed(Subject.LIMITS, "longer", "TOO_LARGE", "TOO_LARGE"));
         events.add(new Probed(Subject.UPGRADE, "old", "[old, new]", "[old, new]"));
         events.add(new Probed(Subject.RECORDS, "offsets", "[]", "[]"));
+        events.add(new Probed(Subject.ABSENCE, "restart", "500 changes", "500 changes"));
+        events.add(new Paged(100, 110, "first", 0, 1, cursor(0)));
+        events.add(new Committed(120, 130, 0, 1, cursor(0), true));
+        events.add(new Paged(200, 210, "second", 0, 2, cursor(1)));
+        events.add(new Committed(220, 230, 0, 1, cursor(1), false));
         events.add(clocks(0, 0));
         events.add(new Outage(sent(0).at(), sent(3).at() + 3_000));
         read("earliest", Role.EARLIEST, Stream.WHOLE, 0, 1);
@@ -96,6 +103,24 @@ class CheckerTest {
     @Test
     void anEmptyRecordTestsNothing() {
         assertThat(Checker.check(List.of()).unchecked()).containsExactly(Promise.values());
+    }
+
+    @Test
+    void aCommitByAWorkerThatHasLostItsStream() {
+        events.add(new Committed(220, 230, 0, 1, cursor(1), true));
+        assertBreaks(Promise.FENCING);
+    }
+
+    @Test
+    void aPageThatRepeatsWhatWasCommitted() {
+        events.add(new Paged(300, 310, "second", 0, 2, cursor(0)));
+        assertBreaks(Promise.NO_GAP);
+    }
+
+    @Test
+    void twoWorkersWithOneEpoch() {
+        events.add(new Paged(300, 310, "first", 0, 2, ""));
+        assertBreaks(Promise.NO_GAP);
     }
 
     @Test
