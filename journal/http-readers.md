@@ -80,5 +80,5 @@ Breaking one rule at a time, in 100 random runs each:
 | A group passes hand-offs without waiting | 1 |
 | A worker's commit of a stream that it gave up counts as done | 0. Nearly all fencing there is by an expired session. `WorkersTest` has this case. |
 
-About 1,000 runs with the rules intact found nothing in the frontend. One later run failed because the simulated reader itself chose a destroyed node six
-times in a row.
+About 1,900 runs with the rules intact found nothing in the frontend. Two failures were the simulated reader's own. One chose a destroyed
+node six times in a row. The other waited for its first page through a forced recovery, was rightly refused, and had not told the checker of its start.

@@ -62,7 +62,8 @@ final class SimHttpReader implements SimHttp.Listener {
     public void onHead(HttpResponse head) {
         status = head.status().code();
         String start = head.headers().get("Braid-Cursor");
-        if (start != null && status == 200) {
+        // A page that has waited in vain is refused for its start, which only this header names.
+        if (start != null && (status == 200 || status == 410)) {
             if (from.equals("earliest")) {
                 reading.startsAtEarliest(cluster.trimmableWrites());
             } else if (from.equals("latest")) {
