@@ -6,6 +6,7 @@ import braid.catalog.CatalogCopy;
 import braid.catalog.Schema.Holding;
 import braid.control.ControlProtocol.Leaving;
 import braid.peer.NodeContext;
+import braid.raft.FollowerView;
 import braid.replication.Replica;
 import braid.replication.ReplicaStatus;
 import braid.replication.Replicas;
@@ -25,6 +26,9 @@ final class Handover {
     /** A slow leader's own handover may be stuck in its queues. Its followers then give it up, a few times at most. */
     private static final Set<Integer> DESERTING_TICKS = Set.of(4, 5, 8, 9);
 
+    /** A node that still copies some shards has no disk or time to spare for leading others. This outlasts a tick. */
+    private static final long COPYING_MICROS = 400_000;
+
     private static final long LEAVING_MICROS = 10_000_000;
     private static final long LEAVE_LIMIT_MICROS = 3_000_000;
     private static final long LEAVE_STEP_MICROS = 20_000;
@@ -34,6 +38,7 @@ final class Handover {
     private final CatalogCopy catalog;
     private final Map<Integer, Integer> ticksFit = new HashMap<>();
     private final Map<Integer, Integer> ticksUnderSlowLeader = new HashMap<>();
+    private final Map<Integer, Long> copyingUntil = new HashMap<>();
     private final Map<Integer, Long> leavingUntil = new HashMap<>();
     private boolean leaving;
 
@@ -52,9 +57,14 @@ final class Handover {
         int shard = replica.shard();
         Holding holding = catalog.holding(shard);
         desertIfSlow(replica);
+        for (FollowerView follower : replica.followers()) {
+            if (!follower.trusted() && replica.members().isVoter(follower.node())) {
+                copyingUntil.put(follower.node(), context.loop().nowMicros() + COPYING_MICROS);
+            }
+        }
         if (leaving || catalog.isAvoided(context.self())) {
             passOn(replica);
-        } else if (holding == null || !isFit(replica, preferredFor(holding))) {
+        } else if (holding == null || !isFit(replica, preferredFor(holding)) || isCopying(preferredFor(holding))) {
             ticksFit.remove(shard);
         } else if (ticksFit.merge(shard, 1, Integer::sum) >= STEADY_TICKS) {
             ticksFit.remove(shard);
@@ -109,6 +119,10 @@ final class Handover {
         } else if (leader != Replica.NO_LEADER) {
             ticksUnderSlowLeader.remove(replica.shard());
         }
+    }
+
+    private boolean isCopying(int node) {
+        return context.loop().nowMicros() < copyingUntil.getOrDefault(node, Long.MIN_VALUE);
     }
 
     private int preferredFor(Holding holding) {
