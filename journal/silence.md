@@ -58,3 +58,9 @@ machine that others were using, one run each.
   would keep a leader in place that is cut from both followers.
 - **Leaders that step down for strangers.** One cut proxy could then depose any leader.
 - Replication's own 700 ms of silence remains, for a node whose links answer while its replicas do not.
+
+## A restart under heavy load
+
+`faults/restart-under-load.json` has three nodes and 1,000,000 writes a second. On a starved machine it had a wait of 8.8 s, and the restarted node led
+some shards while it still copied others. It now gets none back until it has stopped copying. On a quiet machine of 32 cores, alternating, the longest
+waits were 208, 354 and 215 ms before, and 243, 177 and 150 ms after. The ranges overlap, and the starved run was not repeated.
