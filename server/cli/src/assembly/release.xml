@@ -24,7 +24,7 @@
             </excludes>
         </fileSet>
         <fileSet>
-            <directory>..</directory>
+            <directory>../..</directory>
             <outputDirectory>.</outputDirectory>
             <includes>
                 <include>*.md</include>
