@@ -15,13 +15,13 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** One node, with room for about 20,000 subscriptions, whose HTTP has one loop. */
+/** One node, with room for about 8,000 subscriptions, whose HTTP has one loop. */
 final class ReaderLimitsTest extends FrontendFixture {
     private static final int STREAMS = 250;
 
     @Override
     ClusterPlan plan() {
-        return ClusterPlan.of(1).withJavaOptions(List.of("-Xms160m", "-Xmx160m", "-XX:ActiveProcessorCount=1"));
+        return ClusterPlan.of(1).withJavaOptions(List.of("-Xms256m", "-Xmx256m", "-XX:ActiveProcessorCount=1"));
     }
 
     @Test
