@@ -25,7 +25,7 @@ import java.util.stream.IntStream;
 /** Counts messages, bytes and links under the load of workload.py, with uniform keys and tiny values. Then cuts nodes off. */
 final class GrowthProbe {
     private static final int TEAMS = 4;
-    private static final Set<String> OPENING_LANES = Set.of("OpenLane", "LaneOpened", "ReadClosedStamp", "Stamped");
+    private static final Set<String> OPENING_SESSIONS = Set.of("OpenSession", "SessionOpened", "ReadSessionStart");
 
     private final World world = new World(1);
     private final SimCluster cluster;
@@ -58,14 +58,14 @@ final class GrowthProbe {
         world.runFor(35_000_000); // The links of the founding close.
         IntStream.range(0, nodes * 4 / 3).forEach(writer -> startWriter());
         writesEachTurn = 7; // 3,125 a second for each node.
-        world.runFor(2_000_000);
+        world.runFor(3_000_000);
         count();
 
         writesEachTurn = 0.35;
         int leader = cluster.leaderOf(nodes / 2).orElseThrow().id();
-        cut("a cell's leader", node -> node == leader);
+        cut("a replica set's leader", node -> node == leader);
         cut("a zone", node -> node % 3 == 1);
-        cut("the catalog's majority and a cell's leader", node -> node < 2 || node == leader);
+        cut("the catalog's majority and a replica set's leader", node -> node < 2 || node == leader);
         writesEachTurn = 0;
         world.runFor(3_000_000);
         check(saved == sent && delivered == TEAMS * sent, "Changes are missing", sent, saved, delivered);
@@ -77,7 +77,7 @@ final class GrowthProbe {
         Map<String, Integer> byHost = new TreeMap<>();
         world.network().intercept((from, to, envelope, forward) -> {
             String kind = envelope.message().getClass().getSimpleName();
-            if (!OPENING_LANES.contains(kind)) {
+            if (!OPENING_SESSIONS.contains(kind)) {
                 byKind.merge(kind, 1, Integer::sum);
                 byHost.merge(from, 1, Integer::sum);
                 byHost.merge(to, 1, Integer::sum);
@@ -92,7 +92,7 @@ final class GrowthProbe {
         byKind.replaceAll((kind, count) -> count / nodes);
         System.gc();
         long heap = Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
-        System.out.printf("%d nodes, %,d writes a second%n", nodes, writes);
+        System.out.printf("%d nodes, %,d writes a second, a tick of %d us%n", nodes, writes, cluster.nodes.get(0).counter("tick_micros"));
         System.out.println("messages a second to and from a node: " + spread(node -> byHost.getOrDefault(node.name(), 0)));
         System.out.println("of each kind, for each node: " + byKind);
         System.out.println("links to nodes: " + spread(node -> (int) node.counter("links_to_nodes")));
