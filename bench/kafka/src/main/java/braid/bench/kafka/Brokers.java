@@ -1,5 +1,7 @@
 package braid.bench.kafka;
 
+import static java.util.Objects.requireNonNull;
+
 import braid.bench.system.Processes;
 import braid.bench.workload.Event;
 import braid.local.Folders;
@@ -98,7 +100,20 @@ final class Brokers implements Processes, AutoCloseable {
 
     @Override
     public void setPaused(int node, boolean paused) {
-        throw new UnsupportedOperationException("pause");
+        String signal = (paused ? "-STOP " : "-CONT ")
+                + requireNonNull(running.get(node)).pid();
+        try {
+            if (new ProcessBuilder("sh", "-c", "kill " + signal)
+                            .start()
+                            .onExit()
+                            .join()
+                            .exitValue()
+                    != 0) {
+                throw new IllegalStateException("Broker " + node + " did not get its signal.");
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     @Override

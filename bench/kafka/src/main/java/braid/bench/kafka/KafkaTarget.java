@@ -49,7 +49,7 @@ final class KafkaTarget implements Target, Logs {
         require(workload.nodes() >= REPLICAS, "fewer than " + REPLICAS + " nodes");
         workload.teams().forEach(set -> require(set.feed().isMain(), "a team with a feed of its own"));
         for (Event event : workload.events()) {
-            require(List.of("kill", "restart").contains(event.name()), "the event " + event.name());
+            require(List.of("kill", "restart", "pause").contains(event.name()), "the event " + event.name());
         }
     }
 
