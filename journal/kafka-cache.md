@@ -44,3 +44,14 @@ The number of nodes could follow the load instead, as proxies do, and each batch
 client that is moved while its old node is healthy has requests in flight on both, and a producer that is not idempotent
 would have its records swapped with no failure at all. So the choice depends on nothing that changes. The price is that a
 batch is encoded once on each node that has a consumer of its partition.
+
+## The write path, not yet fast
+
+The frontend waited for a tick before it sent to an intake, which waited for one too. Without the first, six teams of stock
+consumers waited 53 ms at the median against 70 ms, in one pair of runs on a busy machine; a third run without it had 124 ms.
+A round that is half full now goes at once. That did not raise the highest rate there: about 570,000 writes a second before,
+and 550,000 and 350,000 after, at a load average of up to 100. Neither change has been measured on a quiet machine.
+
+The nodes' loops were half idle at that rate. An intake has two rounds of 1.5 MiB open and sends each shard one part at a time, so
+four intakes pass 6 MiB for each round trip to the slowest shard, and a million writes a second need that trip to take under 25 ms.
+Compressed rounds would fit about twice as much into the same registers, and halve what they add to the journal. Not built.

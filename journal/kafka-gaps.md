@@ -1,4 +1,4 @@
-# Four places where a Kafka client was told too little
+# Where a Kafka client was told too little, or too late
 
 ## A seek beyond the end
 
@@ -24,6 +24,9 @@ The price: if only some shards are full, the batches that first meet one fail fo
 It read forward from a margin before the time of saving. Blocks now carry their highest timestamp, so each shard names the
 stamp of its first match, and the frontend reads that one stamp. The margins and the second passes are gone.
 
+The audit then found 4 wrong answers in about 500 searches. A block that mixed Kafka records with other changes counted those as
+having the timestamp 0, not the time of their saving. The tests had only topics of one kind.
+
 ## The beginning of a partition under a limit of size
 
 Not changed. A partition still begins after the last removed change of any of its shards. Say shard A has lost its changes up
@@ -37,3 +40,12 @@ to T, and shard B still has some before T. Their true offsets need A's count at 
 | Trim all shards to the same stamp | It gives Kafka consumers nothing more, and lets a busy shard push out a quiet one's history for all other readers. |
 
 What a consumer gets is what Kafka gives under `retention.bytes`: a suffix of the partition with no holes.
+
+## A paused node
+
+A paused process cannot hang up, and its kernel keeps its connections open, so a client waits for its own timeout. With one of
+three nodes paused for 40 s, 1,500 writes a second and the Java clients' default of 30 s, the longest wait was 30.5 s on Braid and
+30.8 s on Kafka 4.4 (one run each). No producer happened to use Braid's paused node; on Kafka every producer uses every broker.
+
+A healthy node could make a client ask for metadata sooner, by refusing one of its fetches. But then each client needs its
+partitions on two nodes, which doubles the requests at all times. Not built.
