@@ -3,7 +3,7 @@
  *
  * <p>A {@code Connection} hands requests to the {@code Apis}. A {@code Fetch} takes batches from the {@code Cache}, a
  * {@code Production} writes to a table, and the {@code Coordinator} runs consumer groups. The frontend keeps nothing
- * that matters, and one loop owns all but the sockets. It alone uses kafka-clients.
+ * that matters, and one loop owns all but the sockets. No other part of a node uses kafka-clients.
  *
  * <p>May use: protocol, client, host.real, server.
  */
