@@ -29,7 +29,7 @@ every step of a rolling restart.
 
 ## The model
 
-`raft/src/test/java/braid/raft/model` has the rules without timers. It was written and run before the change.
+`raft/src/test/java/braid/raft/model` has the rules without timers. It was written before the change, and searches of up to 40 million states ran before it. The larger ones ran while it was built.
 
 - A step is one event at one node. Answers, votes, appends and acks are separate steps, and take effect after any delay, also
   after their sender has restarted. A leader's own save is a step too. Only the trial before an election is atomic, and a
@@ -41,20 +41,30 @@ every step of a rolling restart.
 - Left out: tombstones, replicas made anew, blank voters, checkpoints, forced recovery and five voters. The fuzz runs have all but forced recovery.
   States are remembered by 63 bits, so a run of 200 million has about one chance in 500 of skipping one.
 
-None of these searches broke a promise:
+None of these searches broke a promise. Each took from 1 to 7 minutes on 6 threads of a shared machine. The marked ones ran before the last
+correction of the model, which is described below.
 
-| Start, nodes, terms, entries, restarts | States | Seconds on 6 threads of a shared machine |
+| Start, nodes, terms, entries, restarts | States | Note |
 | --- | --- | --- |
-| `ONE_OUT 3 2 2 3` | 15,036,320 | 44 |
-| `ONE_OUT 3 2 2 4` | 37,526,520 | 81 |
-| `ALL_IN 3 2 3 3` | 106,768,158 | 220 |
-| `ONE_OUT 3 3 3 2` | 72,468,237 | 186 |
-| `ALL_IN 3 3 3 2` | 82,611,048 | 108 |
+| `ALL_IN 4 2 3 1` | 116,741,161 | |
+| `ONE_OUT 3 2 2 3` | 15,056,238 | |
+| `FORKED 4 3 2 1` | 7,993,073 | |
+| `REPLACED 4 2 2 1` | 8,411,829 | |
+| `ONE_OUT 3 3 3 2` | 72,285,196 | |
+| `ALL_IN 3 3 3 2` | 85,081,983 | |
+| `ONE_OUT 3 2 2 4` | 37,833,049 | |
+| `ALL_IN 3 2 3 3` | 106,768,158 | Not repeated since |
+| `ALL_IN 3 4 4 1` | 148,604,380 | Not repeated since |
+| `ONE_OUT 3 4 4 1` | 93,871,442 | Not repeated since |
+| `ANOTHER_OUT 3 3 3 2` | 115,472,889 | Not repeated since |
+| `FOUR_VOTERS 4 3 3 1` | 318,347,273 | Not repeated since |
+| `ONE_OUT 4 2 3 1` | 94,973,719 | Not repeated since |
+| `FOUR_VOTERS 4 2 2 2` | 166,662,110 | Not repeated since |
 
 ### What it found
 
 My first rules were the three of the joint step. They passed with one restart. The model then broke them twice, and both
-faults were already in the released code.
+faults were already in the released rules.
 
 | Found with | Story | Rule |
 | --- | --- | --- |
@@ -63,7 +73,10 @@ faults were already in the released code.
 
 `aCandidateThatIsBeingRemovedCannotWinWithAVoteThatAnOldDiskForgot` tells the first story on the real code. Some 85,000 earlier fuzz runs had missed it.
 
-One report was the model's own fault: a voter that held the entry of its own removal blocked every election. A leader never sends it that entry.
+Two reports were the model's own fault. A voter that held the entry of its own removal blocked every election, but a leader never sends it that entry.
+And after 110 million states, a learner on an old disk missed its own promotion, because the model's leader answered with its saved log. A real one
+answers with all that it has appended. That story does work with five voters, where both the leader and the candidate can be silent, so a learner
+now takes a term more if two voters are. This comes from reasoning; the model has four nodes.
 
 ### Each rule is needed
 
@@ -80,3 +93,12 @@ One report was the model's own fault: a voter that held the entry of its own rem
 | An absent voter is not awaited | `ONE_OUT 3 1 0 1` | The same | `withOneNodeDeadTheOtherTwoRestartInTurn` |
 
 `experiments/replication-rules/remove-each.py` removed these and all the earlier rules, 28 in all, and a story failed for each.
+
+## What still waits for an operator
+
+- A restart within about 6 s of the death, before the absence is committed.
+- A dead node's successor loses its disk after it has become a voter but before the catalog has recorded the move, and both neighbours restart
+  too. The random simulation found this once in 2,000 runs. The empty replica knows only the old voters, one of which is dead, and no answer is
+  trusted. It cannot tell this from rejoining a shard whose only answers are an old disk and a stale one, where going on loses writes. The
+  simulation's storm beside a dead node therefore spares the disks until the move is recorded.
+- A founder on an empty disk, while the other founders are dead or removed. It cannot find the cluster until `cluster.founders` names a living node.

@@ -15,6 +15,9 @@ simulation, with preview. Reading the code for a power cut of the survivor showe
 Recording the choice in the catalog would not do: the catalog may be among the lost, on the same survivor. The plan names how many recoveries there
 had been, which makes a repeat harmless without a ticket.
 
+I first required the survivor's log to be exactly as previewed. About 1 in 500 random runs then never recovered: a leader that reaches only an untrusted
+follower keeps its role and goes on appending. A log now fits the plan if it has only grown in its term.
+
 **The survivor acts on a record.** One change of the catalog has all recoveries and a takeover for each. My first thought was to let the survivor
 force whenever the last recovery names it and its log is unchanged. But a disk from before the recovery would then force again, years later, and
 overrule the others. So the record is removed when the takeover is saved, and until then the shard does not grow.
