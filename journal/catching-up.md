@@ -20,6 +20,9 @@ It does not see a relay or a client that is the bottleneck.
 The aim was 10 million, with the live wait at most doubled. The worst second is the first, in which the code is still cold and the rate has not yet fallen. Reading stored pieces took 0.12 µs a change
 on the history threads, so the pace is what holds it back, as intended, on a machine that also runs the readers. The pace was not timed against the fixed rate.
 
+Three teams that joined a second apart read 8.7 to 10.1 million a second in all, and 12 to 14 million in their best seconds. The nodes read 1.8 to 2.1 times what was stored. The live team's p99 was
+at most 37 ms in any second, against 16 to 22 afterwards.
+
 A feed with seven streams of its own read 2.8 million a second in one run on a busy machine. Its streams cut through the stored pieces, which are then expanded and packed again.
 
 Not measured: 20 GB of history, or reads that miss the page cache.

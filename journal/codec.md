@@ -23,8 +23,11 @@ Then whole clusters, with one codec for everything: three nodes on a machine of 
 | | zstd | 28.8, 30.2, 26.5 | 2.7 to 3.0 | 7.7 to 7.9 | 74 | 3.9 |
 
 **Choice: each where it wins.** All that is stored is zstd. A leader compresses only a block of 40 KiB or more, which a busy shard has, and readers get those pieces as they are.
-A smaller block stays raw: its page is packed with LZ4, and its window is grouped by partition and compressed with zstd. So history shrinks at every load, and Tidewell's live readers
-pay what they paid. The mixture was not timed at Tidewell against either pure form.
+A smaller block stays raw: its page is packed with LZ4, and its window is grouped by partition and compressed with zstd. So history shrinks at every load, and live readers
+of small blocks pay what they paid. The mixture was not timed at Tidewell against either pure form.
+
+**Wrong guess.** I took a large block to mean few readers, and did not time many. Sixty teams at 600,000 a second then collapsed on one machine, with a p99 of 6.7 s and 24 cores for the clients, in a single run.
+Tidewell's blocks on three nodes also pass 40 KiB once the tick is 20 ms. The size of a block cannot say how many will expand it.
 
 What this gives up is 36% of Tidewell's network, for 0.37 µs a delivery. Where bytes between zones are billed, that is the better deal by far. It is one word in `Piece.pack`, and every piece names its codec.
 

@@ -61,6 +61,9 @@ Three nodes and one team, on a 32-core machine of their own, alternating, with z
 
 The machine's host was busy during the run of 811 ms, and during the last that fell behind.
 
+Later, seals that queue up came to share a sync, among other changes. Three more runs of 3,000,000, after the full warm-up, had a p99 of 72 and 135 ms on 9.8 and 10.0 cores, and one of 18 s.
+In that one the generator itself was 9 s late and the servers had time to spare; the cause was not found. The aim was 50 ms.
+
 **Wrong guess.** I expected one write to win at every load. At 600,000 it saves no CPU and lengthens the tail, since each commit now syncs a growing file.
 So both ways stay, and the journal keeps its segments only from 48 MiB a second, about 800,000 such writes. Those runs had it at 8. Reusing the files of deleted segments might remove that cost, and was not tried.
 
