@@ -43,13 +43,27 @@ machine that others were using, one run each.
 | Doubt after 0.15 s | 270 | | |
 | Greetings are timed by the quickest recent round trip, and four more nodes are dialled when one is slow to greet | 270 | 381 | 1,146 |
 
+Later runs, on a machine that was busier, were worse. A busy machine lengthens the waits by design, so these show what that costs.
+
+| Healthy p99, ms | Silences | Zone cut | Zone healed |
+| --- | --- | --- | --- |
+| 37 to 130 | 399 to 716 | | |
+| 39 to 83 | | 1,056 | 794 |
+| 91 to 259 | | 1,884 and 3,686 | 557 and 1,982 |
+
+Two more runs were starved, with waits of over 30 s before any fault. They delivered everything, and marked up to 11 nodes as slow.
+
+**The zone's targets of 0.8 and 0.3 s are missed.** The simulation of 48 nodes has 270 to 663 ms, and at most 100 for the healing. In the real runs writers
+wait 1.0 s too, which is one doubt and a producer session's 0.8 s of stall. So some batch is probably still lost without a `Resend`. The cause was not
+found. A local cluster also has no zones, so nothing steers a fleeing client to another one.
+
 ## What went wrong on the way
 
 - **Acknowledgements went in a circle.** A detour's stop first used the proxies' way back, which is kept by session. When the stop was also the
   writer's first proxy, the answer went round three nodes until the writer sent again. A test of lost zones missed its 1.2 s by nothing, and a trace showed
   it. A stop now answers each batch once.
 - **A doubt can pass a client by.** One that arrives during the pause before a retry finds nobody on the link, which was then used until it closed.
-  This was found by reading, after a writer had waited 1.0 s.
+  This was found by reading, after a writer had waited 1.0 s. Mending it did not remove that wait.
 - **Greetings were timed by their own median**, which a client learns while it loads its classes, and never unlearns.
 
 ## Not built

@@ -32,6 +32,9 @@ The mark is a record of the catalog, so that all nodes agree on one set of roles
 | 20 Mbit/s | 2,424, 1,851, 864 | 35 to 57 |
 | Paused for 120 ms in every 500 | 193, 175, 33 | 34 to 41 |
 
+A second run, on a busier machine and with slow disks judged, marked five nodes for its five faults. The p99 was high for two seconds under delay, loss and pauses, for
+three under the cap, and for one under a disk of 1 MiB/s.
+
 On separate machines delay, a cap and a capped disk were over within 2 s. **Real loss of 5% was not found**: the p99 stayed at 50 to 117 ms,
 against 50 to 55, with a longest wait of about 300 ms each second. The fault switch charges 200 ms for every loss, but TCP mends most within a few
 round trips, so ten echoes a second seldom meet one. The kernel's count of retransmissions for each socket would show it. That is not built.
