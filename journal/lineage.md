@@ -29,6 +29,11 @@ the leaders to be rare. But every reader that resumes after a failover stands ju
 dialled the dead leaders, and 107 to 234 of 15,600 deliveries missed its 0.7 s. Cutting pages at every term, with a first empty page
 for the start, removed the questions and a field.
 
+**A lost move.** The sum says nothing of the catalog. A backup can have a move's fences and lack its outcome, and then the shards' logs are the same in both
+histories. In seed 6503162 a reader went on from a hand-off that no longer existed, and later got another with the same number. So a stream's sum now includes the
+stamp of its last hand-off, and passing one changes the sum in a way that a client can compute. The layout's number would not do: it is used again, and a merger
+knows only the layouts that concern its own stream.
+
 **The safe point of a recovery** is the survivor's last known commit. A restarted survivor knew only its checkpoint, so the audit saw
 a safe Kafka offset refused. The journal's records of entries now carry the commit index. Cursors do not depend on it: their sum is exact.
 

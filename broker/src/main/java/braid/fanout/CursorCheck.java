@@ -80,7 +80,7 @@ final class CursorCheck {
                     .thenAccept(epochs -> {
                         int sum =
                                 Lineage.sum(epochs.stream().mapToInt(Epoch::id).toArray());
-                        if (Lineage.conflict(sum, lineage.leaderEpoch())) {
+                        if (Lineage.conflict(view.epochAt(feed, position, sum), lineage.leaderEpoch())) {
                             throw Lineages.unsafe(stamp);
                         }
                     });

@@ -44,14 +44,14 @@ final class Ring {
     void add(Page page, long now) {
         check(!head.isBefore(page.from()) && head.isBefore(page.to()), "A page does not follow on", head, page);
         slots.add(new Slot(page, now, epochAtHead));
-        epochAtHead = page.lineage().leaderEpoch();
+        epochAtHead = page.past(page.lineage()).leaderEpoch();
         head = page.to();
         bytes += page.weight();
     }
 
     /** Takes in a page that only confirms the head. */
     void confirm(Page page) {
-        if (page.lineage().hasEpoch() && page.to().stamp() == head.stamp()) {
+        if (page.lineage().hasEpoch() && page.to().equals(head)) {
             epochAtHead = page.lineage().leaderEpoch();
         }
     }

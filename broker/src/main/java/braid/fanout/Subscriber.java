@@ -164,7 +164,7 @@ final class Subscriber extends OutgoingSubscription {
 
     private void deliver(Page page) {
         answered = true;
-        lineage = page.lineageFor(position, lineage);
+        lineage = page.past(page.lineageFor(position, lineage));
         position = page.to();
         flows.dispatcher.onDelivered(this, page);
         send(new Deliver(id(), page), page.weight());

@@ -36,7 +36,7 @@ final class Upstream extends IncomingSubscription implements PageSource {
 
     void onPage(Page page) {
         received(page.weight());
-        lineage = page.lineageFor(position, lineage);
+        lineage = page.past(page.lineageFor(position, lineage));
         position = page.to();
         sink.onPage(page);
     }

@@ -21,6 +21,7 @@ import braid.shard.ShardProtocol.ClosePast;
 import braid.shard.ShardProtocol.FixStart;
 import braid.shard.ShardProtocol.ReadRegisters;
 import braid.shard.ShardProtocol.Stamped;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -110,11 +111,18 @@ public final class Locator {
                             views,
                             views.get(0).layoutAt(feed, stamp),
                             stream -> requireNonNull(merged.get(stream)));
-                    List<Integer> sums = request.streams().stream()
-                            .map(stream -> Lineage.sum(requireNonNull(merged.get(stream)).stream()
-                                    .map(shard -> requireNonNull(epochs.get(shard)))
-                                    .toArray()))
-                            .toList();
+                    long[] below = feed.lastHandOffsBelow(stamp);
+                    long[] passed = feed.lastHandOffsBelow(stamp + 1);
+                    List<Integer> sums = new ArrayList<>();
+                    for (int stream : request.streams()) {
+                        int sum = Lineage.sum(requireNonNull(merged.get(stream)).stream()
+                                .map(shard -> requireNonNull(epochs.get(shard)))
+                                .toArray());
+                        sums.add(
+                                viewOf(feed, stream, request).followsLayouts()
+                                        ? Lineage.withHandOffs(sum, stamp, below[stream], passed[stream])
+                                        : sum);
+                    }
                     return new Located(stamp, 0, Stamps.NONE, sums);
                 }));
     }

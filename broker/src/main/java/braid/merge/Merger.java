@@ -59,6 +59,7 @@ public final class Merger implements PageSource {
 
     private Feed feed;
     private @Nullable HandOff handOff;
+    private long lastHandOff;
 
     /** Whether a worker has the next page. A new stretch drops that page, and starts from {@link #position}. */
     private boolean packing;
@@ -184,6 +185,7 @@ public final class Merger implements PageSource {
 
     private void openSubscriptions() {
         SortedMap<Integer, PartitionSet> partitions = view.partitionsAt(feed, end());
+        lastHandOff = view.handOffBelow(feed, end());
         long earliestAt = lineage.at(position).earliestAt();
         int window = Math.max(MIN_SUBSCRIPTION_BYTES, SUBSCRIPTION_BYTES_IN_ALL / partitions.size());
         partitions.forEach((shard, set) -> {
@@ -221,8 +223,7 @@ public final class Merger implements PageSource {
             if (ready.isEmpty() && !merge()) {
                 return;
             }
-            int startEpoch =
-                    lineage.hasEpoch() || isAtStartOfLayout() ? Lineage.UNKNOWN_EPOCH : epochAt(position.stamp());
+            int startEpoch = lineage.hasEpoch() || mayBeAtHandOff() ? Lineage.UNKNOWN_EPOCH : epochAt(position.stamp());
             if (startEpoch != Lineage.UNKNOWN_EPOCH) {
                 emit(Page.at(
                         position, lineage.withEpoch(startEpoch))); // Cursors at the start are checked against this.
@@ -333,7 +334,7 @@ public final class Merger implements PageSource {
 
     private void emit(Page page) {
         position = page.to();
-        lineage = page.lineage();
+        lineage = page.past(page.lineage());
         credit -= page.weight();
         lastPageAt = context.loop().nowMicros();
         mergers.onPage(page);
@@ -352,16 +353,19 @@ public final class Merger implements PageSource {
     private int epochAt(long stamp) {
         int[] epochs = new int[subscriptions.size()];
         Arrays.setAll(epochs, i -> (int) subscriptions.get(i).epochs().at(stamp).value());
-        return Lineage.sum(epochs);
+        return Lineage.withHandOff(Lineage.sum(epochs), lastHandOff);
     }
 
-    /** The epoch at a hand-off is that of the shards before it, which may not be the shard subscriptions'. */
-    private boolean isAtStartOfLayout() {
+    /** The epoch at a hand-off is that of the shards before it, which may not be the shard subscriptions'.
+     * Until the home shard has gone on, a reader may have passed one there that this node has not heard of. */
+    private boolean mayBeAtHandOff() {
         long stamp = position.stamp();
         return view.followsLayouts()
                 && stamp != Stamps.NONE
                 && stamp == position.completeStamp()
-                && (stamp == feed.layoutAt(stamp + 1).since() || stamp == feed.horizonOf(view.stream()));
+                && ((merged <= stamp && position.equals(Position.passed(stamp)))
+                        || stamp == feed.layoutAt(stamp + 1).since()
+                        || stamp == feed.horizonOf(view.stream()));
     }
 
     private long endOfEpochAt(long stamp) {

@@ -159,6 +159,7 @@ final class Subscription {
         slot.add(new Batch(intake.scan, stream(), epoch, before, page.changes() == 0 ? page.with(lineage) : page));
         if (page.handOff() != null) {
             // This one waits behind the hand-off, and gives the cursor that has passed it.
+            lineage = page.past(lineage);
             deliver(Page.at(position, lineage));
         }
     }

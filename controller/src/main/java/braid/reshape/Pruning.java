@@ -21,7 +21,7 @@ public final class Pruning {
         for (int i = count; i > 0; i--) {
             Layout before = layouts.get(i - 1);
             Layout after = layouts.get(i);
-            for (int stream : Transition.streamsAffected(feed, before, after)) {
+            for (int stream : after.streamsChangedFrom(before).stream().toArray()) {
                 horizons.computeIfAbsent(
                         stream, key -> new Horizon(stream, requireNonNull(after.handOffFrom(before, stream))));
             }

@@ -7,10 +7,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -44,29 +42,14 @@ public final class Transition {
         return before.streams() == after.streams() && partitionsMoved() == 0;
     }
 
-    /** Returns the streams that have a hand-off. */
-    public static NavigableSet<Integer> streamsAffected(Feed feed, Layout before, Layout after) {
-        NavigableSet<Integer> affected = new TreeSet<>();
-        for (Grain grain : Slots.cut(feed, 1, before, after)) {
-            int giver = before.streamOf(grain.from());
-            int taker = after.streamOf(grain.from());
-            if (giver != taker) {
-                affected.addAll(List.of(giver, taker));
-            }
-        }
-        IntStream.range(Math.min(before.streams(), after.streams()), Math.max(before.streams(), after.streams()))
-                .forEach(affected::add);
-        return affected;
-    }
-
     /**
      * Returns, by home shard, the streams to fence: those with a hand-off that a merger may already be serving. That
      * includes a retired stream that comes back, and leaves out one that the feed has never had.
      */
     public SortedMap<Integer, List<Integer>> fences() {
         SortedMap<Integer, List<Integer>> byHome = new TreeMap<>();
-        for (int stream :
-                streamsAffected(feed, before, after).headSet(feed.homes().size(), false)) {
+        for (int stream : after.streamsChangedFrom(before).get(0, feed.homes().size()).stream()
+                .toArray()) {
             byHome.computeIfAbsent(feed.homes().get(stream), home -> new ArrayList<>())
                     .add(stream);
         }

@@ -43,7 +43,7 @@ public record Cursor(long feedIdentity, int stream, Position position, Lineage l
 
     /** Returns the cursor that has passed the hand-off at which this one has arrived. */
     public Cursor pastHandOff() {
-        return new Cursor(feedIdentity, stream, Position.passed(position.stamp()), lineage);
+        return new Cursor(feedIdentity, stream, Position.passed(position.stamp()), lineage.past(position.stamp()));
     }
 
     public byte[] toBytes() {

@@ -156,6 +156,29 @@ public record Feed(
         return next;
     }
 
+    /** Returns the stamp of a stream's last hand-off below a stamp, or {@link Stamps#NONE}. Dropping layouts keeps it. */
+    public long lastHandOffBelow(int stream, long stamp) {
+        List<Layout> kept = keptLayouts();
+        for (int i = kept.size() - 1; i > 0; i--) {
+            if (kept.get(i).since() < stamp && kept.get(i).handOffFrom(kept.get(i - 1), stream) != null) {
+                return kept.get(i).since();
+            }
+        }
+        return horizonOf(stream);
+    }
+
+    /** Does the same for all streams, by their numbers, in one pass over each layout. */
+    public long[] lastHandOffsBelow(long stamp) {
+        long[] last = new long[homes.size()];
+        horizons.forEach(horizon -> last[horizon.stream] = horizon.handOff.stamp());
+        List<Layout> kept = keptLayouts();
+        for (int i = 1; i < kept.size() && kept.get(i).since() < stamp; i++) {
+            long since = kept.get(i).since();
+            kept.get(i).streamsChangedFrom(kept.get(i - 1)).stream().forEach(stream -> last[stream] = since);
+        }
+        return last;
+    }
+
     /** Returns all that a reader at this position has not passed, oldest first. */
     public List<HandOff> handOffsAfter(int stream, Position position) {
         return Stream.iterate(

@@ -1,6 +1,7 @@
 package braid.model;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
@@ -66,6 +67,21 @@ public record Layout(long version, long since, int streams, long[] starts, int[]
                 || !givers.isEmpty()
                 || !earlier.othersOnSlotsOf(stream, this).isEmpty();
         return changed ? new HandOff(version, since, List.copyOf(givers), streams, stream >= streams) : null;
+    }
+
+    /** Returns the streams for which {@link #handOffFrom} has one, in one pass. */
+    public BitSet streamsChangedFrom(Layout earlier) {
+        BitSet changed = new BitSet();
+        changed.set(Math.min(streams, earlier.streams), Math.max(streams, earlier.streams));
+        for (long[] slots : List.of(starts, earlier.starts)) {
+            for (long slot : slots) {
+                if (streamOf(slot) != earlier.streamOf(slot)) {
+                    changed.set(streamOf(slot));
+                    changed.set(earlier.streamOf(slot));
+                }
+            }
+        }
+        return changed;
     }
 
     /** Returns the other streams to which another layout gives some of the slots that this one gives to a stream. */

@@ -6,7 +6,7 @@ package braid.model;
  *
  * @param recoveries how many forced recoveries the cluster had had
  * @param leaderEpoch the {@link #sum} of the random ids of the terms in which the view's shards closed the position's
- *     stamp, or {@link #UNKNOWN_EPOCH}. Two logs that closed a stamp in the same term are equal up to there.
+ *     stamp, or {@link #UNKNOWN_EPOCH}. Two logs that closed a stamp in the same term are equal up to there. A stream adds {@linkplain #withHandOffs its hand-offs}.
  * @param earliestAt for a reader that began at the earliest change, the stamp at which it did; otherwise {@link
  *     Stamps#NONE}. What retention had given up by then is not part of its stream.
  */
@@ -32,6 +32,20 @@ public record Lineage(int recoveries, int leaderEpoch, long earliestAt) {
         return sum == UNKNOWN_EPOCH ? 1 : sum;
     }
 
+    /**
+     * Adds a stream's hand-offs to the sum of its shards. A restore can lose a move, and yet keep the shards' entries.
+     *
+     * @param below the last hand-off below the stamp
+     * @param passed the last that the reader has passed, which counts too if it is at the stamp itself
+     */
+    public static int withHandOffs(int shards, long stamp, long below, long passed) {
+        return withHandOff(withHandOff(shards, below), passed == stamp ? stamp : Stamps.NONE);
+    }
+
+    public static int withHandOff(int epoch, long handOff) {
+        return handOff == Stamps.NONE ? epoch : sum(epoch, Long.hashCode(handOff) | 1);
+    }
+
     /** Returns whether two epochs at one stamp prove that their histories differ. */
     public static boolean conflict(int one, int other) {
         return one != other && one != UNKNOWN_EPOCH && other != UNKNOWN_EPOCH;
@@ -43,6 +57,11 @@ public record Lineage(int recoveries, int leaderEpoch, long earliestAt) {
 
     public Lineage withEpoch(int epoch) {
         return new Lineage(recoveries, epoch, earliestAt);
+    }
+
+    /** Returns the lineage of a reader who had arrived at a hand-off with this one, and now passes it. */
+    public Lineage past(long handOff) {
+        return withEpoch(withHandOff(leaderEpoch, handOff));
     }
 
     /** Forgets the start once a position has reached it, since from there on all readers have the same stream. */

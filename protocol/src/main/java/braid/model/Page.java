@@ -122,6 +122,11 @@ public final class Page {
         return (keepsEpoch ? lineage.withEpoch(own.leaderEpoch()) : lineage).at(to);
     }
 
+    /** Returns the lineage with which to go on. A hand-off's page has the one from before it is passed. */
+    public Lineage past(Lineage atEnd) {
+        return handOff == null ? atEnd : atEnd.past(handOff.stamp());
+    }
+
     public Page with(Lineage other) {
         return new Page(from, to, handOff, other, pieces);
     }

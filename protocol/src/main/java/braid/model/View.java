@@ -53,6 +53,19 @@ public record View(int feed, long identity, int stream, boolean firstLayout) {
         return firstLayout ? of.layouts().get(0) : of.layoutAt(stamp);
     }
 
+    /** Returns the stamp of the hand-off that gave this view the partitions that it has at a stamp, if any did. */
+    public long handOffBelow(Feed of, long stamp) {
+        return followsLayouts() ? of.lastHandOffBelow(stream, stamp) : Stamps.NONE;
+    }
+
+    /** Returns the epoch at a position, from the sum of its shards' epochs at the position's stamp. */
+    public int epochAt(Feed of, Position position, int shards) {
+        long stamp = position.stamp();
+        boolean passed = position.equals(Position.passed(stamp));
+        return Lineage.withHandOffs(
+                shards, stamp, handOffBelow(of, stamp), passed ? handOffBelow(of, stamp + 1) : Stamps.NONE);
+    }
+
     /** Returns by shard what is merged for a stamp. The home holds the fences, so it counts even with no partition. */
     public SortedMap<Integer, PartitionSet> partitionsAt(Feed of, long stamp) {
         SortedMap<Integer, PartitionSet> partitions = of.partitionsOf(stream, layoutAt(of, stamp));

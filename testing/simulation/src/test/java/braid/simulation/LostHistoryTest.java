@@ -17,6 +17,8 @@ import braid.protocol.KafkaProtocol.FindOffset;
 import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.KafkaProtocol.Offset;
 import braid.protocol.WriteProtocol;
+import braid.shard.Fences;
+import braid.shard.Shard;
 import braid.testing.SimDisk;
 import braid.testing.SimHost;
 import java.time.Duration;
@@ -162,6 +164,28 @@ class LostHistoryTest extends Story {
         assertThat(end.eras()).as("the offsets that still name their records").containsExactly(2L);
     }
 
+    /** The shards' logs are the same in both histories, up to the cursor. Only the catalog's is not. */
+    @Test
+    void aCursorPastAHandOffThatTheRestoreLostIsRefused() {
+        cluster.replicasOf(1).forEach(node -> node.setClockOffset(Duration.ofSeconds(5)));
+        put(client, "kept");
+        var moved = move(key, 0);
+        world.runUntil(() -> isClosedPastItsFence(1));
+        List<SimDisk.Image> backup =
+                cluster.nodes.stream().map(node -> node.host.disk().copy()).toList();
+        world.await(moved);
+        Cursor arrived = cursorAtHandOff(Start.earliest());
+        Cursor passed = arrived.pastHandOff();
+        assertThat(valuesAfter(passed)).isEmpty();
+
+        restore(backup, Duration.ZERO);
+
+        assertThat(cursorAtHandOff(Start.after(arrived)).position().stamp())
+                .as("the move, made again")
+                .isGreaterThan(arrived.position().stamp());
+        assertRefused(ErrorCode.CURSOR_UNSAFE, () -> valuesAfter(passed));
+    }
+
     /** A node that has not yet heard of the recovery gives such a cursor to a reader that saw the lost change. */
     @Test
     void aShardsNewEpochDoesNotVouchForWhatAStreamReadBeforeGivingItAway() {
@@ -259,6 +283,24 @@ class LostHistoryTest extends Story {
             node.restart();
         }
         awaitHealth();
+    }
+
+    private Cursor cursorAtHandOff(Start start) {
+        try (Reader reader = world.await(
+                client.openReader(ReadOptions.feed("changes").streams(1).from(start)))) {
+            List<Cursor> found = new ArrayList<>();
+            world.runUntil(() -> {
+                Batch batch = reader.poll();
+                return batch != null && batch.handOff() != null && found.add(batch.cursor());
+            });
+            return found.get(0);
+        }
+    }
+
+    private boolean isClosedPastItsFence(int stream) {
+        Shard home = SimCluster.shardOn(leaderOf(stream), stream);
+        return home.registers().under(Fences.prefix(changes.id(), stream)).stream()
+                .anyMatch(fence -> fence.stamp() < home.closedStamp());
     }
 
     private List<SimNode> othersThan(SimNode survivor) {
