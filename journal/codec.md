@@ -34,3 +34,9 @@ What this gives up is 36% of Tidewell's network, for 0.37 µs a delivery. Where 
 The native library cannot be loaded where the temporary folder is `noexec`, which is why zstd lost the first time. Nodes and clients now fall back to an implementation in Java, as LZ4's library does by itself.
 
 Bytes that shrink by less than a fifth stay as they are, and are marked so. Before, a piece that did not shrink was tried again for its page and for its window, and was written twice.
+
+## Many readers of a busy shard
+
+**Wrong guess.** Blocks of 40 KiB were taken for rare at Tidewell. At a tick of 20 ms they are usual, and at four times its rate all blocks are. Sixty teams then spent 23.8 cores
+on one shared machine, and fell 6.7 s behind at a rate that 8cb17c9 held. So a relay with eight or more subscribers of a stream repacks each page with LZ4, once. That costs it about 0.6 µs a
+change and saves each reader about 0.25 (computed from the table above). Raising the 40 KiB would only have moved the cliff, and would have written such blocks twice.

@@ -27,6 +27,9 @@ final class Flow implements PageSource.Sink {
 
     private static final long MAX_PATIENCE_MICROS = 5_000_000;
 
+    /** So many readers save several times the CPU that repacking a page once costs here. See journal/codec.md. */
+    private static final int WORTH_REPACKING = 8;
+
     final Topic topic;
     final SharedRead sharedRead;
 
@@ -217,7 +220,7 @@ final class Flow implements PageSource.Sink {
 
         if (ring.head().isBefore(page.to())) {
             advanced = true;
-            ring.add(page, flows.now());
+            ring.add(forSubscribers(page), flows.now());
         } else {
             ring.confirm(page);
             source.release(page.weight());
@@ -238,6 +241,16 @@ final class Flow implements PageSource.Sink {
                 subscriber.fallOff(); // A final answer about the head of the ring need not be the answer for it.
             }
         }
+    }
+
+    /** The source is owed the weight that it sent, so the difference is settled at once. */
+    private Page forSubscribers(Page page) {
+        if (!topic.relayed() || subscribers.size() < WORTH_REPACKING) {
+            return page;
+        }
+        Page quick = page.quickToExpand();
+        source.release(page.weight() - quick.weight());
+        return quick;
     }
 
     private boolean isPatient() {

@@ -127,6 +127,12 @@ public final class Page {
         return handOff == null ? atEnd : atEnd.past(handOff.stamp());
     }
 
+    /** Returns the page with each piece {@linkplain Piece#quickToExpand quick to expand}. */
+    public Page quickToExpand() {
+        List<Piece> quick = pieces.stream().map(Piece::quickToExpand).toList();
+        return quick.equals(pieces) ? this : new Page(from, to, handOff, lineage, quick);
+    }
+
     public Page with(Lineage other) {
         return new Page(from, to, handOff, other, pieces);
     }
