@@ -1,7 +1,6 @@
 package braid.simulation;
 
 import static braid.model.Invariants.check;
-import static java.util.Objects.requireNonNull;
 
 import braid.catalog.Catalog;
 import braid.model.BraidException;
@@ -14,6 +13,7 @@ import braid.testing.World;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
@@ -196,7 +196,8 @@ final class Disaster {
 
     private long highestOf(int shard, ToLongFunction<ReplicaStatus> stamp) {
         return cluster.replicasOf(shard).stream()
-                .map(node -> requireNonNull(node.node().shards().replicas().status(shard)))
+                .map(node -> node.node().shards().replicas().status(shard))
+                .filter(Objects::nonNull) // A removed replica's shard stays until the removal is saved.
                 .mapToLong(stamp)
                 .max()
                 .orElse(0);
