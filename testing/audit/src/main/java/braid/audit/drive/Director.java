@@ -112,7 +112,8 @@ public final class Director {
         } else if (scenario == Scenario.HEAVY) {
             settings.put("retention", HEAVY_RETENTION.toSeconds() + "s");
         }
-        return ClusterPlan.of(setup.nodes)
+        // On three nodes each has all the load, so the least is written in all.
+        return ClusterPlan.of(scenario == Scenario.HEAVY ? 3 : setup.nodes)
                 .withPrograms(hosts::programOf)
                 .withSecurity(setup.secure)
                 .withSettings(settings);

@@ -24,10 +24,10 @@ final class Flood {
     private static final int WRITERS = 3;
     private static final int RANDOM_BYTES = 120;
 
-    /** With three replicas, gives each node 12 MB a second that no codec can shrink. */
-    private static final int HEAVY_RANDOM_BYTES = 4_000;
+    /** Makes 62 MB a second that no codec can shrink. A journal keeps its segments from 48 MiB. */
+    private static final int HEAVY_RANDOM_BYTES = 48_000;
 
-    private static final int HEAVY_WRITES_A_NODE = 1_000;
+    private static final int HEAVY_WRITES_A_SECOND = 1_300;
     private static final int TRAILING_MILLIS = 15_000;
     private static final Duration PATIENCE = Duration.ofSeconds(60);
 
@@ -68,14 +68,15 @@ final class Flood {
     /** Writes enough for the journal to keep its segments. Retention leaves nothing for late readers, so one trails. */
     static Flood heavy(Scene scene, String table) {
         Flood flood = new Flood(scene, table, HEAVY_RANDOM_BYTES);
-        int perSecond = HEAVY_WRITES_A_NODE * scene.nodes.size();
-        flood.start(paced(scene, perSecond), 0);
+        flood.start(paced(scene, HEAVY_WRITES_A_SECOND), 0);
         long due = scene.now() + TRAILING_MILLIS;
         flood.spawnReader(
                 "trailing",
                 (tally, more, random) -> new NativeClients(scene).tally(ReadOptions.feed(table), tally, () -> {
                     Scene.await(
-                            PATIENCE, () -> !scene.writing || scene.now() >= due + tally.changes() * 1_000 / perSecond);
+                            PATIENCE,
+                            () -> !scene.writing
+                                    || scene.now() >= due + tally.changes() * 1_000 / HEAVY_WRITES_A_SECOND);
                     return more.getAsBoolean();
                 }));
         return flood;
