@@ -19,7 +19,7 @@ final class PageEnd {
 
     private static final long PAUSE_MICROS = 25_000;
 
-    /** The longest that a page holds a change, as when this node's clock is ahead. */
+    /** The longest that a page holds a change, as when this node's clock is wrong. */
     private static final long HOLD_MICROS = 200_000;
 
     private final Loop loop;
@@ -40,9 +40,11 @@ final class PageEnd {
         long completeMillis = Stamps.toMillis(completeStamp);
         long lagMillis = loop.wallMicros() / 1000 - completeMillis;
         deadline = Math.min(deadline, loop.nowMicros() + HOLD_MICROS);
-        if (completeMillis >= askedAtMillis - ON_THE_WAY_MILLIS) {
+        // Stamps from the future say as little about the end of the stream as those from long ago.
+        boolean farOff = Math.abs(lagMillis) > SLOW_WAY_MILLIS;
+        if (!farOff && completeMillis >= askedAtMillis - ON_THE_WAY_MILLIS) {
             sendAfter(0);
-        } else if (lagMillis < leastLagMillis || lagMillis > SLOW_WAY_MILLIS) {
+        } else if (farOff || lagMillis < leastLagMillis) {
             sendAfter(Math.min(PAUSE_MICROS, deadline - loop.nowMicros()));
         }
         leastLagMillis = Math.min(leastLagMillis, lagMillis);

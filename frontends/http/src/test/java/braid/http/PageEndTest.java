@@ -60,6 +60,14 @@ final class PageEndTest {
         assertThat(isSentAfter(11)).isTrue();
     }
 
+    @Test
+    void stampsFromTheFutureDoNotEndAPageAtItsFirstBatch() {
+        batchAfter(5, -3_600_000);
+        batchAfter(20, -3_600_000);
+        assertThat(isSentAfter(20)).isFalse();
+        assertThat(isSentAfter(10)).isTrue();
+    }
+
     private void batchAfter(int millis, long ageMillis) {
         assertThat(isSentAfter(millis)).isFalse();
         end.onBatch(Stamps.ofMillis(loop.wallMicros() / 1000 - ageMillis));
