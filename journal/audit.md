@@ -132,7 +132,7 @@ faults. It passed, with 53,609 writes. No test repeats this.
 ## The runs of 0.4.0
 
 Each was made once, at commit `f7b515c`, with seeds that had not been tried, and passed, in 51 million checks.
-[Promises](../docs/promises.md#results) has the commands, and the counts of [the last run](#the-last-run-of-040), which failed. The earlier release for `upgrade` was built from `8cb17c9`. Another test used six of the 32 cores meanwhile.
+[A later run](#the-last-run-of-040) failed. The earlier release for `upgrade` was built from `8cb17c9`. Another test used six of the 32 cores meanwhile.
 
 | Seed | Scenarios | Minutes |
 | --- | --- | --- |
@@ -168,6 +168,38 @@ come between 45 and 47.4 s, so something seems to read the same spans again. One
 retired at 37.4 s. From 39.7 s on it got the same cursor every second, while the library's cursor of that stream advanced. That is not proven.
 
 Three commits changed the product since `f7b515c`: `ec83507`, `845b496` and `2804d38`. From reading them, none explains either failure, but no run tested that.
+
+## Five more scenarios, and the run after them
+
+The promises on absent voters, slow nodes, kept segments, HTTP workers and recovery by one command got `absent`, `slow`, `heavy`,
+`wholesale`, `blackout` and three workers that stall, crash and leave. They were first tried on a machine with a load of 50 to 150, where waits show nothing.
+
+| Seed | What the trials showed | Then |
+| --- | --- | --- |
+| 2491, 2492 | **Kafka's search by time passed over records**, six times in three scenarios, also with no fault. The three that were looked into were library writes, saved together with Kafka records. | The block's encoder counted it as having a timestamp of 0. Fixed in `5beecee8`. |
+| 2491 | `heavy` and `blackout` timed out while making their tables, and `absent` never saw the cluster ready. `wholesale` passed. | They were tried again with seed 2492. |
+| 2492, 2493 | **`heavy` failed**, on six nodes with values of 5 KB. Every reader of the flood but Kafka's fell behind and expired. | Not explained, and not tried on an idle machine. |
+| 2494 | `heavy` passed in its present form. | |
+
+Two things changed in `heavy` between those. The journal now kept segments only from 48 MiB a second, so it went to three nodes and values of 64 KB.
+And its reader of HTTP pages was dropped, as too slow for that load. **So the later pass does not show that the earlier failure is gone.**
+
+Counts of each reader, every 3 s, in seed 2494:
+
+| What | Reading |
+| --- | --- |
+| While a node was down or catching up, two readers of history got about 5 and 19 MB a second, of 62 written. Afterwards they got 80 or more. | It fits the floor of `HistoryRate`, which can be far below the rate of writes. Not proven. |
+| A fast HTTP reader reached the one that trails by 15 s, and stayed at its position for 70 s, until all nodes restarted. | Probably a shared read that waits for its slower member. Not proven. |
+| An emptied node was ready after 44 and 50 s. | About the retention, so the copy may end only when what it lacks has expired. Not proven. |
+
+The whole audit then ran once, at commit `8e704f9c` with seed 2501, and upgraded from `8cb17c9`. **All 13 scenarios passed.**
+[Promises](../docs/promises.md#results) has the figures. `cuts` took 1,017 ms of its 3,000, and `recovery` read nothing once idle, so neither earlier
+failure came again. One run does not show that they cannot. The thinnest margin was 2,159 ms, in `slow`.
+
+It took 15 minutes with two scenarios at a time, where 12 were planned. `slow` and `heavy` spend most of their four minutes waiting for the cluster to be ready:
+a slow node's mark lasts twice as long at each relapse, and the same node was the victim three times.
+
+Each scenario has its own process, since checking a record of some GB would stall the other's timed clients.
 
 ## What it cannot find
 
