@@ -25,7 +25,9 @@ import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseDecoder;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -34,6 +36,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * A program's HTTP library. It sends one request at a time, on its last connection or to any node, and gives up on one that
  * is silent. The node may then still be at work on it.
+ *
+ * <p>A machine that is off does not even take the connection. Having waited for one in vain, the library leaves it out
+ * until it is back, as a load balancer would. It does return to a running node that kept it waiting.
  */
 final class SimHttp {
     private static final long RETRY_MICROS = 150_000;
@@ -54,7 +59,9 @@ final class SimHttp {
     private final long patienceMicros;
     private final String headers;
     private final StringBuilder line = new StringBuilder();
+    private final Set<SimNode> foundOff = new HashSet<>();
     private Supplier<SimNode> nodes;
+    private @Nullable SimNode dialled;
     private @Nullable SimSocket socket;
     private @Nullable Listener listener;
     private Loop.Timer silence = () -> {};
@@ -177,8 +184,18 @@ final class SimHttp {
         line.setLength(0);
         EmbeddedChannel decoder = new EmbeddedChannel(new HttpResponseDecoder(), new HttpContentDecompressor(0));
         decoder.config().setAllocator(new UnpooledByteBufAllocator(false, true));
-        String address = SimNode.httpAddressOf(nodes.get().id());
+        dialled = chooseNode();
+        String address = SimNode.httpAddressOf(dialled.id());
         socket = SimSocket.dial(host, address, bytes -> onBytes(decoder, bytes), reason -> onCut());
+    }
+
+    private SimNode chooseNode() {
+        foundOff.removeIf(node -> node.host.isUp());
+        SimNode node = nodes.get();
+        while (foundOff.contains(node) && !foundOff.containsAll(cluster.members())) {
+            node = nodes.get();
+        }
+        return node;
     }
 
     private void onBytes(EmbeddedChannel decoder, Bytes bytes) {
@@ -214,7 +231,14 @@ final class SimHttp {
 
     private void onHeard() {
         silence.cancel();
-        silence = host.loop().schedule(patienceMicros, this::onCut);
+        silence = host.loop().schedule(patienceMicros, this::onSilence);
+    }
+
+    private void onSilence() {
+        if (dialled != null && !dialled.host.isUp()) {
+            foundOff.add(dialled);
+        }
+        onCut();
     }
 
     private void onCut() {

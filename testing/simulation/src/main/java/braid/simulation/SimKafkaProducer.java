@@ -248,7 +248,7 @@ final class SimKafkaProducer {
                 failed.addAll(batch.writes);
                 onRefused.accept(error);
                 highestEpoch++;
-                draining = likeLibrdkafka;
+                draining = idempotent && likeLibrdkafka;
                 if (!draining) {
                     renumber();
                 }
