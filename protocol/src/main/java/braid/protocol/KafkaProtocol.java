@@ -135,8 +135,9 @@ public final class KafkaProtocol implements Vocabulary.Protocol {
             return bytes + 6L * count + 128;
         }
 
+        /** The count is the sender's word, and is checked only later. */
         public long weight() {
-            return weightOf(count, changes.length());
+            return weightOf(Math.max(0, count), changes.length());
         }
     }
 
