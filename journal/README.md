@@ -67,3 +67,22 @@ the current ones are in [docs/](../README.md#documentation). Options that were b
 | [one-leader](one-leader.md) | One leader node against three, and who serves the readers |
 | [timetable](timetable.md) | When a large cluster's leaders propose |
 | [merging](merging.md) | One common order against a vector cursor, relays against direct subscriptions, and adaptive batching |
+| [routing](routing.md) | One rule for routing, and what each change gained at Tidewell |
+| [loops](loops.md) | Using a node's cores: a loop for each, or jobs for each shard |
+| [journal-as-history](journal-as-history.md) | Writing a block once: shared segments against each shard's files |
+| [codec](codec.md) | zstd for what is stored, and LZ4 for many live readers |
+| [catching-up](catching-up.md) | Pacing history by the live readers' wait |
+| [silence](silence.md) | Noticing a silent or partly cut node |
+| [slow-nodes](slow-nodes.md) | Who judges that a node is slow, and telling overload from sickness |
+| [absent-voter](absent-voter.md) | Letting two voters restart while the third is dead, and the exhaustive model |
+| [recovering-all](recovering-all.md) | One command for all shards, and a survivor that loses power |
+| [reads-after-a-recovery](reads-after-a-recovery.md) | Why partitions were read with no writes |
+| [http-readers](http-readers.md) | Sharing a page's JSON, gzip, and HTTP in the simulation |
+| [http-workers](http-workers.md) | Sharing and fencing over HTTP, with no state in a node |
+| [kafka-cache](kafka-cache.md) | One run of encoded batches for each partition |
+| [kafka-simulation](kafka-simulation.md) | The Kafka frontend in the simulation, and what that found |
+| [kafka-gaps](kafka-gaps.md) | Refused offsets, full disks, the search by time, and uneven trims |
+| [fairness](fairness.md) | A gate before the leader, and one rule for shares |
+| [seeking](seeking.md) | Why a seek of one stream can be refused |
+| [orchestrators](orchestrators.md) | Readiness while a cluster forms, and clients that follow moving nodes |
+| [runs/](runs) | Reports of runs on many machines |

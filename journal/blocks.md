@@ -77,9 +77,3 @@ and to the history, and here they share one disk. 9.5 GB in 6 s is what it can s
 zstd wins this test, since it writes a third less. LZ4 stays for now, because zstd would put a native library into every Java client, which
 fails where the temporary folder is `noexec`. Its cost to sixty teams of readers was not measured. Making the journal the history would halve the
 bytes with either codec, so that comes first, and the codec should be chosen again after it. [Both](journal-as-history.md) have been [done](codec.md) since.
-
-## Not built yet
-
-- Several loops in a node. At 35% of 3 µs, one loop of each of three nodes would carry about 2.8 million writes a second.
-- One rule for routing. Entrances and junctions remain.
-- HTTP and Kafka as codecs that run in the simulation.
