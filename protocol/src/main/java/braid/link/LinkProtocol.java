@@ -8,8 +8,8 @@ import braid.wire.Vocabulary;
 
 /** The messages of a link itself. Tags 1 to 9. */
 public final class LinkProtocol implements Vocabulary.Protocol {
-    public static final int VERSION = 4;
-    public static final int OLDEST_VERSION = 4;
+    public static final int VERSION = 5;
+    public static final int OLDEST_VERSION = 5;
     /** Stands for the node id of a client. */
     public static final int CLIENT = -1;
 
