@@ -48,6 +48,7 @@ public final class BraidClient implements AutoCloseable {
     private final Switchboard switchboard;
     private final Writer writer;
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
+    private volatile boolean aborted;
 
     private BraidClient(Builder builder, Loop loop, Network network, @Nullable NettyLoop ownLoop) {
         this.ownLoop = ownLoop;
@@ -132,19 +133,18 @@ public final class BraidClient implements AutoCloseable {
     }
 
     /**
-     * Gives unsaved writes up to the timeout to finish, and then ends everything. On the loop it cannot wait, and does
-     * what {@link #abort()} does.
+     * Takes no more writes, gives the unsaved ones up to the timeout to finish, and then ends everything. On the loop it
+     * cannot wait, and does what {@link #abort()} does.
      *
-     * @throws BraidException {@code CLOSED} if it gave up on a write
+     * @throws BraidException {@code CLOSED} if any of those writes was not saved
      */
     @Override
     public void close() {
-        if (!gate.mayBlock()) {
+        if (aborted || !gate.mayBlock()) {
             abort();
             return;
         }
-        // A write that was refused has told its own future. One that is abandoned here may have nobody watching.
-        boolean settled = writer.flush()
+        boolean settled = writer.finish(closedError())
                 .handle((saved, failure) -> true)
                 .completeOnTimeout(false, timeoutMicros, TimeUnit.MICROSECONDS)
                 .join();
@@ -155,11 +155,21 @@ public final class BraidClient implements AutoCloseable {
                     ErrorCode.CLOSED,
                     "The client closed with writes that were not acknowledged in time, and may or may not be saved.");
         }
+        BraidException failure = writer.failureSinceClosing();
+        if (failure != null) {
+            throw new BraidException(
+                    ErrorCode.CLOSED, "The client closed with writes that have failed. " + failure.getMessage());
+        }
     }
 
     /** Ends everything without waiting, as a crash would. Unsaved writes fail, and workers do not leave their groups. */
     public void abort() {
-        gate.execute(() -> stop(new BraidException(ErrorCode.CLOSED, "The client was closed.")));
+        aborted = true;
+        gate.execute(() -> stop(closedError()));
+    }
+
+    private static BraidException closedError() {
+        return new BraidException(ErrorCode.CLOSED, "The client was closed.");
     }
 
     private void stop(BraidException reason) {

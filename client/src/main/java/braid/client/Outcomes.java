@@ -1,32 +1,26 @@
 package braid.client;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.protocol.WriteProtocol.Ack;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Tells callers what became of their writes, one by one and for each flush. Owned by the loop. */
 final class Outcomes {
-    /** The writes between two flushes. */
-    private static final class Generation {
-        final CompletableFuture<Void> flushed = new CompletableFuture<>();
-        long unsettled;
-
-        @Nullable
-        BraidException firstFailure;
-    }
-
     private final WriteBuffer buffer;
     private final boolean waitsForDiskSpace;
-    private final List<Generation> generations = new ArrayList<>(List.of(new Generation()));
-    private long oldest;
+    private Generation oldest;
+    private volatile @Nullable BraidException failureSinceClosing;
 
     Outcomes(WriteBuffer buffer, boolean waitsForDiskSpace) {
         this.buffer = buffer;
         this.waitsForDiskSpace = waitsForDiskSpace;
+        this.oldest = buffer.generation();
     }
 
     /** Returns whether writes that meet this refusal are sent again, without their callers being told. */
@@ -34,23 +28,28 @@ final class Outcomes {
         return refusal.isRetryable() && (waitsForDiskSpace || refusal.code() != ErrorCode.DISK_FULL);
     }
 
-    void expect(PendingWrites write) {
-        write.generation = oldest + generations.size() - 1;
-        generationOf(write).unsettled++;
+    /** Returns why the first write failed that had no outcome when the buffer closed, or null. Any thread may call. */
+    @Nullable
+    BraidException failureSinceClosing() {
+        return failureSinceClosing;
     }
 
-    CompletableFuture<Void> flush() {
-        CompletableFuture<Void> flushed = generations.get(generations.size() - 1).flushed;
-        generations.add(new Generation());
+    void expect(PendingWrites write) {
+        write.generation().unsettled++;
+    }
+
+    /** Answers a flush, once every write of the generation that it has ended is expected. */
+    CompletableFuture<Void> flush(Generation ended, Generation.Share flusher) {
+        ended.flusher = flusher;
         completeFlushes();
-        return flushed;
+        return ended.flushed;
     }
 
     void save(List<PendingWrites> writes, Ack ack) {
         buffer.release(writes);
         int next = 0;
         for (PendingWrites some : writes) {
-            generationOf(some).unsettled--;
+            some.generation().unsettled--;
             for (PendingWrites.Result result : some.results) {
                 result.complete(new Saved(result.partition, ack.sequences()[next++], ack.stamp()));
             }
@@ -60,29 +59,30 @@ final class Outcomes {
 
     void fail(List<PendingWrites> writes, BraidException why) {
         buffer.release(writes);
+        if (!writes.isEmpty() && failureSinceClosing == null && buffer.isClosed()) {
+            failureSinceClosing = why;
+        }
         for (PendingWrites write : writes) {
-            Generation generation = generationOf(write);
+            Generation generation = write.generation();
             generation.unsettled--;
-            if (generation.firstFailure == null) {
-                generation.firstFailure = why;
+            generation.firstFailure = requireNonNullElse(generation.firstFailure, why);
+            for (PendingWrites.Result result : write.results) {
+                result.share.firstFailure = requireNonNullElse(result.share.firstFailure, why);
+                result.completeExceptionally(why);
             }
-            write.results.forEach(result -> result.completeExceptionally(why));
         }
         completeFlushes();
     }
 
-    private Generation generationOf(PendingWrites write) {
-        return generations.get((int) (write.generation - oldest));
-    }
-
     private void completeFlushes() {
-        while (generations.size() > 1 && generations.get(0).unsettled == 0) {
-            Generation done = generations.remove(0);
-            oldest++;
-            if (done.firstFailure == null) {
+        while (oldest.flusher != null && oldest.unsettled == 0) {
+            Generation done = oldest;
+            BraidException failure = done.firstFailure != null ? done.firstFailure : oldest.flusher.firstFailure;
+            oldest = requireNonNull(done.next);
+            if (failure == null) {
                 done.flushed.complete(null);
             } else {
-                done.flushed.completeExceptionally(done.firstFailure);
+                done.flushed.completeExceptionally(failure);
             }
         }
     }

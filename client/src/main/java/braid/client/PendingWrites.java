@@ -9,6 +9,7 @@ import braid.wire.ByteWriter;
 import braid.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +28,12 @@ final class PendingWrites {
 
     /** What a caller waits for. */
     static final class Result extends CompletableFuture<Saved> {
+        final Generation.Share share;
         int partition;
+
+        private Result(Generation.Share share) {
+            this.share = share;
+        }
     }
 
     final String table;
@@ -35,31 +41,36 @@ final class PendingWrites {
     int shard = UNPLACED;
     /** The shard whose share of the buffer these writes were counted against. */
     int account;
-    /** How many flushes were asked for before these writes. */
-    long generation;
+
+    private @Nullable Generation generation;
 
     /** For each write: its partition's id, then the change. */
     private ByteWriter bytes;
 
     private int weight;
 
-    private PendingWrites(String table, int changeBytes) {
+    private PendingWrites(Generation.Share share, String table, int changeBytes) {
         this.table = table;
         bytes = new ByteWriter(changeBytes + FRAMING_BYTES);
-        results.add(new Result());
+        results.add(new Result(share));
     }
 
     /** Copies a change, or throws if it breaks a limit. {@code found} is the table, if it has been looked up. */
     static PendingWrites of(
-            String table, @Nullable Table found, Bytes key, @Nullable Bytes value, List<Header> headers) {
-        PendingWrites write = new PendingWrites(table, key.length() + (value == null ? 0 : value.length()));
+            Generation.Share share,
+            String table,
+            @Nullable Table found,
+            Bytes key,
+            @Nullable Bytes value,
+            List<Header> headers) {
+        PendingWrites write = new PendingWrites(share, table, key.length() + (value == null ? 0 : value.length()));
         write.begin(found, found == null ? 0 : found.partitionOf(key));
         ChangeFormat.write(write.bytes, key, value, headers);
         return write.weighed();
     }
 
-    static PendingWrites of(String table, @Nullable Table found, ChangeFormat change) {
-        PendingWrites write = new PendingWrites(table, change.encoded().length());
+    static PendingWrites of(Generation.Share share, String table, @Nullable Table found, ChangeFormat change) {
+        PendingWrites write = new PendingWrites(share, table, change.encoded().length());
         write.copy(found, change);
         return write.weighed();
     }
@@ -83,6 +94,14 @@ final class PendingWrites {
         results.add(later.results.get(0));
         weight += later.weight;
         return true;
+    }
+
+    void enter(Generation present) {
+        generation = present;
+    }
+
+    Generation generation() {
+        return Objects.requireNonNull(generation, "The writes have not been through the buffer.");
     }
 
     int batchBytes() {

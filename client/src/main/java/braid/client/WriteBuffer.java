@@ -20,6 +20,7 @@ final class WriteBuffer {
     /** By account: the last entry of the queue, if later writes may join it. */
     private @Nullable PendingWrites[] open = new PendingWrites[0];
 
+    private Generation generation = new Generation();
     private long held;
     private boolean drainIsDue;
     private @Nullable BraidException closed;
@@ -41,6 +42,7 @@ final class WriteBuffer {
         if (closed != null) {
             throw new BraidException(closed.code(), closed.getMessage());
         }
+        write.enter(generation);
         write.account = account;
         heldByAccount[account] += write.weight();
         held += write.weight();
@@ -48,6 +50,19 @@ final class WriteBuffer {
         boolean wake = !drainIsDue;
         drainIsDue = true;
         return wake;
+    }
+
+    synchronized Generation generation() {
+        return generation;
+    }
+
+    /** Draws a flush's line: returns the generation of the writes so far, which no later write joins. */
+    synchronized Generation endGeneration() {
+        Generation ended = generation;
+        generation = new Generation();
+        ended.next = generation;
+        Arrays.fill(open, null);
+        return ended;
     }
 
     /** Returns the new writes. If they were {@link #isBusy many}, the loop must drain again without being woken. */
@@ -75,6 +90,10 @@ final class WriteBuffer {
     synchronized void close(BraidException reason) {
         closed = reason;
         notifyAll();
+    }
+
+    synchronized boolean isClosed() {
+        return closed != null;
     }
 
     private void enqueue(PendingWrites write) {

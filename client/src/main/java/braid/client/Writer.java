@@ -45,6 +45,9 @@ public final class Writer {
     private final boolean waitsWhenFull;
     private final Map<String, Table> tables = new ConcurrentHashMap<>();
 
+    @SuppressWarnings("ThreadLocalUsage") // A thread has a share in each writer.
+    private final ThreadLocal<Generation.Share> shares = ThreadLocal.withInitial(Generation.Share::new);
+
     // The rest belongs to the loop.
     private final Nodes nodes;
 
@@ -95,13 +98,13 @@ public final class Writer {
 
     /** Saves a put, or with a null value a delete. */
     public CompletableFuture<Saved> write(String table, Bytes key, @Nullable Bytes value, List<Header> headers) {
-        return add(PendingWrites.of(table, tables.get(table), key, value, headers));
+        return add(PendingWrites.of(shares.get(), table, tables.get(table), key, value, headers));
     }
 
     /** Saves a change exactly as it was read, with all that a Kafka producer gave it. See {@link Scan#bytes()}. */
     public CompletableFuture<Saved> write(String table, ChangeFormat change) {
         change.validate();
-        return add(PendingWrites.of(table, tables.get(table), change));
+        return add(PendingWrites.of(shares.get(), table, tables.get(table), change));
     }
 
     private CompletableFuture<Saved> add(PendingWrites write) {
@@ -112,13 +115,31 @@ public final class Writer {
         return result;
     }
 
-    /** Completes when every earlier write has an outcome, and fails if one since the last flush has failed. */
+    /**
+     * Completes when every earlier write has an outcome. Fails if one since the last flush has failed, or one that this
+     * thread has made since its own last flush.
+     */
     public CompletableFuture<Void> flush() {
+        Generation.Share share = shares.get();
+        shares.remove();
+        Generation ended = buffer.endGeneration();
         return gate.submit(() -> {
             takeNewWrites();
             pacer.request();
-            return outcomes.flush();
+            return outcomes.flush(ended, share);
         });
+    }
+
+    /** Takes no more writes, and completes when those that it has taken have an outcome. Any thread may call. */
+    CompletableFuture<Void> finish(BraidException reason) {
+        buffer.close(reason);
+        return flush();
+    }
+
+    /** Returns why the first write failed that had no outcome when the writer was told to finish or close, or null. */
+    @Nullable
+    BraidException failureSinceClosing() {
+        return outcomes.failureSinceClosing();
     }
 
     void close(BraidException reason) {

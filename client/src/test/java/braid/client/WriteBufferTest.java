@@ -43,7 +43,7 @@ class WriteBufferTest {
 
     private void add(@Nullable Table found, int valueBytes) {
         Bytes value = Bytes.of(new byte[valueBytes]);
-        buffer.add(PendingWrites.of("t", found, Bytes.utf8("key"), value, List.of()), false);
+        buffer.add(PendingWrites.of(new Generation.Share(), "t", found, Bytes.utf8("key"), value, List.of()), false);
     }
 
     private List<Integer> drainCounts() {

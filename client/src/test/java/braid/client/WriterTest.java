@@ -265,6 +265,41 @@ class WriterTest {
     }
 
     @Test
+    void aFlushAnswersForTheWritesBeforeItsCallAndForNoLaterOne() {
+        var unused = writer.put("orders", "key", "1");
+        CompletableFuture<Void> first = writer.flush();
+        unused = writer.put("nothing", "key", "2");
+        CompletableFuture<Void> second = writer.flush();
+
+        assertRefused(ErrorCode.NOT_FOUND, "No such table", () -> world.await(second));
+        world.await(first);
+    }
+
+    @Test
+    void aWriteDoesNotJoinOneFromBeforeAFlush() {
+        world.await(writer.put("orders", "key", "1"));
+        answer = (node, batch) -> refusal(batch, ErrorCode.WRITER_FORGOTTEN);
+        var unused = writer.put("orders", "key", "2");
+        CompletableFuture<Void> first = writer.flush();
+        unused = writer.put("orders", "key", "3");
+        CompletableFuture<Void> second = writer.flush();
+
+        assertRefused(ErrorCode.WRITER_FORGOTTEN, "may or may not", () -> world.await(first));
+        assertRefused(ErrorCode.WRITER_FORGOTTEN, "may or may not", () -> world.await(second));
+    }
+
+    @Test
+    void anotherThreadsFlushDoesNotTakeAFailureFromTheThreadThatWrote() {
+        var unused = writer.put("nothing", "key", "1");
+        List<CompletableFuture<Void>> others = new ArrayList<>();
+        CompletableFuture.runAsync(() -> others.add(writer.flush())).join();
+        assertRefused(ErrorCode.NOT_FOUND, "No such table", () -> world.await(others.get(0)));
+
+        assertRefused(ErrorCode.NOT_FOUND, "No such table", () -> world.await(writer.flush()));
+        world.await(writer.flush());
+    }
+
+    @Test
     void closingLeavesNobodyWaiting() {
         world.await(writer.put("orders", "key", "1"));
         answer = (node, batch) -> null;
