@@ -32,7 +32,9 @@ public final class Lineages {
         shards.serve(
                 ReadSessionStart.class,
                 (shard, read) -> completedFuture(new SessionOpened(
-                        shard.closedStamp(), catalog.recoveries().size())));
+                        shard.closedStamp(),
+                        catalog.recoveries().size(),
+                        shard.tenure().now())));
         shards.serve(
                 ReadColdStart.class,
                 (shard, read) -> completedFuture(new Stamped(shard.marks().coldStartAfter())));

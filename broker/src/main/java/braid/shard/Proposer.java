@@ -5,6 +5,7 @@ import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.PartitionIds;
 import braid.model.Stamps;
+import braid.protocol.LeaderTime;
 import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;
 import braid.raft.Entry;
@@ -90,6 +91,12 @@ final class Proposer {
     /** Takes a batch for a coming entry, or throws {@code OVERLOADED}. */
     void add(Link sender, Batch batch) {
         Write write = new Write(sender, batch);
+        LeaderTime now = shard.tenure().now();
+        if (Tenure.hasPassed(batch.deadline(), now)) {
+            leading.answer(
+                    sender, Ack.refusing(batch, Tenure.tooLate(batch.shard())).at(now));
+            return;
+        }
         WriteGate.Source source = new WriteGate.Source(batch.token(), tableOf(batch));
         leading.gate.offer(source, batch.session() * 31 + batch.shard(), weightOf(batch), new AtGate(write));
     }
@@ -116,12 +123,15 @@ final class Proposer {
             pending.clear();
         }
         List<Write> writes = new ArrayList<>(gathered.size());
+        LeaderTime now = shard.tenure().now();
         int bytes = 0;
         while (!gathered.isEmpty() && bytes < ENTRY_BYTES) {
             Write write = gathered.remove();
             bytes += weightOf(write.batch);
             writes.add(write);
-            write.fresh = isNext(write.batch);
+            // The order is decided here, and others may have passed the batch at the gate.
+            write.refusal = Tenure.hasPassed(write.batch.deadline(), now) ? Tenure.tooLate(shard.id()) : null;
+            write.fresh = write.refusal == null && isNext(write.batch);
             if (write.fresh) {
                 drafted.put(write.batch.session(), write.batch.number());
             }
@@ -179,6 +189,7 @@ final class Proposer {
             return;
         }
         proposed.remove();
+        LeaderTime now = shard.tenure().now();
         int saved = 0;
         for (Write write : proposal.writes) {
             Batch batch = write.batch;
@@ -191,8 +202,9 @@ final class Proposer {
                                     batch.number(),
                                     entry.stamp(),
                                     sequencer.sequencesOf(saved++),
-                                    null)
-                            : answerToUnsaved(write));
+                                    null,
+                                    now)
+                            : answerToUnsaved(write).at(now));
             if (write.fresh && pending.get(batch.session()) == batch.number()) {
                 pending.remove(batch.session());
             }

@@ -56,6 +56,7 @@ public final class Shard implements StateMachine {
     private final Replica replica;
     private final PartitionLogs logs;
     private final WindowBlocks blocks;
+    private final Tenure tenure;
     private final Proposer proposer;
     private final MergerSubscriptions watches;
     private ProducerStates sessions = new ProducerStates(ProducerStates.Saved.NONE);
@@ -79,6 +80,7 @@ public final class Shard implements StateMachine {
         this.replica = replica;
         this.blocks = new WindowBlocks(replica);
         this.logs = shards.storage.open(replica.shard(), checkpoint == null ? null : load(checkpoint));
+        this.tenure = new Tenure(context.loop(), replica);
         this.proposer = new Proposer(this, shards.leading);
         this.watches = new MergerSubscriptions(this, context);
     }
@@ -89,6 +91,10 @@ public final class Shard implements StateMachine {
 
     public Replica replica() {
         return replica;
+    }
+
+    public Tenure tenure() {
+        return tenure;
     }
 
     public PartitionLogs logs() {

@@ -14,11 +14,13 @@ import braid.protocol.KafkaProtocol;
 import braid.protocol.KafkaProtocol.Outcome;
 import braid.protocol.KafkaProtocol.Produced;
 import braid.protocol.KafkaProtocol.ProducerBatch;
+import braid.protocol.LeaderTime;
 import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;
 import braid.shard.Registers.Put;
 import braid.shard.Registers.Register;
 import braid.shard.Shard;
+import braid.shard.Tenure;
 import braid.topic.TopicProtocol.Backlog;
 import braid.wire.Records;
 import java.util.ArrayDeque;
@@ -29,6 +31,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Saves the batches of idempotent Kafka producers once and in order, though each spans many shards.
@@ -96,7 +99,11 @@ final class Intake {
     }
 
     private record Submission(
-            List<ProducerBatch> batches, long bytes, List<Outcome> outcomes, CompletableFuture<Produced> answer) {}
+            List<ProducerBatch> batches,
+            long bytes,
+            @Nullable LeaderTime deadline,
+            List<Outcome> outcomes,
+            CompletableFuture<Produced> answer) {}
 
     private static final class OpenRound {
         final Round round;
@@ -154,7 +161,7 @@ final class Intake {
         return shard.registers().get(HEAD) != null;
     }
 
-    CompletableFuture<Produced> submit(List<ProducerBatch> batches) {
+    CompletableFuture<Produced> submit(List<ProducerBatch> batches, @Nullable LeaderTime deadline) {
         long bytes = batches.stream().mapToLong(ProducerBatch::weight).sum();
         if (bytes > ROUND_BYTES) {
             throw new BraidException(ErrorCode.TOO_LARGE, "One request may produce " + ROUND_BYTES + " bytes.");
@@ -162,7 +169,11 @@ final class Intake {
         if (waitingBytes + bytes > Math.max(WAITING_BYTES, context.host().heapBytes() / 32)) {
             throw new BraidException(ErrorCode.OVERLOADED, "The intake of shard " + shard.id() + " is behind.");
         }
-        Submission submission = new Submission(batches, bytes, new ArrayList<>(), new CompletableFuture<>());
+        LeaderTime now = shard.tenure().now();
+        if (Tenure.hasPassed(deadline, now)) {
+            return CompletableFuture.completedFuture(Produced.late(now));
+        }
+        Submission submission = new Submission(batches, bytes, deadline, new ArrayList<>(), new CompletableFuture<>());
         waiting.add(submission);
         waitingBytes += bytes;
         advance();
@@ -275,7 +286,8 @@ final class Intake {
         while (!open.isEmpty() && open.peek().unsaved == 0) {
             OpenRound done = open.remove();
             finished.add(done.round);
-            done.submissions.forEach(each -> each.answer.complete(new Produced(each.outcomes)));
+            done.submissions.forEach(each -> each.answer.complete(
+                    new Produced(each.outcomes, shard.tenure().now())));
         }
         if (!committing && !closed && hasLoss()) {
             recordLoss();
@@ -293,6 +305,7 @@ final class Intake {
     }
 
     private void commitRound() {
+        refuseLate();
         if (!isRoundDue()) {
             return;
         }
@@ -330,6 +343,15 @@ final class Intake {
                 introduceTo(round.batches),
                 done -> commit(puts, lastNumber, head.recoveries, submissions, () -> forward(round, submissions)),
                 refusal -> startOver(submissions, refusal));
+    }
+
+    /** Once in a round, a batch is saved however long that takes, and before all that come to this intake later. */
+    private void refuseLate() {
+        LeaderTime now = shard.tenure().now();
+        List<Submission> late = new ArrayList<>();
+        waiting.removeIf(each -> Tenure.hasPassed(each.deadline, now) && late.add(each));
+        late.forEach(each -> waitingBytes -= each.bytes);
+        late.forEach(each -> each.answer.complete(Produced.late(now)));
     }
 
     private CompletableFuture<?> introduceTo(List<Batch> parts) {

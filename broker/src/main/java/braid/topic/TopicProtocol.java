@@ -6,12 +6,14 @@ import braid.peer.ToShard;
 import braid.protocol.KafkaProtocol.Broker;
 import braid.protocol.KafkaProtocol.Produced;
 import braid.protocol.KafkaProtocol.ProducerBatch;
+import braid.protocol.LeaderTime;
 import braid.protocol.WriteProtocol.Batch;
 import braid.shard.ShardProtocol.Stamped;
 import braid.wire.Message;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What nodes ask of each other for their Kafka frontends. Tags 225 to 229. */
 public final class TopicProtocol implements Vocabulary.Protocol {
@@ -21,7 +23,10 @@ public final class TopicProtocol implements Vocabulary.Protocol {
 
     /** Hands batches to the intake in a shard. */
     @Tag(226)
-    public record Submit(int shard, List<ProducerBatch> batches) implements ToShard<Produced> {}
+    public record Submit(
+            int shard,
+            List<ProducerBatch> batches,
+            @Nullable LeaderTime deadline) implements ToShard<Produced> {}
 
     /** Asks the intake in a shard for its parts for another, which knows of so many forced recoveries. */
     @Tag(227)

@@ -39,7 +39,8 @@ public final class TopicService implements Shards.Observer {
     public static void start(NodeContext context, Shards shards, Proxy proxy, Reach reach) {
         TopicService topics = new TopicService(context, proxy);
         shards.observe(topics);
-        shards.serve(Submit.class, (shard, submit) -> topics.intakeOf(shard).submit(submit.batches()));
+        shards.serve(
+                Submit.class, (shard, submit) -> topics.intakeOf(shard).submit(submit.batches(), submit.deadline()));
         shards.serve(
                 ReadBacklog.class,
                 (shard, read) -> CompletableFuture.completedFuture(
@@ -98,6 +99,6 @@ public final class TopicService implements Shards.Observer {
         if (shard < 0 || shard >= shards) {
             throw new BraidException(ErrorCode.INVALID_ARGUMENT, "There is no section " + request.section() + ".");
         }
-        return context.leaders().call(new Submit((int) shard, request.batches()));
+        return context.leaders().call(new Submit((int) shard, request.batches(), request.deadline()));
     }
 }

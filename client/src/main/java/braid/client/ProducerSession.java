@@ -5,6 +5,7 @@ import braid.link.Futures;
 import braid.link.Link;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.protocol.Deadlines;
 import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;
 import braid.protocol.WriteProtocol.OpenSession;
@@ -66,6 +67,7 @@ final class ProducerSession {
     private final Outcomes outcomes;
     private final Progress progress;
     private final Overdrafts overdrafts;
+    private final Deadlines deadlines;
     private final Runnable wantsToSend;
     private final ArrayDeque<PendingWrites> waiting = new ArrayDeque<>();
     private final ArrayDeque<InFlight> inFlight = new ArrayDeque<>();
@@ -102,6 +104,7 @@ final class ProducerSession {
         this.overdrafts = overdrafts;
         this.shard = shard;
         this.loop = loop;
+        this.deadlines = new Deadlines(loop);
         this.route = route;
         this.outcomes = outcomes;
         this.progress = progress;
@@ -181,6 +184,9 @@ final class ProducerSession {
     }
 
     void onAck(Link from, Ack ack) {
+        if (ack.session() == id && !inFlight.isEmpty()) {
+            deadlines.onAck(ack, inFlight.element().sentAt);
+        }
         if (ack.session() != id || (ack.failure() != null && from != link)) {
             return;
         }
@@ -281,6 +287,7 @@ final class ProducerSession {
 
     private void onOpened(SessionOpened answer) {
         fenced = false;
+        deadlines.onInTime(answer.time(), loop.nowMicros());
         if (opened != null && !inFlight.isEmpty()) {
             opened = new SessionOpened(opened.since(), answer.recoveries());
             return;
@@ -319,7 +326,15 @@ final class ProducerSession {
         batch.sentAt = now;
         long acknowledged = lastNumber - inFlight.size();
         return new Batch(
-                shard, id, session.since(), batch.number, acknowledged, batch.changes, false, session.recoveries());
+                        shard,
+                        id,
+                        session.since(),
+                        batch.number,
+                        acknowledged,
+                        batch.changes,
+                        false,
+                        session.recoveries())
+                .until(deadlines.next());
     }
 
     private InFlight nextBatch() {
@@ -365,12 +380,12 @@ final class ProducerSession {
         }
     }
 
-    /** Gives up the batches in flight. The writes that wait behind them get a new session. */
+    /** Gives up the batches in flight. The writes that wait behind them get a new session, once no copy of the old can be saved. */
     private void abandon(BraidException why) {
         List<InFlight> abandoned = List.copyOf(inFlight);
         inFlight.clear();
         opened = null;
-        startOver(0);
+        startOver(abandoned.isEmpty() ? 0 : Math.max(loop.nowMicros(), deadlines.lapseAt()) - loop.nowMicros());
         BraidException doubt = new BraidException(
                 why.code(), why.getMessage() + " The write was under way, and may or may not have been saved.");
         for (InFlight each : abandoned) {

@@ -76,13 +76,18 @@ final class Writes {
             }
         }
         if (passed.isEmpty()) {
-            return CompletableFuture.completedFuture(new Produced(verdicts));
+            return CompletableFuture.completedFuture(new Produced(verdicts, null));
         }
-        return save.apply(new Produce(produce.section(), passed)).thenApply(reply -> {
-            Iterator<Outcome> saved = ((Produced) reply).outcomes().iterator();
-            verdicts.replaceAll(verdict -> verdict.refusal() == null ? saved.next() : verdict);
-            return new Produced(verdicts);
-        });
+        return save.apply(new Produce(produce.section(), passed, produce.deadline()))
+                .thenApply(reply -> {
+                    Produced produced = (Produced) reply;
+                    if (produced.wasLate()) {
+                        return produced;
+                    }
+                    Iterator<Outcome> saved = produced.outcomes().iterator();
+                    verdicts.replaceAll(verdict -> verdict.refusal() == null ? saved.next() : verdict);
+                    return new Produced(verdicts, produced.time());
+                });
     }
 
     private @Nullable BraidException refusalOf(Batch batch) {

@@ -118,9 +118,16 @@ public final class KafkaProtocol implements Vocabulary.Protocol {
     @Tag(216)
     public record Producer(long id) implements Message {}
 
-    /** Saves batches through the intake of a section. Safe to repeat. */
+    /** Saves batches through the intake of a section. Safe to repeat. See {@link Deadlines}. */
     @Tag(217)
-    public record Produce(int section, List<ProducerBatch> batches) implements Request<Produced> {}
+    public record Produce(
+            int section,
+            List<ProducerBatch> batches,
+            @Nullable LeaderTime deadline) implements Request<Produced> {
+        public Produce(int section, List<ProducerBatch> batches) {
+            this(section, batches, null);
+        }
+    }
 
     /**
      * What an idempotent producer sent for one partition of a table's topic. Its keys may belong to any shard.
@@ -141,9 +148,17 @@ public final class KafkaProtocol implements Vocabulary.Protocol {
         }
     }
 
-    /** The outcome of each batch, in order. */
+    /** The outcome of each batch, in order, or none if the request came late; and the time of the intake's leader. */
     @Tag(218)
-    public record Produced(List<Outcome> outcomes) implements Message {}
+    public record Produced(List<Outcome> outcomes, @Nullable LeaderTime time) implements Message {
+        public static Produced late(LeaderTime now) {
+            return new Produced(List.of(), now);
+        }
+
+        public boolean wasLate() {
+            return outcomes.isEmpty();
+        }
+    }
 
     /**
      * With no refusal or {@code ALREADY_EXISTS}, every change of the batch is saved. After {@code WRITER_FORGOTTEN} any

@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A writer keeps a <em>session</em> to each shard: a random id and densely numbered batches. It sends the batches of
  * many sessions to one <em>proxy</em>, a node that passes them on to the shards' leaders along with those of other
  * writers. After any refusal or doubt it sends every unacknowledged batch of the session again, with the same changes
- * and in order, through any proxy; the shard saves each once.
+ * and in order, through any proxy; the shard saves each once. Each copy has a {@linkplain Deadlines deadline}, so that
+ * none outlives its writer.
  */
 public final class WriteProtocol implements Vocabulary.Protocol {
     /** The level at which a writer's batches come to a node, above that of every proxy. */
@@ -64,9 +65,13 @@ public final class WriteProtocol implements Vocabulary.Protocol {
         }
     }
 
-    /** A stamp that the shard has closed, and how many forced recoveries its leader knows of. */
+    /** A stamp that the shard has closed, how many forced recoveries its leader knows of, and the leader's time. */
     @Tag(13)
-    public record SessionOpened(long since, int recoveries) implements Message {}
+    public record SessionOpened(long since, int recoveries, LeaderTime time) implements Message {
+        public SessionOpened(long since, int recoveries) {
+            this(since, recoveries, LeaderTime.UNKNOWN);
+        }
+    }
 
     @Tag(14)
     public record Write(List<Batch> batches) implements Message {}
@@ -84,6 +89,7 @@ public final class WriteProtocol implements Vocabulary.Protocol {
      *     finishes each before the next
      * @param recoveries from {@link SessionOpened}. A batch from before a forced recovery of its shard is refused.
      * @param token the name of the writer's token, by which leaders share their time. The first node fills it in.
+     * @param deadline after which the leader refuses this copy. Only what must be saved however late has none.
      */
     public record Batch(
             int shard,
@@ -94,7 +100,8 @@ public final class WriteProtocol implements Vocabulary.Protocol {
             Bytes changes,
             boolean sparse,
             int recoveries,
-            String token) {
+            String token,
+            @Nullable LeaderTime deadline) {
         private static final int TOKEN_CHARS = 64;
         private static final int OVERHEAD_BYTES = 64;
 
@@ -110,6 +117,7 @@ public final class WriteProtocol implements Vocabulary.Protocol {
                 out.writeByte(batch.sparse ? 1 : 0);
                 out.writeSigned(batch.recoveries);
                 out.writeSized(Bytes.utf8(batch.token));
+                Records.writeNullable(out, LeaderTime.class, batch.deadline);
             }
 
             @Override
@@ -123,7 +131,8 @@ public final class WriteProtocol implements Vocabulary.Protocol {
                         in.readSized(),
                         in.readByte() != 0,
                         in.hasRemaining() ? (int) in.readSigned() : 0,
-                        in.hasRemaining() ? in.readSized().text() : "");
+                        in.hasRemaining() ? in.readSized().text() : "",
+                        in.hasRemaining() ? Records.readNullable(in, LeaderTime.class) : null);
             }
         };
 
@@ -142,7 +151,7 @@ public final class WriteProtocol implements Vocabulary.Protocol {
                 Bytes changes,
                 boolean sparse,
                 int recoveries) {
-            this(shard, session, since, number, acknowledged, changes, sparse, recoveries, "");
+            this(shard, session, since, number, acknowledged, changes, sparse, recoveries, "", null);
         }
 
         /** Makes a batch whose sender sees to forced recoveries by other means. */
@@ -152,7 +161,11 @@ public final class WriteProtocol implements Vocabulary.Protocol {
         }
 
         public Batch ofToken(String name) {
-            return new Batch(shard, session, since, number, acknowledged, changes, sparse, recoveries, name);
+            return new Batch(shard, session, since, number, acknowledged, changes, sparse, recoveries, name, deadline);
+        }
+
+        public Batch until(LeaderTime last) {
+            return new Batch(shard, session, since, number, acknowledged, changes, sparse, recoveries, token, last);
         }
 
         /** Hands over batches in order, in lists that end with the batch that reaches {@code messageBytes}. */
@@ -187,6 +200,7 @@ public final class WriteProtocol implements Vocabulary.Protocol {
      *
      * @param sequences each change's sequence number in its partition; the same again if the batch is repeated
      * @param failure if set and retryable, the batch may or may not be saved, and the session must be sent again
+     * @param time the leader's, if the batch got as far as that
      */
     public record Ack(
             int shard,
@@ -194,7 +208,8 @@ public final class WriteProtocol implements Vocabulary.Protocol {
             long number,
             long stamp,
             long[] sequences,
-            @Nullable Failure failure) {
+            @Nullable Failure failure,
+            @Nullable LeaderTime time) {
         static final Fields<Ack> FIELDS = new Fields<>() {
             @Override
             public void write(ByteWriter out, Ack ack) {
@@ -204,6 +219,7 @@ public final class WriteProtocol implements Vocabulary.Protocol {
                 out.writeSigned(ack.stamp);
                 out.writeLongs(ack.sequences);
                 Records.writeNullable(out, Failure.class, ack.failure);
+                Records.writeNullable(out, LeaderTime.class, ack.time);
             }
 
             @Override
@@ -214,9 +230,18 @@ public final class WriteProtocol implements Vocabulary.Protocol {
                         in.readSigned(),
                         in.readSigned(),
                         in.readLongs(),
-                        Records.readNullable(in, Failure.class));
+                        Records.readNullable(in, Failure.class),
+                        Records.readNullable(in, LeaderTime.class));
             }
         };
+
+        public Ack(int shard, long session, long number, long stamp, long[] sequences, @Nullable Failure failure) {
+            this(shard, session, number, stamp, sequences, failure, null);
+        }
+
+        public Ack at(LeaderTime now) {
+            return new Ack(shard, session, number, stamp, sequences, failure, now);
+        }
 
         public static Ack refusing(Batch batch, BraidException why) {
             return new Ack(batch.shard, batch.session, batch.number, 0, new long[0], Failure.of(why));
