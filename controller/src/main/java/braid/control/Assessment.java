@@ -162,6 +162,7 @@ final class Assessment {
         ReplicaStatus own = census.replica(node, leader.shard());
         return own != null
                 && own.trusted()
+                && !census.lacksHistory(node, leader.shard())
                 && (node == leader.leader()
                         || leader.followers().stream()
                                 .anyMatch(follower ->

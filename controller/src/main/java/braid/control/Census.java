@@ -39,6 +39,11 @@ final class Census {
         return report != null && report.diskFull();
     }
 
+    boolean lacksHistory(int node, int shard) {
+        Report report = reports.get(node);
+        return report != null && report.incomplete().contains(shard);
+    }
+
     boolean isLed(int shard) {
         return leaders.containsKey(shard);
     }

@@ -60,14 +60,19 @@ public final class ControlProtocol implements Vocabulary.Protocol {
     @Tag(167)
     record Reports(List<Report> reports) implements Message {}
 
-    /** How one node is. */
+    /**
+     * How one node is.
+     *
+     * @param incomplete the shards of which its history is damaged, or has not been checked since it started
+     */
     record Report(
             int node,
             String address,
             long version,
             boolean diskFull,
             List<ReplicaStatus> replicas,
-            long historyBytes) {}
+            long historyBytes,
+            List<Integer> incomplete) {}
 
     /** A shard's leader says that the shard's voters are now its target. */
     @Tag(168)

@@ -8,6 +8,7 @@ import braid.control.ControlProtocol.Survey;
 import braid.link.Futures;
 import braid.peer.NodeContext;
 import braid.replication.Replicas;
+import braid.shard.Shard;
 import braid.shard.Shards;
 import java.util.ArrayList;
 import java.util.List;
@@ -70,6 +71,10 @@ final class Surveyor {
                         .map(replicas::status)
                         .filter(Objects::nonNull)
                         .toList(),
-                historyBytes.getAsLong());
+                historyBytes.getAsLong(),
+                shards.all().stream()
+                        .filter(shard -> !shard.logs().history().isWhole())
+                        .map(Shard::id)
+                        .toList());
     }
 }

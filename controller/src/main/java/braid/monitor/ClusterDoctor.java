@@ -40,6 +40,7 @@ final class ClusterDoctor {
     private final ClusterStatus status;
     private final Set<Integer> down = new TreeSet<>();
     private final Set<Integer> full = new TreeSet<>();
+    private final Set<Integer> damaged = new TreeSet<>();
     private final List<Finding> findings = new ArrayList<>();
 
     private ClusterDoctor(ClusterStatus status) {
@@ -145,6 +146,7 @@ final class ClusterDoctor {
                     "Free some space, add nodes, or keep less with 'braid cluster set'.");
         }
         if (!seen.damagedShards().isEmpty()) {
+            damaged.add(seen.node());
             add(
                     WARNING,
                     Ailment.HISTORY_DAMAGED,
@@ -199,7 +201,7 @@ final class ClusterDoctor {
         byBlockers(false).forEach(this::examineLeaderless);
         byBlockers(true).forEach((blockers, shards) -> {
             List<Integer> returning = blockers.stream()
-                    .filter(node -> !down.contains(node) && !full.contains(node))
+                    .filter(node -> !down.contains(node) && !full.contains(node) && !damaged.contains(node))
                     .toList();
             if (!returning.isEmpty()) {
                 add(

@@ -19,8 +19,8 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Says whether this node has caught up: each of its replicas is trusted, is in touch with a majority, and has all that
- * its leader had committed a moment ago. Trust alone would not do, as a replica keeps it through a long pause.
+ * Says whether this node has caught up: each of its replicas is trusted, has its history, is in touch with a majority,
+ * and has all that its leader had committed a moment ago. Trust alone would not do, as a replica keeps it through a long pause.
  *
  * <p>A node that waits for a new cluster to form counts as ready, since an orchestrator may not start the other nodes, or
  * publish this one's name, until it is. One that has been part of a formed cluster never gets that benefit: it would let
@@ -34,6 +34,7 @@ final class ReadinessCheck {
     private static final long FORMING_AFTER_MICROS = 5_000_000;
 
     private static final String BEHIND = "Still catching up on ";
+    private static final String LACKS_HISTORY = "Still checking or repairing the history of ";
     private static final String OUT_OF_TOUCH = "Not in touch with a majority of ";
 
     private final NodeContext context;
@@ -84,6 +85,10 @@ final class ReadinessCheck {
         Replica replica = shard.replica();
         if (!replica.isInTouch() || replica.leader() == Replica.NO_LEADER) {
             return completedFuture(OUT_OF_TOUCH);
+        }
+        // An only copy has no repair to wait for.
+        if (!shard.logs().history().isWhole() && replica.members().voters().size() > 1) {
+            return completedFuture(LACKS_HISTORY);
         }
         if (replica.leader() == context.self()) {
             return completedFuture("");

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
@@ -77,6 +78,15 @@ public final class KeptSegments {
         } catch (NoSuchFileException retired) {
             return disk.open(RETIRED_PREFIX + id);
         }
+    }
+
+    /** Returns the ids of the kept segments on a disk, retired or not. Blocks, and is safe on any thread. */
+    public static Set<Integer> idsOn(Disk disk) throws IOException {
+        Set<Integer> ids = new TreeSet<>();
+        for (String prefix : List.of(SegmentFile.KEPT_PREFIX, RETIRED_PREFIX)) {
+            disk.list(prefix).forEach(name -> ids.add(SegmentFile.idIn(name, prefix)));
+        }
+        return ids;
     }
 
     /** Allows kept segments of a size, while lasting bytes come at a rate. With 0, all are kept that can be. */

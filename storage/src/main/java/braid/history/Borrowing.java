@@ -1,10 +1,18 @@
 package braid.history;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.host.Disk;
+import braid.journal.KeptSegments;
 import braid.link.Futures;
 import braid.model.ErrorCode;
+import braid.wire.Bytes;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +62,40 @@ public final class Borrowing {
                 .findFirst()
                 .map(file -> bringHome(file.start(), segment).thenCompose(done -> giveBack(segment)))
                 .orElse(completedFuture(null));
+    }
+
+    /** Finds the files that point into a kept segment which is gone, and do not have those changes themselves. */
+    CompletableFuture<List<DamageException>> findLost() {
+        HistoryView view = history.historyView();
+        List<StoredFile> borrowers = inventory.written(view.manifest()).stream()
+                .filter(file -> file.start() >= view.starts()[0])
+                .filter(file -> file.loans() != null && file.loans().last() > 0)
+                .toList();
+        return borrowers.isEmpty()
+                ? completedFuture(List.of())
+                : archive.copier().submit(() -> lostAmong(borrowers, view));
+    }
+
+    /** Segments are given back oldest first. So if a file has the last window that points to a missing one, it has all. */
+    private List<DamageException> lostAmong(List<StoredFile> borrowers, HistoryView view) throws IOException {
+        Set<Integer> present = KeptSegments.idsOn(archive.disk());
+        List<DamageException> lost = new ArrayList<>();
+        for (StoredFile stored : borrowers) {
+            if (requireNonNull(stored.loans()).areWithin(present)) {
+                continue;
+            }
+            try {
+                HistoryFile.use(archive.disk(), shard, stored.start(), file -> {
+                    Optional<Window> last = file.windows(view.windowCount(stored.start(), file)).stream()
+                            .filter(window -> !window.directory().loans().areWithin(present))
+                            .reduce((earlier, later) -> later);
+                    return last.isPresent() ? last.get().readWhole(file) : Bytes.EMPTY;
+                });
+            } catch (DamageException found) {
+                lost.add(found);
+            }
+        }
+        return lost;
     }
 
     private CompletableFuture<Void> bringHome(long start, int segment) {

@@ -38,6 +38,7 @@ public final class History {
     private long edition;
     private @Nullable HistoryView historyView;
     private boolean deleted;
+    private boolean checkedAtStart;
 
     History(Archive archive, int shard, Manifest manifest) {
         this.archive = archive;
@@ -55,7 +56,7 @@ public final class History {
         CompletableFuture<Void> checked = guarded(view -> archive.writer(shard)
                 .submit(() -> writer.checkOpenFile(view.manifest()))
                 .thenAccept(loans -> inventory.onLoansFound(view.manifest().openStart(), loans)));
-        Futures.whenDone(archive.loop(), checked, sound -> {}, noted -> {});
+        Futures.whenDone(archive.loop(), checked, sound -> checkLoans(), noted -> checkLoans());
     }
 
     /** Returns the manifest as of the last seal or trim, durable or not. */
@@ -180,6 +181,11 @@ public final class History {
         return List.copyOf(damage);
     }
 
+    /** Returns whether the checks at start-up are done, and nothing is known to be damaged or missing. */
+    public boolean isWhole() {
+        return checkedAtStart && damage.isEmpty();
+    }
+
     /** Says that the file named by a stamp, which reaches another, is sound again. */
     public void onRepaired(long stamp, long through) {
         damage.remove(stamp);
@@ -251,7 +257,7 @@ public final class History {
         return guarded(historyView -> archive.read(shard, reader -> question.apply(reader, historyView)));
     }
 
-    private HistoryView historyView() {
+    HistoryView historyView() {
         if (historyView == null) {
             long[] starts = inventory.starts(trimmedThrough(), durable.openStart());
             historyView = new HistoryView(shard, edition, starts, trimmedThrough(), durable);
@@ -267,6 +273,18 @@ public final class History {
         }
     }
 
+    /** Each of these files is noted, however many there are: unlike a gap, it would not be found again. */
+    private void checkLoans() {
+        Futures.whenDone(
+                archive.loop(),
+                inventory.surveyed().thenCompose(surveyed -> borrowing.findLost()),
+                lost -> {
+                    lost.forEach(this::addDamage);
+                    checkedAtStart = true;
+                },
+                archive.loop()::fail);
+    }
+
     private void noteGaps() {
         if (inventory.surveyed().isDone()) {
             for (long stamp : inventory.gaps(trimmedThrough(), durable.openStart())) {
@@ -276,7 +294,13 @@ public final class History {
     }
 
     private void noteDamage(DamageException found) {
-        if (!deleted && damage.size() < MAX_NOTED_DAMAGE && damage.add(found.stamp())) {
+        if (damage.size() < MAX_NOTED_DAMAGE) {
+            addDamage(found);
+        }
+    }
+
+    private void addDamage(DamageException found) {
+        if (!deleted && damage.add(found.stamp())) {
             LOG.warn("The history of shard {} needs repair from another replica: {}", shard, found.getMessage());
         }
     }

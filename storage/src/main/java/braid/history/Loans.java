@@ -1,6 +1,8 @@
 package braid.history;
 
 import braid.journal.Place;
+import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * The kept segments of the journal that some history points into. The range may have more than are needed, never fewer.
@@ -29,6 +31,10 @@ public record Loans(int first, int last, long bytes) {
     /** Covers both of two accounts of the same history. */
     Loans or(Loans other) {
         return new Loans(Math.min(first, other.first), Math.max(last, other.last), Math.max(bytes, other.bytes));
+    }
+
+    boolean areWithin(Set<Integer> ids) {
+        return IntStream.rangeClosed(first, last).allMatch(ids::contains);
     }
 
     boolean include(int id) {
