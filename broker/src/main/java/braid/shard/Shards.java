@@ -92,8 +92,7 @@ public final class Shards {
         this.historyPace = new HistoryPace(context.loop(), historyRate);
         this.leading = new Leading(context);
 
-        SoleCopies soleCopies = new SoleCopies(context, this);
-        soleCopies.requireWhole();
+        SoleCopies.requireWhole(context);
         this.replicas = Replicas.open(
                 context.host(),
                 context.self(),
@@ -105,7 +104,6 @@ public final class Shards {
                         (long) WINDOWS_PER_KEPT_SEGMENT
                                 * context.config().tuning().windowBytes(),
                         context.config().tuning().keptFromBytesPerSecond());
-        soleCopies.start();
         new StrayHistory(context, this).start();
         new JournalExpiry(context.loop(), context.catalog(), this).start();
         // A window takes about half its size on disk.

@@ -11,11 +11,18 @@ import java.util.function.Consumer;
 public final class Inspection {
     private Inspection() {}
 
+    /** Returns whether the journal's end is marked, as that of an only copy is. */
+    public static boolean isMarked(Disk disk) {
+        return EndMark.load(disk) != null;
+    }
+
     /**
      * Hands over the records that {@link Journal#open} would keep, and then those that are sound but lie behind a gap,
      * which it would erase. Damage leaves such records, and so does a write that a crash has torn.
+     *
+     * @return whether the kept records reach the journal's mark, if it has one
      */
-    public static void run(Disk disk, Consumer<Bytes> kept, Consumer<Bytes> cutOff) throws IOException {
+    public static boolean run(Disk disk, Consumer<Bytes> kept, Consumer<Bytes> cutOff) throws IOException {
         List<StoredSegment> found = new ArrayList<>();
         List<SegmentFile> headless = new ArrayList<>();
         try {
@@ -36,6 +43,8 @@ public final class Inspection {
                     searchBehindADamagedHeader(file.readAll(), cutOff);
                 }
             }
+            EndMark mark = EndMark.load(disk);
+            return mark == null || (last != null && !mark.isBeyond(last));
         } finally {
             for (StoredSegment segment : found) {
                 segment.file().file().close();

@@ -19,6 +19,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +58,12 @@ public final class Journal {
     private @Nullable Commit saving;
     private boolean startScheduled;
     private boolean writeRefused;
+    private BooleanSupplier needsMark = () -> false;
+    private @Nullable EndMark end;
+    /** Whether the disk may have a mark, and whether this process has saved it. */
+    private boolean markFound;
+
+    private boolean markSaved;
 
     private Journal(Host host, int segmentBytes, KeptSegments kept, SegmentHeader header, long length, long floor) {
         this.kept = kept;
@@ -102,6 +109,7 @@ public final class Journal {
                     Bytes.of(record.copy()), Place.of(segment.number(), segment.file(), record.offset())));
         }
         journal.spares.giveBack(unused);
+        journal.markFound = EndMark.load(host.disk()) != null;
         return journal;
     }
 
@@ -110,7 +118,21 @@ public final class Journal {
         int bytes = Bytes.lengthOf(record);
         check(bytes <= Limits.FRAME_BYTES, "A record is too large for the journal", bytes);
         place(Frame.DATA, record);
+        end = new EndMark(header.number(), length);
         return Place.of(header.number(), openFile(), length - bytes);
+    }
+
+    /**
+     * Has each commit save an {@link EndMark} while a condition holds, at the cost of a second sync. Then {@link
+     * Inspection#run} notices any loss of what was synced.
+     */
+    public void markEndWhile(BooleanSupplier condition) {
+        needsMark = condition;
+    }
+
+    /** Lets a journal that has lost its end go on from what is left. Blocks, and comes before {@link #open}. */
+    public static void acceptLoss(Disk disk) throws IOException {
+        EndMark.delete(disk);
     }
 
     public KeptSegments kept() {
@@ -268,29 +290,39 @@ public final class Journal {
         if (commit.writes.isEmpty()) {
             finish(commit);
         } else {
-            save(commit);
+            save(commit, needsMark.getAsBoolean() ? end : null);
         }
     }
 
-    private void save(Commit commit) {
+    private void save(Commit commit, @Nullable EndMark mark) {
         List<SegmentWrite> writes = commit.writes;
-        // A kept segment has no room set aside for it. The spare files are that room.
-        SegmentFile toFree = writeRefused && writes.stream().anyMatch(SegmentWrite::isKept) ? spares.surrender() : null;
+        boolean isFirstMark = mark != null && !markSaved;
+        boolean dropsMark = mark == null && markFound;
+        // A kept segment and a new mark have no room set aside for them. The spare files are that room.
+        boolean needsRoom = writeRefused && (isFirstMark || writes.stream().anyMatch(SegmentWrite::isKept));
+        SegmentFile toFree = needsRoom ? spares.surrender() : null;
         Callable<Boolean> job = () -> {
             Spares.discard(disk, toFree);
-            return write(writes);
+            if (!write(writes)) {
+                return false;
+            }
+            if (dropsMark) {
+                EndMark.delete(disk);
+            }
+            return mark == null || mark.save(disk, isFirstMark);
         };
-        Futures.whenDone(loop, worker.submit(job), saved -> onWritten(commit, saved), loop::fail);
+        Futures.whenDone(loop, worker.submit(job), saved -> onWritten(commit, mark, saved), loop::fail);
     }
 
-    private void onWritten(Commit commit, boolean saved) {
+    private void onWritten(Commit commit, @Nullable EndMark mark, boolean saved) {
         writeRefused = !saved;
         if (saved) {
-
+            markSaved = mark != null;
+            markFound = markSaved;
             finish(commit);
         } else {
             kept.onNoRoom();
-            loop.schedule(RETRY_MICROS, () -> save(commit));
+            loop.schedule(RETRY_MICROS, () -> save(commit, mark));
         }
     }
 

@@ -106,7 +106,7 @@ public final class RaftLog {
         return members;
     }
 
-    Members membersAt(long index) {
+    public Members membersAt(long index) {
         return requireNonNull(membersFrom.floorEntry(index)).getValue();
     }
 

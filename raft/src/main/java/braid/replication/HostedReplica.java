@@ -95,6 +95,15 @@ final class HostedReplica implements Replica {
                 : (long) LOG_BYTES_PER_CHECKPOINT_BYTE * last.state().length();
     }
 
+    /** Returns whether a commit may be on no other disk. That lasts until a second voter's joining is committed. */
+    boolean isOnlyCopy() {
+        return isOnlyVoter(members()) || isOnlyVoter(raft.log().membersAt(raft.commitIndex()));
+    }
+
+    private boolean isOnlyVoter(Members members) {
+        return members.voters().size() == 1 && members.isVoter(node.self());
+    }
+
     boolean isInstalling() {
         return installing || fetchDue != null;
     }

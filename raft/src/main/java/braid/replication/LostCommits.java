@@ -2,6 +2,7 @@ package braid.replication;
 
 import braid.host.Disk;
 import braid.journal.Inspection;
+import braid.journal.Journal;
 import braid.wire.Bytes;
 import braid.wire.Records;
 import java.io.IOException;
@@ -10,8 +11,9 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Tells damage to a journal from a torn last write. A shard's only voter commits an entry once it is on its disk, and each
- * later entry's record notes that. So a crash never leaves a note of a commit without its entry.
+ * Tells damage to a journal from a torn last write. A node with a shard's only voter marks the journal's end, which is
+ * exact. If the mark is lost too, the records still show most damage: an only voter commits an entry once it is on its
+ * disk, and each later entry's record notes that. So a crash never leaves a note of a commit without its entry.
  */
 public final class LostCommits {
     private final Map<Integer, Long> lastKept = new TreeMap<>();
@@ -20,14 +22,22 @@ public final class LostCommits {
     private LostCommits() {}
 
     /**
-     * Returns those of these shards of which opening the journal would drop committed entries. Blocks.
+     * Returns whether opening the journal would drop committed entries that may have no other copy. Blocks.
      *
-     * @param shards whose only voter this node is, and of which at least one has been started
+     * @param shards known to have no voter but this node, and of which at least one has been started
      */
-    public static List<Integer> among(List<Integer> shards, Disk disk) throws IOException {
+    public static boolean exist(List<Integer> shards, Disk disk) throws IOException {
+        if (shards.isEmpty() && !Inspection.isMarked(disk)) {
+            return false;
+        }
         LostCommits found = new LostCommits();
-        Inspection.run(disk, found::onKept, found::onCutOff);
-        return shards.stream().filter(found::hasLost).toList();
+        boolean reachesMark = Inspection.run(disk, found::onKept, found::onCutOff);
+        return !reachesMark || shards.stream().anyMatch(found::hasLost);
+    }
+
+    /** Lets the journal be opened without them. Blocks. */
+    public static void giveUp(Disk disk) throws IOException {
+        Journal.acceptLoss(disk);
     }
 
     private void onKept(Bytes bytes) {

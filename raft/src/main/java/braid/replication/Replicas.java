@@ -89,6 +89,7 @@ public final class Replicas {
         });
         Replicas replicas = new Replicas(host, self, transport, factory, journal, budgets);
         stored.forEach(replicas::resume);
+        journal.markEndWhile(() -> replicas.all.stream().anyMatch(HostedReplica::isOnlyCopy));
         host.loop().every(Raft.TICK_MICROS, replicas::tick);
         return replicas;
     }

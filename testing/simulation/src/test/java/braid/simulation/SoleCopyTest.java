@@ -15,9 +15,12 @@ import braid.node.Node;
 import braid.simulation.SimCluster.Plan;
 import braid.testing.SimDisk;
 import braid.testing.SimHost;
+import braid.wire.Bytes;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -41,6 +44,55 @@ class SoleCopyTest extends Story {
     void aDamagedHeaderStopsTheStart() throws IOException {
         saveTheValuesAndStop();
         disk.flipBit("journal-0", 26);
+        assertRefusesToStart();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 0x5A})
+    void aBadFirstSectorOfTheNewestFileStopsTheStart(int filler) throws IOException {
+        saveSeveralFilesAndStop();
+        byte[] sector = new byte[512];
+        Arrays.fill(sector, (byte) filler);
+        try (Disk.File file = disk.open(newestFile())) {
+            file.write(0, Bytes.of(sector));
+            file.sync();
+        }
+        assertRefusesToStart();
+    }
+
+    @Test
+    void aMissingNewestFileStopsTheStart() throws IOException {
+        saveSeveralFilesAndStop();
+        disk.delete(newestFile());
+        disk.syncFolder();
+        assertRefusesToStart();
+    }
+
+    @Test
+    void aTruncatedFileStopsTheStart() throws IOException {
+        saveTheValuesAndStop();
+        try (Disk.File file = disk.open("journal-0")) {
+            file.truncate(contentOf("journal-0").indexOf(VALUES.get(2)));
+            file.sync();
+        }
+        assertRefusesToStart();
+    }
+
+    @Test
+    void damageToAWriteThatWasAcknowledgedAtTheLastMomentStopsTheStart() throws IOException {
+        saveTheValues();
+        crash();
+        damage(VALUES.get(2));
+        assertRefusesToStart();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"catalog", "journal.end"})
+    void theLossOfAnotherFileHidesNoDamage(String lost) throws IOException {
+        saveTheValuesAndStop();
+        damage(VALUES.get(0));
+        disk.delete(lost);
+        disk.syncFolder();
         assertRefusesToStart();
     }
 
@@ -113,17 +165,33 @@ class SoleCopyTest extends Story {
         assertThat(disk.list("accept-loss")).isEmpty();
     }
 
-    /** The writes stay out of the checked history, since some are to be lost. */
-    private void saveTheValuesAndStop() {
-        start(new Plan(1, 2, Policy.DEFAULT, Tuning.DEFAULT), 20, 1);
-        for (int i = 0; i < VALUES.size(); i++) {
-            world.await(cluster.operator.writer().put("orders", keyIn(i % 2), VALUES.get(i)));
+    private void saveSeveralFilesAndStop() throws IOException {
+        saveTheValues();
+        while (newestFile().equals("journal-0")) {
+            world.await(cluster.operator.writer().put("orders", keyIn(0), world.noise(100_000)));
         }
         stop();
     }
 
+    private void saveTheValuesAndStop() {
+        saveTheValues();
+        stop();
+    }
+
+    /** The writes stay out of the checked history, since some are to be lost. */
+    private void saveTheValues() {
+        start(new Plan(1, 2, Policy.DEFAULT, Tuning.DEFAULT), 20, 1);
+        for (int i = 0; i < VALUES.size(); i++) {
+            world.await(cluster.operator.writer().put("orders", keyIn(i % 2), VALUES.get(i)));
+        }
+    }
+
     private void stop() {
         pass(1);
+        crash();
+    }
+
+    private void crash() {
         node(0).host.crash();
         disk = node(0).host.disk();
         sound = disk.copy();
@@ -135,10 +203,23 @@ class SoleCopyTest extends Story {
     }
 
     private void damage(String value) throws IOException {
-        try (Disk.File file = disk.open("journal-0")) {
+        disk.flipBit("journal-0", contentOf("journal-0").indexOf(value));
+    }
+
+    /** A header starts with a magic word, a version and the segment's number, so the greatest is the newest. */
+    private String newestFile() throws IOException {
+        TreeMap<String, String> byContent = new TreeMap<>();
+        for (String name : node(0).host.disk().list("journal-")) {
+            byContent.put(contentOf(name), name);
+        }
+        return byContent.lastEntry().getValue();
+    }
+
+    private String contentOf(String name) throws IOException {
+        try (Disk.File file = node(0).host.disk().open(name)) {
             byte[] bytes = new byte[(int) file.size()];
             file.read(0, bytes, 0, bytes.length);
-            disk.flipBit("journal-0", new String(bytes, ISO_8859_1).indexOf(value));
+            return new String(bytes, ISO_8859_1);
         }
     }
 
