@@ -97,10 +97,18 @@ public final class LocalCluster implements AutoCloseable {
     /** Returns the cluster on this machine that has a running process, and a node at this address. */
     public static Optional<LocalCluster> runningAt(String address) {
         return LocalNode.runningClusters()
-                .filter(LocalCluster::isIn)
-                .map(LocalCluster::in)
-                .filter(cluster -> List.of(cluster.servers().split(",", -1)).contains(address))
+                .flatMap(folder -> withNodeAt(folder, address).stream())
                 .findAny();
+    }
+
+    /** Any cluster on the machine is looked at, also somebody else's whose files are wrong, closed or being deleted. */
+    private static Optional<LocalCluster> withNodeAt(Path folder, String address) {
+        try {
+            return Optional.of(in(folder))
+                    .filter(cluster -> List.of(cluster.servers().split(",", -1)).contains(address));
+        } catch (BraidException | UncheckedIOException unreadable) {
+            return Optional.empty();
+        }
     }
 
     public static boolean isIn(Path folder) {
