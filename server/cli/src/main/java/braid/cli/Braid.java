@@ -22,6 +22,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.UnmatchedArgumentException;
 
@@ -39,6 +40,9 @@ import picocli.CommandLine.UnmatchedArgumentException;
 public final class Braid {
     static final int FAILED = 1;
     static final int MISUSED = 2;
+
+    /** What the JVM makes of an argument's bytes that are not text. */
+    private static final char UNDECODABLE = '\uFFFD';
 
     /** In the order of the help. */
     private static final List<Class<?>> COMMANDS = List.of(
@@ -123,10 +127,20 @@ public final class Braid {
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setOut(new PrintWriter(terminal.out(), true, StandardCharsets.UTF_8))
                 .setErr(new PrintWriter(terminal.err(), true, StandardCharsets.UTF_8))
+                .setExecutionStrategy(Braid::runIfText)
                 .setParameterExceptionHandler(braid::onMisuse)
                 .setExecutionExceptionHandler((failure, command, parsed) -> braid.onFailure(failure));
         HelpStyle.apply(line);
         return line;
+    }
+
+    private static int runIfText(ParseResult parsed) {
+        if (parsed.originalArgs().stream().anyMatch(argument -> argument.indexOf(UNDECODABLE) >= 0)) {
+            throw new ParameterException(
+                    parsed.commandSpec().commandLine(),
+                    "An argument is not UTF-8 text. Check the locale, or put bytes with --file, as key_base64 or value_base64");
+        }
+        return new CommandLine.RunLast().execute(parsed);
     }
 
     /** Reading every command's options would take a quarter of a short run, so only the one that is named is read. */

@@ -22,6 +22,11 @@ abstract class ClientCommand extends BraidCommand {
         return 0;
     }
 
+    /** Adds the command's own settings to its client's. */
+    BraidClient.Builder configure(BraidClient.Builder client) {
+        return client;
+    }
+
     @Override
     final boolean canConnect() {
         return true;
@@ -29,7 +34,7 @@ abstract class ClientCommand extends BraidCommand {
 
     @Override
     public final Integer call() throws IOException {
-        BraidClient client = BraidClient.builder()
+        BraidClient client = configure(BraidClient.builder())
                 .credentials(credentials())
                 .servers(listening(servers()))
                 .zone(variable(BraidClient.ZONE_VARIABLE).orElse(""))

@@ -21,9 +21,6 @@ import picocli.CommandLine.Parameters;
 
 /** What {@code put} and {@code delete} share. */
 abstract class WriteCommand extends ClientCommand {
-    /** What the JVM makes of an argument's bytes that are not text. */
-    private static final char UNDECODABLE = '\uFFFD';
-
     @Parameters(index = "0", paramLabel = "TABLE", description = "The table to write to.")
     String table = "";
 
@@ -36,12 +33,18 @@ abstract class WriteCommand extends ClientCommand {
             description = "How long to wait for a write while the cluster cannot take it. Default: 60s.")
     String timeout = "60s";
 
+    @Override
+    final BraidClient.Builder configure(BraidClient.Builder client) {
+        return client.timeout(patience());
+    }
+
     /** Saves one change, and prints where it went. */
     final void write(BraidClient client, String key, @Nullable String value) {
         Duration patience = patience();
         List<Header> parsed = headers.stream().map(WriteCommand::header).toList();
-        Saved saved =
-                await(client.writer().write(table, text(key), value == null ? null : text(value), parsed), patience);
+        Saved saved = await(
+                client.writer().write(table, Bytes.utf8(key), value == null ? null : Bytes.utf8(value), parsed),
+                patience);
         output().print(
                         Receipt.of(table, saved),
                         "Saved in %s, partition %d, sequence %d."
@@ -71,13 +74,6 @@ abstract class WriteCommand extends ClientCommand {
         if (equals < 1) {
             throw invalid("'" + argument + "' is not a header. Write --header NAME=VALUE.");
         }
-        return new Header(text(argument.substring(0, equals)).text(), text(argument.substring(equals + 1)));
-    }
-
-    private static Bytes text(String argument) {
-        if (argument.indexOf(UNDECODABLE) >= 0) {
-            throw invalid("An argument is not UTF-8 text. Write bytes with --file, as key_base64 or value_base64.");
-        }
-        return Bytes.utf8(argument);
+        return new Header(argument.substring(0, equals), Bytes.utf8(argument.substring(equals + 1)));
     }
 }

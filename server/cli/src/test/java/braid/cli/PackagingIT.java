@@ -25,6 +25,16 @@ final class PackagingIT {
     Path folder;
 
     @Test
+    void argumentsStayTextIfOneCategoryNamesAMissingLocale() throws Exception {
+        String output = bash("""
+                mkdir unpacked && tar -C unpacked --strip-components=1 -xzf "$ROOT"/server/cli/target/braid-*.tar.gz
+                unset LC_ALL
+                ! LANG=C.UTF-8 LC_TIME=xx_XX.UTF-8 unpacked/bin/braid m$'\\xc3\\xbc'nchen
+                """);
+        assertThat(output).contains("münchen");
+    }
+
+    @Test
     void theArchiveRunsTheReadmesCommandsInAnAsciiLocale() throws Exception {
         String commands = readmeBlock("console").replace("$ ./braid", "braid").replace("$ curl", "curl -fsS");
         String output = bash("""
