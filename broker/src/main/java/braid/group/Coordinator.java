@@ -187,7 +187,7 @@ final class Coordinator {
         if (stopped || group == null) {
             throw moved();
         }
-        return Replies.to(member, group, register.revision(), reports, committed);
+        return Replies.to(member, group, register.revision(), reports, sessions.mayInherit(group, member), committed);
     }
 
     /** A worker can see a resize before this node's copy of the catalog does. */

@@ -149,6 +149,7 @@ final class Edits {
                             && report.stream() < group.seats().size()
                             && (done == null
                                     || (done.stream() == report.stream()
+                                            && !done.firstLayout()
                                             && done.feedIdentity()
                                                     == group.feed().identity()
                                             && done.position().stamp() >= 0)),

@@ -118,6 +118,9 @@ record GroupRecord(
 
     /** Returns the number of a cursor's seat, or a negative one if the group has no such kind of seat. */
     int seatOf(Cursor cursor) {
+        if (cursor.firstLayout()) {
+            return -1;
+        }
         return kind != Kind.WHOLE_FEED ? cursor.stream() : cursor.stream() == View.WHOLE_FEED ? 0 : -1;
     }
 

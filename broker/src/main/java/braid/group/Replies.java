@@ -18,9 +18,10 @@ final class Replies {
     private Replies() {}
 
     /** Returns a member's streams, and the hand-offs that they may pass. */
-    static Synced to(long member, GroupRecord stored, long revision, Reports reports, boolean committed) {
+    static Synced to(
+            long member, GroupRecord stored, long revision, Reports reports, boolean mayInherit, boolean committed) {
         List<Grant> grants = new ArrayList<>();
-        boolean moreToCome = false;
+        boolean moreToCome = mayInherit;
         for (int stream = 0; stream < stored.seats().size(); stream++) {
             Seat seat = stored.seats().get(stream);
             if (seat.holder() == member && member != NOBODY) {

@@ -17,6 +17,7 @@ import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,7 @@ final class Sessions {
 
     private final Map<Long, Session> byMember = new LinkedHashMap<>();
     private final LongFunction<Synced> replyTo;
+    private long requests;
 
     Sessions(LongFunction<Synced> replyTo) {
         this.replyTo = replyTo;
@@ -64,7 +66,21 @@ final class Sessions {
     void onHeard(long member) {
         Session session = requireNonNull(byMember.get(member));
         session.silentTicks = 0;
+        session.lastRequest = ++requests;
         session.answer();
+    }
+
+    /** Returns whether a stream is with a member that may have died before this one came, and so may yet fall to it. */
+    boolean mayInherit(GroupRecord group, long member) {
+        Session own = byMember.get(member);
+        Member joined = group.member(member);
+        long since = own == null ? requests : own.requestsBefore; // A join is answered before its session begins.
+        return joined != null
+                && joined.choice().isAutomatic()
+                && group.seats().stream()
+                        .flatMap(seat -> Stream.of(seat.holder(), seat.heir()))
+                        .map(byMember::get)
+                        .anyMatch(other -> other != null && other != own && other.lastRequest <= since);
     }
 
     CompletableFuture<Synced> park(Sync sync) {
@@ -135,6 +151,8 @@ final class Sessions {
 
     private final class Session {
         final int allowedTicks;
+        final long requestsBefore = requests;
+        long lastRequest;
         int silentTicks;
         int contestedTicks;
 

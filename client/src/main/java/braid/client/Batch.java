@@ -34,7 +34,7 @@ public final class Batch implements Iterable<Change> {
 
     /** Returns a cursor that resumes after this batch. At a hand-off it has arrived, but not passed. */
     public Cursor cursor() {
-        return new Cursor(scan.feed().identity(), stream, end(), page.lineage());
+        return scan.cursorAt(stream, end(), page.lineage());
     }
 
     /** Returns the stamp up to which the stream is complete: no later batch has a change at or below it. */
@@ -60,7 +60,7 @@ public final class Batch implements Iterable<Change> {
     /** Returns the changes as objects, which may be kept and passed to other threads. */
     public List<Change> changes() {
         List<Change> changes = new ArrayList<>();
-        Scan own = new Scan(scan.feed()).open(stream, page, after);
+        Scan own = scan.with(new PageReader()).open(stream, page, after);
         while (own.next()) {
             changes.add(own.toChange());
         }
@@ -79,7 +79,7 @@ public final class Batch implements Iterable<Change> {
 
     /** Scans from a position within the batch, in a buffer that the readers of one thread can share. */
     public Scan scan(PageReader shared, Position from) {
-        return new Scan(scan.feed(), shared).open(stream, page, from);
+        return scan.with(shared).open(stream, page, from);
     }
 
     /** Returns the compressed page. What it holds up to {@link #after()} is not part of the batch. */
@@ -102,7 +102,7 @@ public final class Batch implements Iterable<Change> {
             return false;
         }
         return !page.from().isBefore(position)
-                || new Scan(scan.feed()).open(stream, page, position).next();
+                || scan.with(new PageReader()).open(stream, page, position).next();
     }
 
     boolean holdsStream() {

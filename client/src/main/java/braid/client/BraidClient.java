@@ -86,23 +86,23 @@ public final class BraidClient implements AutoCloseable {
     /** Opens a reader, and waits until its start is fixed. */
     public Reader reader(ReadOptions options) {
         gate.checkMayBlock();
-        return gate.await(openReader(options));
+        return awaitOpen(openReader(options));
     }
 
     /** Opens a reader without waiting. */
     public CompletableFuture<Reader> openReader(ReadOptions options) {
-        return gate.submit(new Opener(gate, switchboard, options)::openReader);
+        return handOver(gate.submit(new Opener(gate, switchboard, options)::openReader));
     }
 
     /** Joins a group, and waits until it has. */
     public GroupWorker join(GroupOptions options) {
         gate.checkMayBlock();
-        return gate.await(joinAsync(options));
+        return awaitOpen(joinAsync(options));
     }
 
     /** Joins a group without waiting. */
     public CompletableFuture<GroupWorker> joinAsync(GroupOptions options) {
-        return gate.submit(() -> GroupWorker.join(gate, switchboard, options));
+        return handOver(gate.submit(() -> GroupWorker.join(gate, switchboard, options)));
     }
 
     public Groups groups() {
@@ -166,6 +166,29 @@ public final class BraidClient implements AutoCloseable {
     public void abort() {
         aborted = true;
         gate.execute(() -> stop(closedError()));
+    }
+
+    /** Closes a source that opens after its caller has cancelled or timed out, since nobody else could. */
+    private static <T extends Source> CompletableFuture<T> handOver(CompletableFuture<T> opening) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        var unused = opening.whenComplete((source, failure) -> {
+            if (failure != null) {
+                result.completeExceptionally(failure);
+            } else if (!result.complete(source)) {
+                source.close();
+            }
+        });
+        return result;
+    }
+
+    /** Does the same for a caller that is interrupted. */
+    private <T extends Source> T awaitOpen(CompletableFuture<T> opening) {
+        try {
+            return gate.await(opening);
+        } catch (BraidException failure) {
+            var unused = opening.thenAccept(Source::close);
+            throw failure;
+        }
     }
 
     private static BraidException closedError() {

@@ -94,7 +94,7 @@ public final class GroupWorker implements Source {
      * gone.
      */
     public void done(Cursor cursor) {
-        Intake.checkFeedOf(cursor, feed());
+        intake.checkIsOwn(cursor);
         if (holdings.markDone(cursor)) {
             reportSoon();
         }
@@ -124,7 +124,7 @@ public final class GroupWorker implements Source {
 
     @Override
     public void onReady(Runnable callback) {
-        intake.inbox.onReady(callback);
+        intake.inbox.onReady(callback, this::close);
     }
 
     @Override

@@ -1,10 +1,13 @@
 package braid.client;
 
 import braid.model.BraidException;
+import braid.model.ErrorCode;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Carries batches from the loop to the thread that polls. Streams take turns, and each can be held at a hand-off. */
 final class Inbox {
@@ -84,6 +87,8 @@ final class Inbox {
         }
     }
 
+    private static final Logger LOG = LoggerFactory.getLogger(Inbox.class);
+
     private final LoopGate gate;
     private final ArrayDeque<Slot> turns = new ArrayDeque<>();
     private Runnable onReady = () -> {};
@@ -139,8 +144,14 @@ final class Inbox {
         return batch;
     }
 
-    synchronized void onReady(Runnable callback) {
-        onReady = callback;
+    /** Sets the consumer's callback, and what ends its source if that throws. */
+    synchronized void onReady(Runnable callback, Runnable closeSource) {
+        onReady = () -> {
+            if (!tryRun(callback)) {
+                tryRun(closeSource);
+                tryRun(callback); // So that a poll tells it of the end.
+            }
+        };
         asleep = true;
         wake();
     }
@@ -197,6 +208,25 @@ final class Inbox {
             asleep = false;
             gate.execute(this::tellConsumer);
         }
+    }
+
+    /** The loop also serves the client's other readers and its writer, so a consumer's exception must not end it. */
+    private boolean tryRun(Runnable consumer) {
+        try {
+            consumer.run();
+            return true;
+        } catch (RuntimeException thrown) {
+            if (!isClosed()) {
+                LOG.error("A reader or worker has ended, because its onReady callback threw", thrown);
+            }
+            close(new BraidException(
+                    ErrorCode.CLOSED, "Reading has ended, because onReady's callback threw " + thrown));
+            return false;
+        }
+    }
+
+    private synchronized boolean isClosed() {
+        return closed;
     }
 
     private void tellConsumer() {

@@ -7,6 +7,7 @@ import braid.model.BraidException;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
 import braid.model.Feed;
+import braid.model.PageReader;
 import braid.model.View;
 import braid.protocol.ReadProtocol.FindRelays;
 import braid.protocol.ReadProtocol.Relay;
@@ -59,12 +60,12 @@ final class Intake {
         this.switchboard = switchboard;
         this.feed = feed;
         this.group = options.group;
-        this.firstLayout = options.firstLayout;
+        this.firstLayout = options.readsFirstLayout();
         this.via = options.via;
         this.bufferBytes = options.bufferBytes;
         this.lastStamp = lastStamp;
         this.inbox = new Inbox(gate);
-        this.scan = new Scan(feed);
+        this.scan = new Scan(feed, firstLayout, new PageReader());
         this.reviewer = switchboard.nodes.loop.every(
                 REVIEW_MICROS, () -> List.copyOf(subscriptions).forEach(Subscription::review));
         switchboard.intakes.add(this);
@@ -76,7 +77,7 @@ final class Intake {
 
     /** Adds the stream of a cursor. Reading begins with {@link #connect()}. */
     Subscription open(Cursor after, long epoch) {
-        checkFeedOf(after, feed);
+        checkIsOwn(after);
         View view = new View(feed.id(), feed.identity(), after.stream(), firstLayout);
         Subscription subscription = new Subscription(this, switchboard, view, after, epoch);
         gate.execute(() -> subscriptions.add(subscription));
@@ -163,7 +164,16 @@ final class Intake {
         gate.execute(() -> fail(closed));
     }
 
-    static void checkFeedOf(Cursor cursor, Feed feed) {
+    void checkIsOwn(Cursor cursor) {
+        checkFits(cursor, feed, firstLayout);
+    }
+
+    static void checkFits(Cursor cursor, Feed feed, boolean firstLayout) {
+        if (cursor.firstLayout() && !firstLayout) {
+            throw new BraidException(
+                    ErrorCode.CURSOR_FOREIGN,
+                    "The cursor is of a stream as the first layout has it, and what is being read follows moves.");
+        }
         if (cursor.feedIdentity() != feed.identity()) {
             throw new BraidException(
                     ErrorCode.CURSOR_FOREIGN,

@@ -35,6 +35,7 @@ final class Membership {
     private boolean joined;
     private boolean syncIsDue;
     private boolean leaving;
+    private @Nullable CompletableFuture<Void> left;
     private volatile long leaseEnd = Long.MIN_VALUE;
 
     Membership(Nodes nodes, GroupOptions options, Intake intake, Holdings holdings) {
@@ -73,7 +74,9 @@ final class Membership {
 
     /** Commits the progress of the streams that the consumer believes it holds. */
     CompletableFuture<Void> commit(List<Holding> held) {
-        if (!joined) {
+        if (left != null) {
+            return left; // The leave commits all that is done.
+        } else if (!joined) {
             return held.isEmpty() ? CompletableFuture.completedFuture(null) : CompletableFuture.failedFuture(fenced());
         }
         Commit commit = new Commit(held, new CompletableFuture<>(), loop.nowMicros() + nodes.timeoutMicros);
@@ -84,7 +87,8 @@ final class Membership {
 
     CompletableFuture<Void> leave(List<Holding> held) {
         leaving = true;
-        return commit(held);
+        left = commit(held);
+        return left;
     }
 
     private void sync() {

@@ -62,14 +62,14 @@ final class Opener {
     /** Describes the feed, and refuses unless the cursors are its own and it has these streams. */
     CompletableFuture<Described> describe(List<Integer> streams) {
         Describe describe = new Describe(options.feed, false, knownIdentity());
-        CompletableFuture<Described> asked = options.firstLayout
+        CompletableFuture<Described> asked = options.readsFirstLayout()
                 ? switchboard.describeShared(describe, options.via)
                 : switchboard.nodes.call(describe, options.via);
         return asked.thenCompose(described -> {
             Feed feed = described.feed();
-            options.start.cursors.forEach(cursor -> Intake.checkFeedOf(cursor, feed));
+            options.start.cursors.forEach(cursor -> Intake.checkFits(cursor, feed, options.readsFirstLayout()));
             for (int stream : streams) {
-                if (!new View(feed.id(), feed.identity(), stream, options.firstLayout).existsIn(feed)) {
+                if (!new View(feed.id(), feed.identity(), stream, options.readsFirstLayout()).existsIn(feed)) {
                     return confirmExists(feed, stream).thenCompose(exists -> describe(streams));
                 }
             }
@@ -105,13 +105,15 @@ final class Opener {
                 : locateStart(described, others)
                         .thenAccept(at -> IntStream.range(0, others.size())
                                 .forEach(i -> cursors.add(Start.cursorAt(at, described.feed(), others.get(i), i))));
-        return located.thenApply(done ->
-                cursors.stream().sorted(Comparator.comparingInt(Cursor::stream)).toList());
+        return located.thenApply(done -> cursors.stream()
+                .map(cursor -> cursor.withFirstLayout(options.readsFirstLayout()))
+                .sorted(Comparator.comparingInt(Cursor::stream))
+                .toList());
     }
 
     private CompletableFuture<Located> locate(Feed feed, List<Integer> streams, Edge edge) {
 
-        return switchboard.nodes.call(new Locate(feed.id(), streams, edge, options.firstLayout), options.via);
+        return switchboard.nodes.call(new Locate(feed.id(), streams, edge, options.readsFirstLayout()), options.via);
     }
 
     private static void checkStreamOf(Cursor cursor, List<Integer> streams) {
@@ -125,7 +127,7 @@ final class Opener {
 
     /** A node that is cut off describes a feed as it last knew it, but never locates by that what a resize may have made. */
     private CompletableFuture<Located> confirmExists(Feed feed, int stream) {
-        if (stream < 0 || options.firstLayout) {
+        if (stream < 0 || options.readsFirstLayout()) {
             throw missing(feed, stream);
         }
         return locate(feed, List.of(stream), Edge.EARLIEST)
@@ -136,7 +138,7 @@ final class Opener {
     }
 
     private BraidException missing(Feed feed, int stream) {
-        int streams = options.firstLayout ? feed.layouts().get(0).streams() : feed.streams();
+        int streams = options.readsFirstLayout() ? feed.layouts().get(0).streams() : feed.streams();
         String remedy = stream >= 0
                 ? "Its streams are 0 to " + (streams - 1) + "."
                 : feed.isTable()

@@ -15,10 +15,10 @@ public final class ReadOptions {
     final String feed;
     Start start = Start.earliest();
     boolean untilNow;
-    boolean firstLayout;
     String group = "";
     List<String> via = List.of();
     int bufferBytes = DEFAULT_BUFFER_BYTES;
+    private boolean firstLayout;
     private List<Integer> streams = List.of();
 
     private ReadOptions(String feed) {
@@ -81,6 +81,11 @@ public final class ReadOptions {
         require(bytes > 0, "The buffer must have a positive size.");
         bufferBytes = bytes;
         return this;
+    }
+
+    boolean readsFirstLayout() {
+        return firstLayout
+                || (!start.cursors.isEmpty() && start.cursors.stream().allMatch(Cursor::firstLayout));
     }
 
     List<Integer> selection() {

@@ -43,6 +43,11 @@ public final class Reader implements Source {
         return start;
     }
 
+    /** Returns the stamp up to which a reader until now is sure to read. Its last batches may reach beyond. */
+    public long lastStamp() {
+        return intake.lastStamp;
+    }
+
     @Override
     public @Nullable Batch poll(Duration timeout) {
         return intake.inbox.await(this, timeout);
@@ -94,7 +99,7 @@ public final class Reader implements Source {
 
     @Override
     public void onReady(Runnable callback) {
-        intake.inbox.onReady(callback);
+        intake.inbox.onReady(callback, this::close);
     }
 
     @Override

@@ -15,18 +15,25 @@ import java.time.Instant;
 public final class Scan {
     private final PageReader changes;
     private final Feed feed;
+    private final boolean firstLayout;
     private Table table;
     private int stream;
     private Lineage lineage = Lineage.NONE;
 
-    Scan(Feed feed) {
-        this(feed, new PageReader());
-    }
-
-    Scan(Feed feed, PageReader changes) {
+    Scan(Feed feed, boolean firstLayout, PageReader changes) {
+        this.firstLayout = firstLayout;
         this.changes = changes;
         this.feed = feed;
         this.table = feed.tables().get(0);
+    }
+
+    /** Returns another scan of the same reader, with this buffer. */
+    Scan with(PageReader buffer) {
+        return new Scan(feed, firstLayout, buffer);
+    }
+
+    Cursor cursorAt(int ofStream, Position position, Lineage ofHistory) {
+        return new Cursor(feed.identity(), ofStream, position, ofHistory, firstLayout);
     }
 
     Scan open(int ofStream, Page page, Position after) {
@@ -73,7 +80,7 @@ public final class Scan {
 
     /** Returns a cursor that resumes right after this change. */
     public Cursor cursor() {
-        return new Cursor(feed.identity(), stream, changes.position(), lineage);
+        return cursorAt(stream, changes.position(), lineage);
     }
 
     Change toChange() {

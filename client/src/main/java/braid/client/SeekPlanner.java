@@ -10,6 +10,7 @@ import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Lineage;
 import braid.model.Stamps;
+import braid.model.View;
 import braid.protocol.GroupProtocol.GroupSummary;
 import braid.protocol.GroupProtocol.KafkaOffset;
 import braid.protocol.GroupProtocol.Kind;
@@ -52,6 +53,12 @@ final class SeekPlanner {
 
     CompletableFuture<SeekGroup> plan() {
         require(start == null || cursors.isEmpty() == start.hasFallback(), "Give either cursors or one other start.");
+        if (cursors.stream().anyMatch(cursor -> cursor.stream() < View.WHOLE_FEED)) {
+            throw new BraidException(
+                    ErrorCode.CURSOR_FOREIGN,
+                    "The cursor is of one partition, and a group moves by streams. Read the change again from its"
+                            + " stream, and give that cursor.");
+        }
         require(
                 cursors.size() <= 1 || (stream == null && cursors.stream().allMatch(cursor -> cursor.stream() >= 0)),
                 "With several cursors, each must be of its own stream, and no stream may be named.");
@@ -129,6 +136,7 @@ final class SeekPlanner {
         for (Cursor cursor : cursors) {
             require(
                     cursor.stream() < 0
+                            || cursor.firstLayout()
                             || feed.layoutAt(cursor.position().stamp())
                                     .equals(feed.layouts().get(0)),
                     "The streams of '%s' have moved, and its Kafka partitions have not. Give an offset, or a cursor of the whole feed.",

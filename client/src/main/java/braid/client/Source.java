@@ -23,7 +23,7 @@ public interface Source extends AutoCloseable {
 
     /**
      * Calls back on the client's loop when it is worth polling: once soon, and then once after each time that {@code
-     * poll} has returned null.
+     * poll} has returned null. An exception from the callback closes this source, and no other.
      */
     void onReady(Runnable callback);
 

@@ -7,6 +7,7 @@ import braid.model.Cursor;
 import braid.model.HandOff;
 import braid.model.Lineage;
 import braid.model.Page;
+import braid.model.PageReader;
 import braid.model.Position;
 import braid.protocol.GroupProtocol.Grant;
 import braid.protocol.GroupProtocol.Synced;
@@ -21,7 +22,8 @@ class HoldingsTest {
         holdings.onOpened(holdings.nextChore().holding(), null, grant(0).start());
         Page page = Page.of(new HandOff(1, 7, List.of(1), 2, false), Lineage.NONE);
 
-        assertThat(holdings.onDelivered(new Batch(new Scan(CHANGES), 0, 1, Position.endOf(7), page)))
+        assertThat(holdings.onDelivered(
+                        new Batch(new Scan(CHANGES, false, new PageReader()), 0, 1, Position.endOf(7), page)))
                 .isTrue();
         assertThat(holdings.reports()).singleElement().satisfies(report -> {
             assertThat(report.waitingAt()).isEqualTo(page.handOff());

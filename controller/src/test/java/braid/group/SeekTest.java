@@ -52,6 +52,16 @@ class SeekTest {
     }
 
     @Test
+    void aPartitionsCursorMovesNoStream() {
+        rig.world.await(groups.checkpoints("audit", "orders", Start.earliest()));
+        Start after =
+                Start.after(read(ReadOptions.feed("orders").partition(5)).get(0).cursor());
+
+        assertRefused(ErrorCode.CURSOR_FOREIGN, "one partition", "audit", SeekOptions.to(after));
+        assertThat(rig.lagOf(rig.world.await(groups.show("audit")))).isEqualTo(200);
+    }
+
+    @Test
     void aStartMovesOnlyTheStreamThatIsNamed() {
         List<Long> before = lags(rig.show(team));
         assertThat(lags(seek("search", SeekOptions.to(Start.latest()).stream(0))))

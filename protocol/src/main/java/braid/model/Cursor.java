@@ -12,8 +12,10 @@ import java.util.Base64;
  *
  * @param feedIdentity the feed's {@link Feed#identity()}, which no other feed or cluster shares
  * @param stream a stream's number, or one of the other choices of {@link View#stream()}
+ * @param firstLayout whether it is of a numbered stream as the {@linkplain View#firstLayout() first layout} has it
  */
-public record Cursor(long feedIdentity, int stream, Position position, Lineage lineage) implements Comparable<Cursor> {
+public record Cursor(long feedIdentity, int stream, Position position, Lineage lineage, boolean firstLayout)
+        implements Comparable<Cursor> {
     public static final int BYTES = 48;
 
     /** The stored form that ends after the count of recoveries. */
@@ -21,6 +23,9 @@ public record Cursor(long feedIdentity, int stream, Position position, Lineage l
 
     /** Format 1, placed so that the text starts with a letter. */
     private static final int VERSION = 0x31;
+
+    /** Added to the stored number of a stream of the first layout. */
+    private static final int FIRST_LAYOUT = 1 << 30;
 
     private static final String BASE64 = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_";
     private static final String SORTED = "-0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ_abcdefghijklmnopqrstuvwxyz";
@@ -30,6 +35,11 @@ public record Cursor(long feedIdentity, int stream, Position position, Lineage l
 
     public Cursor {
         lineage = lineage.at(position);
+        firstLayout &= stream >= 0; // The whole feed and a partition are the same in every layout.
+    }
+
+    public Cursor(long feedIdentity, int stream, Position position, Lineage lineage) {
+        this(feedIdentity, stream, position, lineage, false);
     }
 
     /** Makes a cursor that vouches for no history. */
@@ -43,14 +53,20 @@ public record Cursor(long feedIdentity, int stream, Position position, Lineage l
 
     /** Returns the cursor that has passed the hand-off at which this one has arrived. */
     public Cursor pastHandOff() {
-        return new Cursor(feedIdentity, stream, Position.passed(position.stamp()), lineage.past(position.stamp()));
+        return new Cursor(
+                feedIdentity, stream, Position.passed(position.stamp()), lineage.past(position.stamp()), firstLayout);
+    }
+
+    /** Returns the same point in the stream of this number as the first layout has it, or as it follows moves. */
+    public Cursor withFirstLayout(boolean first) {
+        return new Cursor(feedIdentity, stream, position, lineage, first);
     }
 
     public byte[] toBytes() {
         ByteWriter out = new ByteWriter(BYTES);
         out.writeByte(VERSION);
         out.writeFixed(feedIdentity, 6);
-        out.writeFixed(stream, 4);
+        out.writeFixed(firstLayout ? stream + FIRST_LAYOUT : stream, 4);
         out.writeFixed(position.stamp(), 8);
         out.writeFixed(position.partition(), 5);
         out.writeFixed(position.sequence(), 6);
@@ -81,7 +97,8 @@ public record Cursor(long feedIdentity, int stream, Position position, Lineage l
         if (version != VERSION || lineage.earliestAt() < 0) { // The sign is reserved for other kinds of start.
             throw new BraidException(ErrorCode.UNSUPPORTED_VERSION, "The cursor is from a later release of Braid.");
         }
-        return new Cursor(feedIdentity, stream, position, lineage);
+        boolean firstLayout = stream >= FIRST_LAYOUT;
+        return new Cursor(feedIdentity, firstLayout ? stream - FIRST_LAYOUT : stream, position, lineage, firstLayout);
     }
 
     /** Reads the result of {@link #toString()}, or throws {@code CURSOR_DAMAGED}. */

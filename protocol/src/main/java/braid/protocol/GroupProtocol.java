@@ -112,7 +112,8 @@ public final class GroupProtocol implements Vocabulary.Protocol {
      *
      * @param revision rises with each durable change of the group
      * @param streams how many streams the group knows
-     * @param moreToCome whether streams meant for this worker are still held by others
+     * @param moreToCome whether streams meant for this worker are still held by others, or any by a member that has
+     *     not been heard since this one joined
      * @param committed for a commit or a leave, whether every report was taken
      */
     @Tag(182)

@@ -82,6 +82,11 @@ final class ReadRoutes {
         if (stream < View.WHOLE_FEED || query.partition().isPresent()) {
             throw Exchange.invalid("A group reads one stream or the whole feed, not a partition.");
         }
+        if (given.filter(Cursor::firstLayout).isPresent()) {
+            throw new BraidException(
+                    ErrorCode.CURSOR_FOREIGN,
+                    "The cursor is of a stream of the first layout, and a group follows moves.");
+        }
         Groups groups = exchange.client().groups();
         Function<@Nullable Start, CompletableFuture<Cursor>> checkpoint =
                 start -> groups.checkpoint(group, query.feed(), stream, start);

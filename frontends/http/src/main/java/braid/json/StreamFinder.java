@@ -19,15 +19,17 @@ public final class StreamFinder {
     public static final int UNKNOWN = -1;
 
     /** Knows the stream only of what is read from one. */
-    public static final StreamFinder OF_BATCHES = new StreamFinder(null);
+    public static final StreamFinder OF_BATCHES = new StreamFinder(null, 0);
 
     private final @Nullable Feed feed;
+    private final long lastStamp;
 
-    private StreamFinder(@Nullable Feed feed) {
+    private StreamFinder(@Nullable Feed feed, long lastStamp) {
+        this.lastStamp = lastStamp;
         this.feed = feed;
     }
 
-    /** A reader that ends has had its shards closed up to its end, so a feed at rest has the layouts of all it will read. */
+    /** A reader that ends has had its shards closed up to its end, so a feed at rest has the layouts up to there. */
     public static CompletableFuture<StreamFinder> of(BraidClient client, Reader reader, boolean untilNow) {
         if (!untilNow || reader.start().get(0).stream() >= 0) {
             return completedFuture(OF_BATCHES);
@@ -35,7 +37,7 @@ public final class StreamFinder {
         return client.call(new Describe(reader.feed().name()))
                 .thenApply(now ->
                         now.atRest() && now.feed().identity() == reader.feed().identity()
-                                ? new StreamFinder(now.feed())
+                                ? new StreamFinder(now.feed(), reader.lastStamp())
                                 : OF_BATCHES);
     }
 
@@ -44,6 +46,8 @@ public final class StreamFinder {
         if (batch.stream() >= 0) {
             return batch.stream();
         }
-        return feed == null ? UNKNOWN : feed.streamOf(change.partitionId(), change.stamp());
+        return feed == null || change.stamp() > lastStamp
+                ? UNKNOWN
+                : feed.streamOf(change.partitionId(), change.stamp());
     }
 }

@@ -113,7 +113,7 @@ final class TailCommand extends ClientCommand {
         }
         try (Reader reader = client.reader(untilNow ? options.untilNow() : options)) {
             StreamFinder streams = client.await(StreamFinder.of(client, reader, untilNow));
-            print(reader, streams, (batch, printed) -> goesOn(reader, batch), () -> false);
+            print(reader, streams, (batch, printed) -> goesOn(client, reader, batch), () -> false);
         }
     }
 
@@ -164,18 +164,38 @@ final class TailCommand extends ClientCommand {
     }
 
     /** One stream alone has no others to wait for, so a hand-off is only pointed out. */
-    private boolean goesOn(Reader reader, Batch batch) {
+    private boolean goesOn(BraidClient client, Reader reader, Batch batch) {
         HandOff handOff = batch.handOff();
         if (handOff == null) {
             return true;
         }
-        String news = handOff.retired()
+        boolean ends = handOff.retired() && !isRevivedAfter(client, batch.cursor());
+        String news = ends
                 ? "ends here: the feed now has " + handOff.streams() + " streams"
-                : handOff.givers().isEmpty()
-                        ? "gives partitions away here"
-                        : "gains partitions here, whose earlier changes are in streams " + handOff.givers();
+                : handOff.retired()
+                        ? "is retired here, until a later resize"
+                        : handOff.givers().isEmpty()
+                                ? "gives partitions away here"
+                                : "gains partitions here, whose earlier changes are in streams " + handOff.givers();
         terminal().err().println("Stream " + batch.stream() + " " + news + ".");
         reader.pass(batch.stream());
-        return !handOff.retired();
+        return !ends;
+    }
+
+    /** Reads to the present to know, since a node's description of the feed may be old. */
+    private boolean isRevivedAfter(BraidClient client, Cursor retirement) {
+        try (Reader rest = client.reader(ReadOptions.feed(feed)
+                .from(Start.after(retirement.pastHandOff()))
+                .untilNow())) {
+            WaitNotice notice = new WaitNotice(terminal().err());
+            while (!rest.isFinished()) {
+                Batch batch = rest.poll(POLL);
+                notice.update(rest.obstacle());
+                if (batch != null && batch.handOff() != null) {
+                    return true;
+                }
+            }
+            return false;
+        }
     }
 }

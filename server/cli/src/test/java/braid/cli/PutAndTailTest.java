@@ -7,7 +7,13 @@ import static braid.model.ErrorCode.NOT_FOUND;
 import static braid.model.ErrorCode.TOO_LARGE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.client.Batch;
+import braid.client.BraidClient;
+import braid.client.ReadOptions;
+import braid.client.Reader;
+import braid.client.Scan;
 import braid.host.real.Address;
+import braid.json.StreamFinder;
 import braid.local.ClusterPlan;
 import braid.local.LocalCluster;
 import braid.model.Limits;
@@ -18,7 +24,9 @@ import java.net.Socket;
 import java.net.SocketException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
@@ -208,6 +216,54 @@ final class PutAndTailTest {
         shell.run("tail", table, "--from", cursor.substring(1)).failedWith(CURSOR_DAMAGED);
         shell.run("tail", table + "other", "--from", cursor).failedWith(CURSOR_FOREIGN);
         shell.run("tail", table, "--from", cursor, "--stream", 0).failedWith(CURSOR_FOREIGN);
+    }
+
+    @Test
+    void theStreamsAddUpToTheFeedAfterSomeWereRetiredAndRevived() {
+        for (int streams : List.of(4, 2, 4)) {
+            shell.run("feed", "resize", table, "--streams", streams).succeeded();
+            load(100);
+        }
+        assertThat(IntStream.range(0, 4)
+                        .map(stream -> tail("--stream", stream).size())
+                        .sum())
+                .isEqualTo(300);
+
+        int inLast = tail("--stream", 3).size();
+        shell.run("feed", "resize", table, "--streams", 2).succeeded();
+        Shell.Result following = shell.run("tail", table, "--stream", 3, "--from", "earliest", "--json");
+        assertThat(following.jsonLines()).hasSize(inLast);
+        assertThat(following.err()).containsOnlyOnce("ends here: the feed now has 2 streams");
+    }
+
+    @Test
+    void aChangeBeyondTheEndOfAReadIsNotGivenAStreamByOldLayouts() {
+        shell.run("feed", "resize", table, "--streams", 2).succeeded();
+        try (BraidClient client = BraidClient.connect(cluster.servers());
+                Reader early = client.reader(ReadOptions.feed(table).untilNow())) {
+            StreamFinder finder = client.await(StreamFinder.of(client, early, true));
+            shell.run("feed", "resize", table, "--streams", 1).succeeded();
+            load(50);
+
+            // The last page of a reader that is behind can have these changes.
+            List<Integer> named = new ArrayList<>();
+            try (Reader late = client.reader(ReadOptions.feed(table).untilNow())) {
+                while (named.size() < 50) {
+                    Batch batch = late.poll(Duration.ofMinutes(1));
+                    for (Scan change = batch.scan(); change.next(); ) {
+                        named.add(finder.streamOf(batch, change));
+                    }
+                }
+            }
+            assertThat(named).containsOnly(StreamFinder.UNKNOWN);
+        }
+    }
+
+    @Test
+    void noCommandTakesAnArgumentThatWasNotDecoded() {
+        shell.run("feed", "create", table + "f", "--tables", table, "--prefix", "m\uFFFD\uFFFDnchen/")
+                .failedWith(INVALID_ARGUMENT, "not UTF-8");
+        shell.run("put", table, "key", "\uFFFD").failedWith(INVALID_ARGUMENT, "not UTF-8");
     }
 
     @Test
