@@ -70,6 +70,15 @@ final class SiteTest extends FrontendFixture {
     }
 
     @Test
+    void aFollowedChangeHasEveryFieldThatTheDescriptionRequires() {
+        curl.post(changes, lines(0, 1)).ok();
+        JsonNode change = curl.get(changes + "?from=earliest").ok().at("/changes/0");
+        JsonNode required = curl.get("/v1/openapi.json").ok().at("/components/schemas/Change/required");
+        assertThat(required).isNotEmpty();
+        assertThat(required).map(JsonNode::asText).allMatch(change::has);
+    }
+
+    @Test
     void aPageOfAnotherOriginCannotDriveTheFrontend() throws IOException {
         curl.post(changes, lines(0, 1), "Origin", "http://stranger.test").isRefusal(403, FORBIDDEN, "http.origins");
         curl.post(changes, lines(0, 1), "Origin", "null").isRefusal(403, FORBIDDEN, "origin");
