@@ -29,7 +29,7 @@ That one run flattered it. With default settings on an idle machine, 750,000 fai
 did not find out which of these mattered.
 
 Commit `4c79be8` has a p99 under 1 s at 750,000 in two runs of three, and so has 0.2.0 when the two alternate on one machine
-([the figures](../docs/performance.md#the-highest-rate)). Runs on different machines had suggested a regression, 16 to 22 s
+([the figures](runs-of-030.md#the-highest-rate)). Runs on different machines had suggested a regression, 16 to 22 s
 against 3 to 7. This near the ceiling, one commit gives 0.4 s and 18 s, and only alternating runs can be compared.
 
 **Wrong guess.** I took 40 ms for a generous sign of a queue. But a busy loop's turn takes 10 ms or more and a write needs
