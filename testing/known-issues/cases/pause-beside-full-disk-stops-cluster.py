@@ -1,0 +1,21 @@
+"""One disk is full, and another node is paused for 7 s.
+
+Control: the disk has room."""
+from rig import *
+from rig import disks
+
+disks.small_disk(2, 200)
+c = Cluster().up(orders=120)
+writer = Writer(c, 'orders', [0, 1])
+writer.megabytes(2)
+if not CONTROL:
+    disks.fill(2)
+writer.megabytes(40)
+sleep(3)
+writer.megabytes(1)
+c.pause(1)
+sleep(7)
+c.resume(1)
+saved = writer.write(500, 20, 30)
+assert {0, 1} <= set(c.running())
+verdict(not saved, 'after the pause, with two sound nodes up, ' + ('writes go on' if saved else f'no write was saved in 30 s: {writer.error}'))
