@@ -68,12 +68,13 @@ final class Peek implements Source {
         if (handOff != null) {
             held.put(batch.stream(), handOff);
             for (int stream = reached.size(); stream < handOff.streams() && !untilNow; stream++) {
-                Position birth = Position.endOf(handOff.stamp());
-                reached.put(stream, birth);
+                // An earlier resize may have made the stream, but none of those that the reader knew of when it opened.
+                Position before = Position.passed(feed().layout().since());
+                reached.put(stream, before);
                 reader.add(new Cursor(
                         feed().identity(),
                         stream,
-                        birth,
+                        before,
                         batch.cursor().lineage().withEpoch(Lineage.UNKNOWN_EPOCH)));
             }
         }

@@ -8,7 +8,10 @@ import braid.client.Source;
 import braid.client.Start;
 import braid.group.Team.Database;
 import braid.group.Team.Worker;
+import braid.model.Feed;
+import braid.model.Table;
 import braid.protocol.GroupProtocol.Sync;
+import braid.wire.Bytes;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -232,6 +235,40 @@ class HandOffTest {
         });
         assertThat(seen).isEqualTo(rig.written);
         assertThat(rig.lagOf(rig.show(team))).isEqualTo(rig.writtenAt.size());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4})
+    void aPeekMissesNoStreamOfTwoResizesWhicheverItMeetsFirst(int quiet) {
+        Rig small = new Rig(1, 5);
+        small.world.await(small.client.groups().checkpoints("search", Rig.FEED, Start.earliest()));
+        Source peek = small.world.await(small.client.groups().peek("search", false));
+        Feed feed = small.feed();
+        Table table = feed.tables().get(0);
+        for (int i = 0; i < 300; i++) {
+            String key = "backlog" + i;
+            if (feed.layout().streamOf(table.slotOf(table.partitionOf(Bytes.utf8(key)))) != quiet) {
+                small.world.await(small.client.writer().put("orders", key, "0"));
+                small.written.put(key, List.of(0));
+                small.runFor(20);
+            }
+        }
+        for (int streams = 6; streams <= 7; streams++) {
+            small.resize(streams);
+            small.writeRound();
+        }
+
+        Map<String, List<Integer>> seen = new TreeMap<>();
+        small.world.tryRunUntil(
+                () -> {
+                    for (Batch batch = peek.poll(); batch != null; batch = peek.poll()) {
+                        batch.forEach(change -> seen.computeIfAbsent(change.keyText(), unused -> new ArrayList<>())
+                                .add(Integer.valueOf(change.valueText())));
+                    }
+                    return seen.equals(small.written);
+                },
+                10_000_000);
+        assertThat(seen).isEqualTo(small.written);
     }
 
     static LongStream seeds() {
