@@ -185,9 +185,7 @@ final class Readout {
      * streams that give to each other cannot deadlock. Only a request that starts at the hand-off is held there.
      */
     private void onHandOff(Cursor arrival, HandOff handOff) throws IOException {
-        boolean isNew =
-                reader.start().stream().anyMatch(at -> at.stream() == arrival.stream() && at.compareTo(arrival) < 0);
-        if (group == null || isNew) {
+        if (group == null || isArrival(reader, arrival)) {
             end(false);
             return;
         }
@@ -204,6 +202,11 @@ final class Readout {
                 exchange.after(HELD_MICROS, () -> onHandOff(arrival, handOff));
             }
         });
+    }
+
+    /** Returns whether a reader has come to a hand-off, rather than started at it. */
+    static boolean isArrival(Reader reader, Cursor handOff) {
+        return reader.start().stream().anyMatch(at -> at.stream() == handOff.stream() && at.compareTo(handOff) < 0);
     }
 
     private void onRefusal(BraidException refusal) throws IOException {

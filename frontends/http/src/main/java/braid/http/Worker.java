@@ -128,10 +128,12 @@ final class Worker {
         }
         site.streamsOfWorkers += checkpoints.size();
         exchange.onEnd(() -> site.streamsOfWorkers -= checkpoints.size());
-        var options = query.readOptions(Start.after(checkpoints), site)
-                .streams(checkpoints.stream().map(Cursor::stream).toList());
-        exchange.when(exchange.client().openReader(options), reader -> {
-            Readout readout = new Readout(site, exchange, query, reader, new Holding(query, synced));
+        Holding holding = new Holding(query, synced);
+        var opened = new Hindmost(site, exchange, query, holding, checkpoints)
+                .choose()
+                .thenCompose(chosen -> exchange.client().openReader(query.readOptions(Start.after(chosen), site)));
+        exchange.when(opened, reader -> {
+            Readout readout = new Readout(site, exchange, query, reader, holding);
             readout.start();
             listen(synced, () -> readout.end(false));
         });
@@ -212,7 +214,8 @@ final class Worker {
                     .toList();
             ((Answer.Page) answer)
                     .endWith(new PageEnding(
-                            new Commit(Worker.this.toString(), streams), finished && !synced.moreToCome()));
+                            new Commit(Worker.this.toString(), streams),
+                            finished && places.size() == epochs.size() && !synced.moreToCome()));
         }
     }
 }

@@ -44,6 +44,25 @@ final class WorkersTest extends FrontendFixture {
     }
 
     @Test
+    void aWorkerThatIsBehindGetsEveryStreamsOldChangesBeforeAnyStreamsMuchNewerOnes() throws InterruptedException {
+        curl.post(changes, lines(0, 1000)).ok();
+        Thread.sleep(7000); // The ages of the changes are what is tested.
+        curl.post(changes, lines(1000, 5000)).ok();
+        String worker = join("");
+
+        List<Integer> got = new ArrayList<>();
+        for (JsonNode page = null; page == null || !page.get("finished").asBoolean(); ) {
+            page = curl.get(read(worker) + "&until_now=true&limit=100").ok();
+            values(page).forEach(value -> got.add(Integer.valueOf(value)));
+            commit(curl, page).ok();
+        }
+
+        assertThat(got).hasSize(5000).doesNotHaveDuplicates();
+        // A stream learns of the gap from the page that crosses it, and a busy node may let a few more pages by.
+        assertThat(got.subList(2000, 5000)).allMatch(value -> value >= 1000);
+    }
+
+    @Test
     void aLateCommitOfAStreamThatWasGivenUpIsFencedAndMovesNothingThere() {
         curl.post(changes, lines(0, 100)).ok();
         String first = join("");
