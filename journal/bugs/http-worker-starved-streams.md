@@ -1,0 +1,15 @@
+# An HTTP worker that was behind got one stream at a time
+
+**Found by.** A tester.
+
+**How it showed.** A worker that was 1.5 times as fast as the writers got `CURSOR_EXPIRED`, with some streams read to the present and
+one untouched.
+
+**Cause.** Each page opened all streams anew, and the first batch of history filled it. The same stream won each time.
+
+**Fix.** If a worker's checkpoints are over 5 s apart, the hindmost streams are tried first. While they have something to give, the
+page has only them. Streams that are idle, refused or waiting for givers keep no others out.
+
+**Cost.** One more subscription for each such page. A page of a worker that is behind may lack some of its streams.
+
+**Test.** `WorkersTest.aWorkerThatIsBehindGetsEveryStreamsOldChangesBeforeAnyStreamsMuchNewerOnes`.
