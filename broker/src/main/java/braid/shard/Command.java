@@ -27,9 +27,13 @@ public sealed interface Command {
     @Tag(4)
     record Trim(long throughStamp) implements Command {}
 
-    /** From now on, readers that start at the earliest change leave out those at or below a stamp. */
+    /**
+     * From now on, readers that start at the earliest change leave out those at or below a stamp.
+     *
+     * @param mayLower false in older logs, where such an entry does nothing unless it raises the start
+     */
     @Tag(5)
-    record MoveStart(long throughStamp) implements Command {}
+    record MoveStart(long throughStamp, boolean mayLower) implements Command {}
 
     /**
      * Writers' changes, sorted and compressed by the leader, which has dropped the repeats.

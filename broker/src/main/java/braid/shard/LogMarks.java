@@ -50,9 +50,9 @@ public final class LogMarks {
         }
     }
 
-    void onStartMoved(long stamp, long through) {
-        if (through > starts.last().value()) {
-            starts.add(new Step(stamp - 1, through));
+    void onStartMoved(long stamp, Command.MoveStart move) {
+        if (move.mayLower() || move.throughStamp() > starts.last().value()) {
+            starts.add(new Step(stamp - 1, move.throughStamp()));
         }
     }
 

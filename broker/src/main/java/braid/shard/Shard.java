@@ -230,7 +230,7 @@ public final class Shard implements StateMachine {
             logs.trim(trim.throughStamp());
             marks.onTrimmed(trim.throughStamp());
         } else if (command instanceof MoveStart move) {
-            marks.onStartMoved(entry.stamp(), move.throughStamp());
+            marks.onStartMoved(entry.stamp(), move);
         }
         boolean sealAsked = command instanceof Seal || command instanceof Trim;
         if (command != null) {

@@ -83,7 +83,7 @@ final class Copier {
             this.copies = shard.logs().history().copies();
             this.manifest = manifest;
             this.sources = sources;
-            this.ages = new FileAges(context, shard.id(), sources);
+            this.ages = new FileAges(context, shard.logs().history().clock(), shard.id(), sources);
             this.distrustEnded = distrustEnded;
         }
 

@@ -1,5 +1,6 @@
 package braid.upkeep;
 
+import braid.history.RunningClock;
 import braid.history.StoredFile;
 import braid.link.Futures;
 import braid.peer.NodeContext;
@@ -17,11 +18,11 @@ import java.util.Map;
  * a majority called fresh changes old. The copy does not wait for the answers: without two, a file counts as new.
  */
 final class FileAges {
-    private final NodeContext context;
+    private final RunningClock clock;
     private final Map<Long, List<Long>> endedAtMillisByEnd = new HashMap<>();
 
-    FileAges(NodeContext context, int shard, List<Integer> replicas) {
-        this.context = context;
+    FileAges(NodeContext context, RunningClock clock, int shard, List<Integer> replicas) {
+        this.clock = clock;
         for (int node : replicas) {
             Futures.whenDone(
                     context.loop(), context.peers().call(node, new GetEndedFiles(shard)), this::hear, silent -> {});
@@ -35,19 +36,15 @@ final class FileAges {
                 .skip(1)
                 .findFirst()
                 .orElse(Long.MAX_VALUE);
-        return Math.min(secondEarliest, nowMillis());
+        return Math.min(secondEarliest, clock.millis());
     }
 
     private void hear(EndedFiles theirs) {
-        long clockDifference = nowMillis() - theirs.nowMillis();
+        long clockDifference = clock.millis() - theirs.nowMillis();
         for (StoredFile file : theirs.files()) {
             endedAtMillisByEnd
                     .computeIfAbsent(file.end(), end -> new ArrayList<>())
                     .add(file.endedAtMillis() + clockDifference);
         }
-    }
-
-    private long nowMillis() {
-        return context.loop().wallMicros() / 1000;
     }
 }

@@ -11,6 +11,7 @@ import braid.upkeep.UpkeepProtocol.TrimPending;
 import braid.upkeep.UpkeepProtocol.Wish;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -18,13 +19,20 @@ import org.jspecify.annotations.Nullable;
 final class Ledger {
     private static final long WISH_LIFE_MICROS = 5 * Upkeep.ROUND_MICROS / 2;
 
+    /** A reader waits this long for the catalog, and then starts at the oldest change that is there. */
+    private static final long PATIENCE_MICROS = 500_000;
+
     private record Heard(Wish wish, long atMicros) {}
 
     private final NodeContext context;
+    private final SettingsCheck settingsCheck;
     private final Map<Integer, Heard> heard = new TreeMap<>();
     private long watchedStart = -1;
     private long watchedSinceMicros;
-    private boolean proposing;
+    private boolean sealing;
+
+    /** The trim that has been proposed and is not applied yet, or 0. */
+    private long trimmingThrough;
 
     /** A change of the settings voids what was heard and decided, so that a longer retention saves what is left. */
     private @Nullable ClusterSettings decidedUnder;
@@ -38,8 +46,9 @@ final class Ledger {
     /** What a majority call past retention. */
     private long lapsedThrough;
 
-    Ledger(NodeContext context) {
+    Ledger(NodeContext context, SettingsCheck settingsCheck) {
         this.context = context;
+        this.settingsCheck = settingsCheck;
     }
 
     /** Forgets what it decided as leader. */
@@ -48,11 +57,18 @@ final class Ledger {
         lapsedThrough = 0;
     }
 
-    /** Returns the stamp after which nothing will be trimmed for a while. */
-    long promise() {
+    /** Returns the stamp after which nothing will be trimmed for a while. All up to it is given up. */
+    CompletableFuture<Long> promise(Shard shard) {
         promisedUntilMicros =
                 context.loop().nowMicros() + context.config().tuning().headStartMicros();
-        return Math.max(doomedThrough, lapsedThrough);
+        long going = Math.max(doomedThrough, lapsedThrough);
+        if (decidedUnder == null
+                || going <= Math.max(trimmingThrough, shard.logs().history().trimmedThrough())) {
+            return CompletableFuture.completedFuture(trimmingThrough);
+        }
+        CompletableFuture<Boolean> confirmed = settingsCheck.confirm(decidedUnder);
+        context.loop().schedule(PATIENCE_MICROS, () -> confirmed.complete(false));
+        return confirmed.thenApply(inForce -> Math.max(inForce ? going : 0, trimmingThrough));
     }
 
     /** Notes when the open file got its first change. Followers do too, since they may lead next. */
@@ -81,14 +97,36 @@ final class Ledger {
             trimAtMicros = promisedUntilMicros;
         }
         if (doomedThrough > 0 && now >= trimAtMicros) {
-            propose(shard, new Command.Trim(doomedThrough));
-            if (isStalledByFullDisks) {
-                announce(shard, new TrimPending(shard.id(), Math.max(doomedThrough, through)));
-            }
-        } else if (shard.logs().lastStamp() > manifest.openStart()
-                && ((wish.endFile() && wish.openStart() == manifest.openStart()) || isOpenFileOld(shard, manifest))) {
-            propose(shard, new Command.Seal(true));
+            trim(shard, wish.settings(), isStalledByFullDisks ? Math.max(doomedThrough, through) : 0);
         }
+        if (!sealing
+                && shard.logs().lastStamp() > manifest.openStart()
+                && ((wish.endFile() && wish.openStart() == manifest.openStart()) || isOpenFileOld(shard, manifest))) {
+            sealing = true;
+            submit(shard, new Command.Seal(true), () -> sealing = false);
+        }
+    }
+
+    /** Trims what is doomed if the settings are still in force, and tells full replicas how far to go ahead, unless 0. */
+    private void trim(Shard shard, ClusterSettings settings, long pendingThrough) {
+        long through = doomedThrough;
+        Futures.whenDone(
+                context.loop(),
+                settingsCheck.confirm(settings),
+                inForce -> {
+                    if (!inForce || doomedThrough != through) {
+                        return;
+                    }
+                    if (trimmingThrough == 0
+                            && through > shard.logs().history().latest().trimmedThrough()) {
+                        trimmingThrough = through;
+                        submit(shard, new Command.Trim(through), () -> trimmingThrough = 0);
+                    }
+                    if (pendingThrough > 0) {
+                        announce(shard, new TrimPending(shard.id(), pendingThrough));
+                    }
+                },
+                context.loop()::fail);
     }
 
     /** Returns the highest stamp that a majority of the voters have reached in their wishes. */
@@ -117,11 +155,7 @@ final class Ledger {
         shard.replica().members().voters().forEach(node -> context.peers().send(node, pending));
     }
 
-    private void propose(Shard shard, Command command) {
-        if (!proposing) {
-            proposing = true;
-            Futures.whenDone(
-                    context.loop(), shard.submit(command), stamp -> proposing = false, lost -> proposing = false);
-        }
+    private void submit(Shard shard, Command command, Runnable afterwards) {
+        Futures.whenDone(context.loop(), shard.submit(command), stamp -> afterwards.run(), lost -> afterwards.run());
     }
 }

@@ -25,9 +25,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Trims history by age and by size. Each replica tells its leader what it would drop, and the leader proposes it.
  *
- * <p>Stamps say nothing of age: a slow leader's are old when written, and after a fast one they run ahead for good. So
- * a replica measures a file's age on its own clock alone, from when it saw the file end, and the leader goes by the
- * majority. One wrong clock then neither deletes fresh changes nor keeps old ones.
+ * <p>Neither stamps nor wall clocks say anything sure of age. So a replica measures a file's age on its node's {@link
+ * braid.history.RunningClock}, from when it saw the file end, and the leader goes by the majority. Nothing is trimmed, or
+ * passed over, until the {@link SettingsCheck} has confirmed the settings that call for it.
  *
  * <p>A reader that starts at the earliest change gets a head start in two ways. Its start passes over the files that are
  * past retention, though those stay for a grace period. And no trim, not even by size, overtakes it for a few seconds.
@@ -39,24 +39,32 @@ final class Retention {
     /** The grace is this part of the retention. */
     private static final int GRACES_PER_RETENTION = 100;
 
+    /** A restart keeps files longer by at most this part of the retention, and the time for which the node is down. */
+    private static final int SAVES_PER_RETENTION = 200;
+
     private final NodeContext context;
     private final Shards shards;
     private final Cleaner cleaner;
+    private final SettingsCheck settingsCheck;
     private final Map<Integer, Ledger> ledgers = new TreeMap<>();
 
     Retention(NodeContext context, Shards shards, Cleaner cleaner) {
         this.cleaner = cleaner;
         this.context = context;
         this.shards = shards;
+        this.settingsCheck = new SettingsCheck(context, shards);
     }
 
     void round() {
         ledgers.keySet().removeIf(id -> shards.get(id) == null);
+        List<Shard> all = shards.all();
+        if (all.stream().anyMatch(shard -> shard.logs().history().hasEndedFiles())) {
+            shards.storage().clock().saveWithin(context.catalog().retentionMillis() / SAVES_PER_RETENTION);
+        }
         ClusterSettings settings = settings();
         if (settings == null) {
             return;
         }
-        List<Shard> all = shards.all();
         long[] excess = !settings.limitsSize()
                 ? new long[all.size()]
                 : SizeLimit.excessThrough(
@@ -103,9 +111,13 @@ final class Retention {
 
     /** A lasting answer passes over what is about to be trimmed, and delays the trim after that. None waits for ever. */
     CompletableFuture<Stamped> earliest(Shard shard, Earliest request) {
+        return request.lasting()
+                ? ledgerOf(shard).promise(shard).thenCompose(doomed -> earliest(shard, request.partitions(), doomed))
+                : earliest(shard, request.partitions(), 0);
+    }
+
+    private static CompletableFuture<Stamped> earliest(Shard shard, PartitionSet partitions, long doomed) {
         PartitionLogs logs = shard.logs();
-        PartitionSet partitions = request.partitions();
-        long doomed = request.lasting() ? ledgerOf(shard).promise() : 0;
         return logs.earliest(partitions)
                 .thenCompose(trimmed -> doomed <= trimmed
                         ? CompletableFuture.completedFuture(trimmed)
@@ -120,14 +132,20 @@ final class Retention {
                 .thenApply(Stamped::new);
     }
 
-    /** Moves the start for new readers past what is trimmed or about to be, and delays the trim after that. */
+    /**
+     * Moves the start for new readers past what is trimmed or about to be, and delays the trim after that. If a trim
+     * that was passed over has been called off, the start moves back.
+     */
     CompletableFuture<Stamped> fixStart(Shard shard) {
-        long through =
-                Math.max(ledgerOf(shard).promise(), shard.logs().history().trimmedThrough());
-        CompletableFuture<?> moved = through > shard.marks().startAt(Long.MAX_VALUE)
-                ? shard.submit(new Command.MoveStart(through))
-                : CompletableFuture.completedFuture(null);
-        return moved.thenApply(done -> new Stamped(shard.marks().startMovedAt()));
+        return ledgerOf(shard)
+                .promise(shard)
+                .thenCompose(doomed -> {
+                    long through = Math.max(doomed, shard.logs().history().trimmedThrough());
+                    return through == shard.marks().startAt(Long.MAX_VALUE)
+                            ? CompletableFuture.completedFuture(null)
+                            : shard.submit(new Command.MoveStart(through, true));
+                })
+                .thenApply(done -> new Stamped(shard.marks().startMovedAt()));
     }
 
     /** What the journal keeps in vain counts too, up to the share beyond which it is the cleaner's job to make room. */
@@ -151,11 +169,11 @@ final class Retention {
     }
 
     /** Returns the end of the last file that was ended so long ago, or 0. */
-    private long olderThan(long millis, History history) {
+    private static long olderThan(long millis, History history) {
         long through = 0;
         for (StoredFile file : history.endedFiles()) {
             if (file.isEnded()) {
-                if (wallMillis() - file.endedAtMillis() < millis) {
+                if (history.clock().millis() - file.endedAtMillis() < millis) {
                     break;
                 }
                 through = file.end();
@@ -169,11 +187,7 @@ final class Retention {
         return context.catalog().hasBeenCurrent() ? context.catalog().settings() : null;
     }
 
-    private long wallMillis() {
-        return context.loop().wallMicros() / 1000;
-    }
-
     private Ledger ledgerOf(Shard shard) {
-        return ledgers.computeIfAbsent(shard.id(), id -> new Ledger(context));
+        return ledgers.computeIfAbsent(shard.id(), id -> new Ledger(context, settingsCheck));
     }
 }

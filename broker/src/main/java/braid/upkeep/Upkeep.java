@@ -69,7 +69,7 @@ public final class Upkeep implements Shards.Fetcher {
                         GetEndedFiles.class,
                         (link, get) -> CompletableFuture.completedFuture(new EndedFiles(
                                 history(shards, get.shard()).endedFiles(),
-                                context.loop().wallMicros() / 1000)));
+                                shards.storage().clock().millis())));
         context.counters().add("history_copied_bytes_total", copier::bytesCopied);
 
         context.counters().add("history_repairs_total", repair::count);

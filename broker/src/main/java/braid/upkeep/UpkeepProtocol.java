@@ -1,14 +1,17 @@
 package braid.upkeep;
 
+import braid.catalog.Catalog;
 import braid.history.Outline;
 import braid.history.StoredFile;
 import braid.link.Request;
 import braid.model.ClusterSettings;
+import braid.peer.ToShard;
 import braid.wire.Bytes;
 import braid.wire.Message;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What the replicas of a shard say to each other about their history. Tags 100 to 119. */
 public final class UpkeepProtocol implements Vocabulary.Protocol {
@@ -37,10 +40,22 @@ public final class UpkeepProtocol implements Vocabulary.Protocol {
     @Tag(112)
     public record TrimPending(int shard, long throughStamp) implements Message {}
 
+    /** Asks the catalog's leader for the settings by which history may now be given up. */
+    @Tag(113)
+    public record ReadSettings() implements ToShard<InForce> {
+        @Override
+        public int shard() {
+            return Catalog.SHARD;
+        }
+    }
+
+    @Tag(114)
+    public record InForce(@Nullable ClusterSettings settings) implements Message {}
+
     /**
      * What a replica would have its leader trim. Sent again and again, but only while there is something.
      *
-     * @param oldThrough the end of the last file that is past retention and its grace by this replica's own clock, or 0
+     * @param oldThrough the end of the last file that is past retention and its grace by this replica's running clock, or 0
      * @param excessThrough the end of the last file that must go to keep this replica's node within its size, or 0
      * @param endFile whether the open file has grown too large a share of that size
      * @param openStart names the open file

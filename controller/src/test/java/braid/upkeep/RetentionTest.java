@@ -41,6 +41,53 @@ class RetentionTest {
         assertThat(replicaSet.retainedChanges()).isEqualTo(80);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norDoAllClocksTogether(boolean restarting) {
+        ReplicaSet replicaSet = new ReplicaSet(RETENTION, 0);
+        replicaSet.write(20);
+        replicaSet.runFor(15);
+        ReplicaSet.NODES.forEach(node -> replicaSet.host(node).setClockOffset(Duration.ofDays(365)));
+        if (restarting) {
+            restartAll(replicaSet);
+        }
+        replicaSet.runFor(55);
+        assertThat(replicaSet.retainedChanges()).isEqualTo(80);
+
+        replicaSet.runFor(30);
+        assertThat(replicaSet.retainedChanges()).isZero();
+    }
+
+    @Test
+    void norDoTheyOnNodesThatHaveNoSavedRunningTime() {
+        ReplicaSet replicaSet = new ReplicaSet(RETENTION, 0);
+        replicaSet.write(20);
+        replicaSet.runFor(15);
+        for (int node : ReplicaSet.NODES) {
+            replicaSet.host(node).kill();
+            replicaSet.host(node).disk().delete("clock");
+            replicaSet.host(node).setClockOffset(Duration.ofDays(365));
+            replicaSet.start(node);
+        }
+        replicaSet.runFor(55);
+        assertThat(replicaSet.retainedChanges()).isEqualTo(80);
+
+        replicaSet.runFor(30);
+        assertThat(replicaSet.retainedChanges()).isZero();
+    }
+
+    @Test
+    void filesAgeOnNodesThatNeverRunForAWholeRetention() {
+        ReplicaSet replicaSet = new ReplicaSet(RETENTION, 0);
+        replicaSet.write(20);
+        for (int run = 0; run < 6; run++) {
+            restartAll(replicaSet);
+            replicaSet.runFor(20);
+        }
+
+        assertThat(replicaSet.retainedChanges()).isZero();
+    }
+
     @Test
     void changesThatASlowLeaderStampedAreNotOld() {
         ReplicaSet replicaSet = new ReplicaSet(RETENTION, 0);
@@ -125,6 +172,11 @@ class RetentionTest {
 
         assertThat(SizeLimit.excessThrough(shards, 1900)).containsExactly(0, 0, 0);
         assertThat(SizeLimit.excessThrough(shards, 1200)).containsExactly(0, 5, 2);
+    }
+
+    private static void restartAll(ReplicaSet replicaSet) {
+        ReplicaSet.NODES.forEach(node -> replicaSet.host(node).crash());
+        ReplicaSet.NODES.forEach(replicaSet::start);
     }
 
     /** Returns a shard with files of 100 bytes, which end at stamps 1, 2 and so on. */

@@ -29,6 +29,7 @@ public final class Archive {
     private static final int MAX_WAITING_READS = 4096;
 
     private final Host host;
+    private final RunningClock clock;
     private final int windowsPerFile;
     private final LongAdder bytesRead = new LongAdder();
     private final List<HistoryReader> readers = new ArrayList<>();
@@ -41,6 +42,7 @@ public final class Archive {
     public Archive(Host host, Visits visits, int windowsPerFile, long readAheadBytes) {
         check(windowsPerFile >= 1 && windowsPerFile <= MAX_WINDOWS_PER_FILE, "windows per file", windowsPerFile);
         this.host = host;
+        this.clock = new RunningClock(host);
         this.windowsPerFile = windowsPerFile;
         for (int i = 0; i < READERS; i++) {
             readers.add(new HistoryReader(host.disk(), visits, bytesRead, readAheadBytes / READERS));
@@ -52,6 +54,10 @@ public final class Archive {
         History history = new History(this, shard, manifest);
         histories.add(history);
         return history;
+    }
+
+    public RunningClock clock() {
+        return clock;
     }
 
     /** Blocks. */

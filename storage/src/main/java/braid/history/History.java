@@ -86,7 +86,7 @@ public final class History {
         CompletableFuture<Void> saved = logged.stream().anyMatch(each -> each.address() != Place.NOT_KEPT)
                 ? journaled.whenSaved()
                 : CompletableFuture.completedFuture(null);
-        sealer.add(new Seal(before, logged, saved, latest, archive.loop().wallMicros() / 1000, done));
+        sealer.add(new Seal(before, logged, saved, latest, archive.clock().millis(), done));
         return done;
     }
 
@@ -120,6 +120,10 @@ public final class History {
         List<StoredFile> files = new ArrayList<>(inventory.retained(trimmedThrough(), durable.openStart()));
         files.addAll(sealer.filesEnding()); // On a full disk, trimming these may be the only way on.
         return files;
+    }
+
+    public boolean hasEndedFiles() {
+        return trimmedThrough() < latest.openStart();
     }
 
     /** Returns the size of the file that takes the next window. */
@@ -157,6 +161,11 @@ public final class History {
                 .thenCompose(search -> search.found()
                         ? CompletableFuture.completedFuture(OptionalLong.of(search.stamp()))
                         : firstStampReaching(partitions, search.stamp(), through, millis));
+    }
+
+    /** Returns the clock on which the files' endings are noted. */
+    public RunningClock clock() {
+        return archive.clock();
     }
 
     public Borrowing borrowing() {

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param end the stamp of its last change, or 0 if the file is not known to have ended
  * @param bytes its size, holes and all
- * @param endedAtMillis when it ended, by this node's own clock
+ * @param endedAtMillis when it ended, by this node's {@link RunningClock}
  * @param highestTime as in a piece, once it has ended
  * @param loans null while they are not known
  */

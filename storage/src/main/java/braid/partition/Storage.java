@@ -2,6 +2,7 @@ package braid.partition;
 
 import braid.history.Archive;
 import braid.history.Manifest;
+import braid.history.RunningClock;
 import braid.host.Host;
 import braid.readiness.Visits;
 import braid.wire.Bytes;
@@ -16,7 +17,7 @@ public final class Storage {
     private final Visits visits = new Visits();
     private final Archive archive;
 
-    /** All the nodes of a cluster must use the same number of windows for each file, from 1 to 64. */
+    /** All the nodes of a cluster must use the same number of windows for each file, from 1 to 64. Blocks. */
     public Storage(Host host, int windowsPerFile) {
         archive = new Archive(host, visits, windowsPerFile, READ_AHEAD_BYTES);
     }
@@ -24,6 +25,11 @@ public final class Storage {
     /** Opens a shard's logs, empty or from the result of a {@link PartitionLogs#seal}. Does not wait for the disk. */
     public PartitionLogs open(int shard, @Nullable Bytes state) {
         return new PartitionLogs(archive.open(shard, state == null ? Manifest.EMPTY : Manifest.decode(state)), visits);
+    }
+
+    /** Returns the clock on which the files' endings are noted. */
+    public RunningClock clock() {
+        return archive.clock();
     }
 
     /** Returns the shards that have history files on the disk. Blocks. */

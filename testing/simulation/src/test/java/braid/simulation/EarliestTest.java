@@ -78,7 +78,7 @@ class EarliestTest extends Story {
             save(400, i -> "key" + i);
             pass(1);
         }
-        cluster.nodes.forEach(node -> node.setClockOffset(RETENTION.minusSeconds(60)));
+        world.runFor(RETENTION.minusSeconds(60));
         pass(3);
     }
 

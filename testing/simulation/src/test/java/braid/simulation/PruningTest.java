@@ -13,6 +13,7 @@ import braid.protocol.AdminProtocol.Shape;
 import braid.simulation.SimCluster.Plan;
 import braid.simulation.check.Write;
 import braid.testing.SimHost;
+import braid.upkeep.UpkeepProtocol.Wish;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -82,7 +83,12 @@ class PruningTest extends Story {
     void aLayoutStaysWhileOneShardKeepsAChangeOfIt() {
         Write lasting = save(keyOfStream(3));
         pass(4);
-        cluster.replicasOf(3).forEach(node -> node.setClockOffset(Duration.ofSeconds(-30)));
+        long heldUntil = world.nowMicros() + 30_000_000;
+        network.intercept((from, to, envelope, forward) -> {
+            if (!(envelope.message() instanceof Wish wish && wish.shard() == 3 && world.nowMicros() < heldUntil)) {
+                forward.accept(envelope, 0);
+            }
+        });
         world.await(cluster.operator.admin().reshape("changes", new Shape.Share(3, 100, 1)));
         moveBackAndForth(1);
         save(keyOfStream(1));

@@ -1,0 +1,94 @@
+package braid.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.client.ReadOptions;
+import braid.client.Start;
+import braid.config.NodeConfig.Policy;
+import braid.model.ClusterSettings;
+import braid.protocol.AdminProtocol.SettingsChange;
+import braid.simulation.SimCluster.Plan;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Once a longer retention is set, nothing is deleted or passed over by the shorter one. */
+class RaisedRetentionTest extends Story {
+    private static final Duration SHORT = Duration.ofSeconds(30);
+
+    @Test
+    void nodesThatAreCutOffFromTheCatalogKeepWhatTheOldRetentionWouldRemove() {
+        start(new Plan(6, 4, keeping(SHORT), SMALL), 40, 1);
+        save(200, i -> "key" + i);
+        cutOffFromTheCatalog();
+        keepAll();
+        pass(60);
+        network.heal();
+        awaitHealth();
+
+        assertThat(changesFromEarliest()).isEqualTo(200);
+    }
+
+    @Test
+    void andWhatTheOldSizeLimitWould() {
+        start(new Plan(6, 4, new Policy(SHORT, 60_000, Policy.DEFAULT.replaceAfter()), SMALL), 40, 1);
+        cutOffFromTheCatalog();
+        keepAll();
+        for (int second = 0; second < 20; second++) {
+            for (int i = 0; i < 40; i++) {
+                writer.write(orders, keyIn(3), world.noise(500));
+            }
+            pass(1);
+        }
+        network.heal();
+        awaitHealth();
+        world.runUntil(writer::isDone);
+
+        assertThat(changesFromEarliest()).isEqualTo(800);
+    }
+
+    @Test
+    void theyTrimOnceTheyHearThatNothingHasChanged() {
+        start(new Plan(6, 4, keeping(SHORT), SMALL), 40, 1);
+        save(200, i -> "key" + i);
+        cutOffFromTheCatalog();
+        pass(60);
+        network.heal();
+
+        await(() -> sum(node -> node.counter("history_stored_bytes")) == 0);
+    }
+
+    @Test
+    void earliestGivesWhatAnEarlierReaderPassedOverOnceItsTrimIsCalledOff() {
+        start(new Plan(3, 1, keeping(Duration.ofMinutes(10)), SMALL), 40, 1);
+        save(200, i -> "key" + i);
+        pass(590);
+        while (changesFromEarliest() == 200) {
+            pass(1);
+        }
+        keepAll();
+
+        assertThat(changesFromEarliest()).isEqualTo(200);
+        pass(20);
+        cluster.nodes.forEach(SimNode::restart);
+        awaitHealth();
+        assertThat(changesFromEarliest()).isEqualTo(200);
+    }
+
+    private void cutOffFromTheCatalog() {
+        List<SimNode> apart = cluster.replicasOf(3);
+        assertThat(apart).doesNotContainAnyElementsOf(cluster.replicasOf(-1));
+        apart.forEach(node -> cluster.replicasOf(-1).forEach(other -> network.cut(node.name(), other.name())));
+    }
+
+    private void keepAll() {
+        SettingsChange preview = world.await(
+                cluster.operator.admin().previewSettings(Duration.ofDays(7), ClusterSettings.NO_SIZE_LIMIT, null));
+        world.await(cluster.operator.admin().changeSettings(preview));
+    }
+
+    private int changesFromEarliest() {
+        return read(ReadOptions.feed("orders").from(Start.earliest()).untilNow())
+                .size();
+    }
+}
