@@ -1,14 +1,24 @@
 """replica.py SERVERS FILE TOPIC...: keeps the rows of Debezium's topics in an SQLite file."""
-import json, sqlite3, sys
+import atexit, json, sqlite3, sys
 from confluent_kafka import Consumer, KafkaException
 
 servers, file, *topics = sys.argv[1:]
+notifications = {topic.rsplit(".", 2)[0] + ".notifications" for topic in topics}
 db = sqlite3.connect(file)
-db.execute("create table if not exists rows (topic, key, lsn, row, primary key (topic, key))")
+db.executescript("""
+    create table if not exists rows (topic, key, lsn, row, primary key (topic, key));
+    create table if not exists topics (topic primary key, columns, snapshot, emptied default 0)""")
+if not db.execute("select 1 from pragma_table_info('rows') where name = 'sent'").fetchone():
+    db.execute("alter table rows add sent default 0")
+db.executemany("insert or ignore into topics (topic) values (?)", [(topic,) for topic in topics])
 
 
-def apply(topic, key, event):
-    op, source = event["op"], event["source"]
+def apply(topic, key, event, headers):
+    op, lsn = event["op"], event["source"]["lsn"]
+    columns, snapshot, emptied = db.execute(
+        "select columns, snapshot, emptied from topics where topic = ?", (topic,)).fetchone()
+    if event["ts_ms"] < emptied:
+        return
     if op == "t":
         db.execute("delete from rows where topic = ?", (topic,))
     elif key is None:
@@ -18,21 +28,43 @@ def apply(topic, key, event):
     elif op == "d":
         db.execute("delete from rows where topic = ? and key = ?", (topic, key))
     else:
-        db.execute("replace into rows values (?, ?, ?, ?)", (topic, key, source["lsn"], json.dumps(event["after"])))
-    if source["snapshot"] in ("last_in_data_collection", "last"):  # What a snapshot did not bring is gone.
-        db.execute("delete from rows where topic = ? and lsn != ?", (topic, source["lsn"]))
+        shape = json.dumps([sorted(json.loads(key)), sorted(event["after"])])
+        if op == "r" and lsn != snapshot:  # A new snapshot brings all the rows that there are.
+            db.execute("delete from rows where topic = ? and lsn != ?", (topic, lsn))
+            db.execute("update topics set columns = ?, snapshot = ? where topic = ?", (shape, lsn, topic))
+        elif columns is None:
+            db.execute("update topics set columns = ? where topic = ?", (shape, topic))
+        elif columns != shape:
+            sys.exit(f"{topic} had the key and columns {columns}, and now has {shape}. Take a new snapshot.")
+        older = db.execute("select lsn from rows where topic = ? and key = ? and lsn < ?", (topic, key, lsn)).fetchone()
+        # A snapshot may have a row whose insert follows it.
+        if op == "c" and older and (older[0] != snapshot or "__debezium.oldkey" in headers):
+            sys.exit(f"{topic} has two rows with the key {key.decode()}, as a deferrable key allows. Take a new snapshot.")
+        db.execute("replace into rows values (?, ?, ?, ?, ?)", (topic, key, lsn, json.dumps(event["after"]), event["ts_ms"]))
+
+
+def note(prefix, notice):
+    """Removes all that was sent before a snapshot found a table empty, whether it has been read yet or not."""
+    scan = notice["additional_data"]
+    if notice["type"] == "TABLE_SCAN_COMPLETED" and scan["total_rows_scanned"] == "0" and notice["aggregate_type"] == "Initial Snapshot":
+        table = (prefix + "." + scan["scanned_collection"], notice["timestamp"])
+        db.execute("delete from rows where topic = ? and sent < ?", table)
+        db.execute("update topics set columns = null, emptied = ?2 where topic = ?1", table)
 
 
 consumer = Consumer({
     "bootstrap.servers": servers, "group.id": file, "auto.offset.reset": "earliest", "enable.auto.commit": False})
-consumer.subscribe(topics)
+consumer.subscribe([*topics, *notifications])
+atexit.register(consumer.close)
 while True:
     messages = consumer.consume(1000, 0.2)
     for message in messages:
         if message.error():
             raise KafkaException(message.error())
-        if message.value() is not None:  # A tombstone only repeats the delete before it.
-            apply(message.topic(), message.key(), json.loads(message.value()))
+        if message.topic() in notifications:
+            note(message.topic().removesuffix(".notifications"), json.loads(message.value()))
+        elif message.value() is not None:  # A tombstone only repeats the delete before it.
+            apply(message.topic(), message.key(), json.loads(message.value()), dict(message.headers() or []))
     if messages:
         db.commit()
         consumer.commit()

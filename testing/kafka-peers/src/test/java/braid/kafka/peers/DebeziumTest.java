@@ -7,6 +7,7 @@ import braid.client.Batch;
 import braid.client.Change;
 import braid.client.ReadOptions;
 import braid.client.Reader;
+import braid.client.Start;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
@@ -21,6 +22,8 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Stock Debezium under stock Kafka Connect, with the files and the program that the manual shows. */
 class DebeziumTest extends Peers {
@@ -89,11 +92,7 @@ class DebeziumTest extends Peers {
                 insert into orders select n, 'old' from generate_series(1, 100) n;
                 create table visits (page text);
                 insert into visits values ('0')""");
-        startConnect(NEVER);
-        awaitTable(ORDERS);
-        Program replica =
-                start(new ProcessBuilder(PYTHON, example("replica.py").toString(), kafkaServers(), "shop.db", ORDERS));
-        awaitEqualRows(replica);
+        Program replica = startCopying();
         awaitTable(VISITS);
         readUntil(VISITS, "r 0");
 
@@ -134,6 +133,55 @@ class DebeziumTest extends Peers {
         try (var heartbeats = consumerOf(kafkaServers(), HEARTBEATS)) {
             await("a heartbeat", () -> !heartbeats.poll(Duration.ofMillis(100)).isEmpty());
         }
+    }
+
+    @Test
+    void copyKeepsNullsAndFollowsSnapshotsOfOneRowAndOfNone() throws Exception {
+        postgres.execute("""
+                create table orders (id int primary key, state text default 'placed');
+                insert into orders select n, null from generate_series(1, 20) n;
+                create table visits (page text);
+                insert into visits values ('0')""");
+        Program replica = startCopying();
+
+        for (int left : List.of(1, 0)) {
+            connect.kill();
+            postgres.execute("delete from orders where id > " + left);
+            startConnect(NEVER);
+            awaitEqualRows(replica);
+        }
+        postgres.execute("insert into orders values (7, null)");
+        awaitEqualRows(replica);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            update orders set id = id + 1 | two rows with the key
+            alter table orders add region int default 1; insert into orders values (99) | now has
+            """)
+    void copyStopsAtWhatItCannotFollowAndIsRightAfterANewSnapshot(String change, String words) throws Exception {
+        postgres.execute("""
+                create table orders (id int primary key deferrable, state text);
+                insert into orders select n, 'old' || n from generate_series(1, 20) n""");
+        Program replica = startCopying();
+
+        postgres.execute(change);
+        await("the copy's error", () -> !replica.process().isAlive());
+        assertThat(replica.output()).contains(words, "Take a new snapshot");
+
+        connect.kill();
+        Files.deleteIfExists(folder.resolve("connect.offsets"));
+        braid.await(braid.groups().seek("shop.db", Start.latest()));
+        startCopying();
+    }
+
+    private Program startCopying() throws Exception {
+        startConnect(NEVER);
+        awaitTable(ORDERS);
+        Program replica =
+                start(new ProcessBuilder(PYTHON, example("replica.py").toString(), kafkaServers(), "shop.db", ORDERS));
+        awaitEqualRows(replica);
+        return replica;
     }
 
     private void startConnect(Duration storeEvery) throws IOException {
