@@ -17,6 +17,9 @@ import java.util.stream.IntStream;
  * Says when clients would be better served by another node: this one is cut from the majority of some shard, and either
  * another node still reaches that shard's leader, or this one has lost most of the cluster. A shard that is down for
  * everyone is no reason to send clients away, since they may not need it.
+ *
+ * <p>A node that wakes from a long pause sends them away too, for a moment. What lies in its sockets and queues may be
+ * from clients that gave up long ago, and have written on elsewhere.
  */
 public final class Reach {
     private static final long LOOK_MICROS = 100_000;
@@ -30,12 +33,25 @@ public final class Reach {
     /** So many nodes, this one among them, stand for the cluster. */
     private static final int SAMPLE = 9;
 
+    /** A gap between two looks after which a client may have given up, and one after which it must be assumed to have. */
+    private static final long STALL_MICROS = 350_000;
+
+    private static final long PAUSE_MICROS = 2_000_000;
+
+    /** Time for the frontends to accept and read all that has waited for them. */
+    private static final int LOOKS_AFTER_A_PAUSE = 5;
+
+    private static final long NEVER = Long.MAX_VALUE;
+
     private final NodeContext context;
     private final IntFunction<ToShard<?>> question;
     private final List<Runnable> listeners = new ArrayList<>();
     private int looksInTrouble;
     private int witnessLooksLeft;
     private boolean asking;
+    private int looksUntilAwake;
+    private volatile boolean stalled;
+    private volatile long lookedAt = NEVER;
     private volatile Optional<BraidException> trouble = Optional.empty();
 
     /** Starts to look. {@code question} makes a cheap request that only a shard's leader answers. */
@@ -47,7 +63,12 @@ public final class Reach {
 
     /** Returns why this node cannot serve, if it cannot. Safe on any thread. */
     public Optional<BraidException> trouble() {
-        return trouble;
+        return sinceLastLook() > PAUSE_MICROS ? Optional.of(paused()) : trouble;
+    }
+
+    /** Returns whether this node has stood still since its last look but one. Safe on any thread. */
+    public boolean isWaking() {
+        return sinceLastLook() > STALL_MICROS || stalled;
     }
 
     /** Calls back, on the node's loop, when the trouble begins and when it ends. */
@@ -56,6 +77,9 @@ public final class Reach {
     }
 
     private void look() {
+        long now = context.loop().nowMicros();
+        stalled = now - lookedAt > STALL_MICROS;
+        looksUntilAwake = now - lookedAt > PAUSE_MICROS ? LOOKS_AFTER_A_PAUSE : Math.max(0, looksUntilAwake - 1);
         List<Integer> shards = shardsOutOfReach();
         looksInTrouble = shards.isEmpty() ? 0 : looksInTrouble + 1;
         witnessLooksLeft = shards.isEmpty() ? 0 : Math.max(0, witnessLooksLeft - 1);
@@ -63,10 +87,22 @@ public final class Reach {
         if (!shards.isEmpty()) {
             askWitness(pick(shards));
         }
-        if ((cutOff && looksInTrouble > LOOKS_TO_BE_SURE) != trouble.isPresent()) {
-            trouble = trouble.isPresent() ? Optional.empty() : Optional.of(refusal(shards));
+        if ((looksUntilAwake > 0 || (cutOff && looksInTrouble > LOOKS_TO_BE_SURE)) != trouble.isPresent()) {
+            trouble = trouble.isPresent()
+                    ? Optional.empty()
+                    : Optional.of(looksUntilAwake > 0 ? paused() : refusal(shards));
             listeners.forEach(Runnable::run);
         }
+        lookedAt = now; // Last, so that other threads see either the gap or what follows from it.
+    }
+
+    private long sinceLastLook() {
+        return context.loop().nowMicros() - lookedAt;
+    }
+
+    private BraidException paused() {
+        return new BraidException(
+                ErrorCode.UNAVAILABLE, "Node " + context.self() + " is just back from a pause. Try another node.");
     }
 
     /** Dials only for shards whose nodes are known to be lost, so that one dead node draws no calls from all others. */

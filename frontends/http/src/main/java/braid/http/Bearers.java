@@ -4,12 +4,16 @@ import braid.client.BraidClient;
 import braid.host.Loop;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.server.BatchSender;
 import braid.server.Callers;
 import braid.server.Callers.Visit;
 import braid.server.FrontendContext;
+import braid.server.PlainSessions;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -26,13 +30,21 @@ final class Bearers {
 
     private static final String SCHEME = "Bearer ";
 
-    /** One token's way into the cluster. Large writes go through {@code bulk}, so that small ones do not queue behind them. */
-    record Bearer(BraidClient client, BraidClient bulk, BatchSender sender) implements Callers.Caller {
+    /** A link to the node for writes, and the sessions of those that have no numbers. */
+    record Way(BatchSender sender, PlainSessions plain) {}
+
+    /**
+     * One token's way into the cluster.
+     *
+     * @param bulk for large writes, so that small ones do not queue behind them
+     * @param tables the identities of those it has written, which its node can confirm without the catalog's leader
+     */
+    record Bearer(BraidClient client, Way small, Way bulk, Map<String, Long> tables) implements Callers.Caller {
         @Override
         public void close() {
             client.abort();
-            bulk.abort();
-            sender.close();
+            small.sender.close();
+            bulk.sender.close();
         }
     }
 
@@ -76,12 +88,13 @@ final class Bearers {
     }
 
     private Bearer open(String token) {
-        BraidClient.Builder clients =
-                context.client(token).timeout(Site.PATIENCE).failOnFullDisk();
         return new Bearer(
-                clients.build(),
-                clients.build(),
-                new BatchSender(loop, context.network(), context.nodeAddress(), token));
+                context.client(token).timeout(Site.PATIENCE).build(), newWay(token), newWay(token), new HashMap<>());
+    }
+
+    private Way newWay(String token) {
+        BatchSender sender = new BatchSender(context, token);
+        return new Way(sender, new PlainSessions(loop, sender));
     }
 
     private static String header(HttpRequest request) {

@@ -1,23 +1,27 @@
 package braid.http;
 
-import braid.client.BraidClient;
 import braid.client.Saved;
 import braid.host.real.MemoryBudget;
 import braid.json.ChangeInput;
 import braid.json.ChangeLines;
 import braid.json.Receipt;
-import braid.link.Futures;
 import braid.model.BraidException;
-import braid.model.ChangeFormat;
 import braid.model.ErrorCode;
+import braid.model.Feed;
+import braid.model.Table;
+import braid.protocol.ReadProtocol.Describe;
 import braid.protocol.ReadProtocol.Edge;
 import braid.protocol.ReadProtocol.Locate;
+import braid.protocol.WriteProtocol.Batch;
+import braid.server.BatchSender;
+import braid.server.Errand;
+import braid.server.PlainSessions;
 import braid.server.Values;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -64,9 +68,10 @@ final class WriteRoutes {
             throw Exchange.invalid(
                     "The body is empty. Send one change a line, like {\"key\": \"a\", \"value\": \"b\"}.");
         }
+        Errand errand = startErrand(exchange, writer.isPresent());
         CompletableFuture<List<Saved>> saved = writer.isPresent()
-                ? writeOnce(exchange, writer.get(), number.orElseThrow() + 1, changes)
-                : writePlainly(exchange, changes);
+                ? writeOnce(exchange, errand, writer.get(), number.orElseThrow() + 1, changes)
+                : writePlainly(exchange, errand, changes);
         // Stored, the changes can be far larger than the body, which gives a header's name once for all its values.
         long bytes = changes.stream()
                 .mapToLong(change -> 2L * change.bytes() + CHANGE_OVERHEAD_BYTES)
@@ -82,39 +87,78 @@ final class WriteRoutes {
                                 .toList())));
     }
 
-    private CompletableFuture<List<Saved>> writePlainly(Exchange exchange, List<ChangeInput> changes) {
-        BraidClient client = exchange.body().length() > MemoryBudget.SMALL_BYTES
-                ? exchange.bearer().bulk()
-                : exchange.client();
-        List<CompletableFuture<Saved>> writes = new ArrayList<>();
-        try {
-            for (ChangeInput input : changes) {
-                ChangeFormat change = input.decode();
-                writes.add(client.writer().write(exchange.name(), change.key(), change.value(), change.headers()));
-            }
-        } catch (BraidException full) {
-            throw writes.isEmpty() ? full : inDoubt(full.code(), full.getMessage());
-        }
-        exchange.onRefusal(why -> exchange.fail(why.isRetryable() ? inDoubt(why.code(), why.getMessage()) : why));
-        exchange.after(
-                PATIENCE_MICROS,
-                () -> exchange.fail(inDoubt(ErrorCode.TIMED_OUT, "The write was not acknowledged in time.")));
-        return Futures.all(writes);
+    /** Ends the writing with the exchange, and holds back a refusal until nothing can be saved behind the client's next write. */
+    private Errand startErrand(Exchange exchange, boolean numbered) {
+        Errand errand = new Errand(site.context);
+        exchange.onEnd(() -> errand.withdraw(new BraidException(ErrorCode.UNAVAILABLE, "The client has gone.")));
+        exchange.onRefusal(refusal -> {
+            BraidException why = errand.withdraw(refusal);
+            exchange.when(
+                    errand.lapsed(), lapsed -> exchange.fail(why.isRetryable() && !numbered ? inDoubt(why) : why));
+        });
+        return errand;
+    }
+
+    private CompletableFuture<List<Saved>> writePlainly(Exchange exchange, Errand errand, List<ChangeInput> changes) {
+        PlainSessions sessions = wayOf(exchange).plain();
+        exchange.after(PATIENCE_MICROS, () -> {
+            throw new BraidException(ErrorCode.TIMED_OUT, "The write was not acknowledged in time.");
+        });
+        Map<String, Long> known = exchange.bearer().tables();
+        return exchange.client()
+                .call(new Describe(exchange.name(), true, known.getOrDefault(exchange.name(), 0L)))
+                .thenComposeAsync(
+                        found -> {
+                            Table table = tableOf(found.feed());
+                            known.put(exchange.name(), found.feed().identity());
+                            return new BodyWrite(table, changes)
+                                    .save((shard, index, part) -> sessions.save(errand, shard, part));
+                        },
+                        site.loop);
     }
 
     private CompletableFuture<List<Saved>> writeOnce(
-            Exchange exchange, WriterId writer, int number, List<ChangeInput> changes) {
+            Exchange exchange, Errand errand, WriterId writer, int number, List<ChangeInput> changes) {
+        BatchSender sender = wayOf(exchange).sender();
+        long first = (long) number * BodyWrite.PARTS;
         return AdminRoutes.table(exchange)
                 .thenComposeAsync(
                         feed -> {
                             if (feed.identity() != writer.table()) {
                                 throw Exchange.invalid("The writer was made for another table. Make one for each.");
                             }
-                            return new NumberedWrite(
-                                            writer, number, feed.tables().get(0), changes)
-                                    .save(batch -> exchange.bearer().sender().save(batch, PATIENCE_MICROS));
+                            return new BodyWrite(feed.tables().get(0), changes).save((shard, index, part) -> {
+                                Batch batch = new Batch(
+                                        shard,
+                                        writer.session(),
+                                        writer.since(),
+                                        first + index,
+                                        first - 1,
+                                        part,
+                                        true,
+                                        writer.recoveries());
+                                return sender.save(errand, batch, PATIENCE_MICROS);
+                            });
                         },
                         site.loop);
+    }
+
+    private static Bearers.Way wayOf(Exchange exchange) {
+        return exchange.body().length() > MemoryBudget.SMALL_BYTES
+                ? exchange.bearer().bulk()
+                : exchange.bearer().small();
+    }
+
+    private static Table tableOf(Feed feed) {
+        if (!feed.isTable()) {
+            throw Exchange.invalid("'%s' is a feed, which can only be read. Write to one of its tables: %s."
+                    .formatted(
+                            feed.name(),
+                            String.join(
+                                    ", ",
+                                    feed.tables().stream().map(Table::name).toList())));
+        }
+        return feed.tables().get(0);
     }
 
     private void createWriter(Exchange exchange) {
@@ -129,8 +173,10 @@ final class WriteRoutes {
                                                 .toString()))));
     }
 
-    private static BraidException inDoubt(ErrorCode code, String cause) {
+    private static BraidException inDoubt(BraidException why) {
         return new BraidException(
-                code, cause + " Some of its changes may be saved. With a writer and a number, a retry is safe.", 1000);
+                why.code(),
+                why.getMessage() + " Some of its changes may be saved. With a writer and a number, a retry is safe.",
+                1000);
     }
 }

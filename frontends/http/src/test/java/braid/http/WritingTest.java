@@ -47,6 +47,17 @@ final class WritingTest extends FrontendFixture {
     }
 
     @Test
+    void theLargestPlainBodyIsSavedOnceThoughAllOfItIsForOneShard() {
+        String line = "{\"key\":\"order-000017\",\"value\":\"%s\",\"headers\":{\"trace\":\"%s\"}}\n"
+                .formatted("v".repeat(70), "t".repeat(32));
+
+        JsonNode written = curl.post(changes, line.repeat(100_000)).ok();
+
+        assertThat(written.at("/changes/0/sequence").asInt()).isEqualTo(1);
+        assertThat(written.at("/changes/99999/sequence").asInt()).isEqualTo(100_000);
+    }
+
+    @Test
     void retriesThroughAKilledFrontendLoseAndRepeatNothing() {
         String writer = newWriter();
         Curl frontend = node(1);

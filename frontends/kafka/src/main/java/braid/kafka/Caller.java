@@ -14,8 +14,10 @@ import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.KafkaProtocol.Offset;
 import braid.protocol.ReadProtocol.Describe;
 import braid.protocol.ReadProtocol.Described;
+import braid.server.BatchSender;
 import braid.server.Callers;
 import braid.server.FrontendContext;
+import braid.server.PlainSessions;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -40,10 +42,11 @@ final class Caller implements Callers.Caller {
 
     final BraidClient client;
     final Outbox outbox;
-    final WriteQueue writes;
+    final PlainSessions sessions;
     final String owner;
 
     private final Loop loop;
+    private final BatchSender sender;
     private final String nodeAddress;
     private final Map<String, Known> topics = new HashMap<>();
 
@@ -56,18 +59,16 @@ final class Caller implements Callers.Caller {
         this.owner = owner;
         this.loop = context.loop();
         this.nodeAddress = context.nodeAddress();
-        this.client = context.client(token)
-                .timeout(CALL_TIMEOUT)
-                .refuseWhenFull()
-                .failOnFullDisk()
-                .build();
-        this.writes = new WriteQueue(loop, client.writer());
-        this.outbox = new Outbox(loop, client);
+        this.client = context.client(token).timeout(CALL_TIMEOUT).build();
+        this.sender = new BatchSender(context, token);
+        this.sessions = new PlainSessions(loop, sender);
+        this.outbox = new Outbox(context, client);
     }
 
     @Override
     public void close() {
         client.abort();
+        sender.close();
     }
 
     /** Finds the feed behind a topic. */

@@ -5,6 +5,9 @@ import braid.host.real.MemoryBudget;
 import braid.host.real.OutputMeter;
 import braid.host.real.Sockets;
 import braid.link.Futures;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.server.Errand;
 import braid.wire.MalformedException;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -20,6 +23,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +65,8 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     final Claims claims = new Claims();
+    final Errand errand;
+    final WriteQueue writes;
     final Login login;
     final long id;
 
@@ -92,11 +98,17 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     /** Whether a request was discarded, after which no later one may take effect. */
     private volatile boolean refused;
 
+    private final AtomicBoolean dropped = new AtomicBoolean();
+    private volatile boolean hasWritten;
+    private boolean awaitsAnswersToWrites;
+
     // Only the socket's thread uses these.
     private final FrameReader frames;
     private boolean recheckScheduled;
 
     Connection(Broker broker, Channel channel, String host, Login login) {
+        this.errand = new Errand(broker.context);
+        this.writes = new WriteQueue(broker.loop, errand);
         this.login = login;
         this.id = broker.loop.random().nextLong();
         this.broker = broker;
@@ -143,9 +155,10 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         remembered.set(bytes);
     }
 
-    /** Leaves the present request unanswered, as its sender expects. */
-    void skipReply() {
-        started.getLast().wantsReply = false;
+    /** Says that the present request writes, and whether its sender expects an answer. */
+    void onWrite(boolean wantsReply) {
+        started.getLast().wantsReply = wantsReply;
+        awaitsAnswersToWrites = wantsReply;
     }
 
     /** Calls back if the connection closes before the next request starts, so that the present one can stop waiting. */
@@ -155,9 +168,27 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
     /** Any thread may call. */
     void drop(String why) {
-        if (channel.isOpen()) {
-            broker.loop.execute(() -> broker.complaints.log(this, "was disconnected: " + why));
+        hangUp(why, () -> {
             var unused = channel.close();
+        });
+    }
+
+    /** A producer that is hung up on writes on elsewhere, so what it has sent here must first be past saving. */
+    private void hangUp(String why, Runnable close) {
+        if (!channel.isOpen()) {
+            return;
+        }
+        discardWaiting();
+        if (!dropped.getAndSet(true)) {
+            broker.loop.execute(() -> broker.complaints.log(this, "was disconnected: " + why));
+        }
+        if (hasWritten) {
+            broker.loop.execute(() -> {
+                errand.withdraw(new BraidException(ErrorCode.UNAVAILABLE, "The producer was disconnected: " + why));
+                var unused = errand.lapsed().thenRun(close);
+            });
+        } else {
+            close.run();
         }
     }
 
@@ -168,7 +199,11 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
             for (byte[] frame; !refused && isOpen() && (frame = frames.next(input)) != null; any = true) {
                 backlogBytes.addAndGet(frame.length + REQUEST_OVERHEAD_BYTES);
                 unanswered.add(frame.length + REQUEST_OVERHEAD_BYTES);
-                waiting.add(ByteBuffer.wrap(frame));
+                ByteBuffer request = ByteBuffer.wrap(frame);
+                if (isWrite(request)) {
+                    hasWritten = true;
+                }
+                waiting.add(request);
             }
         } catch (MalformedException tooLong) {
             drop(String.valueOf(tooLong.getMessage()));
@@ -222,8 +257,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
     private void evict(String why) {
         discardWaiting();
-        drop(why + ", and others needed the memory");
-        Sockets.closeNow(channel);
+        hangUp(why + ", and others needed the memory", () -> Sockets.closeNow(channel));
     }
 
     private void discardWaiting() {
@@ -233,6 +267,10 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     private void onClosed() {
+        if (awaitsAnswersToWrites) {
+            errand.withdraw(
+                    new BraidException(ErrorCode.UNAVAILABLE, "The producer has gone, and will send this again."));
+        }
         broker.forget(this);
         login.end();
         remembered.close();

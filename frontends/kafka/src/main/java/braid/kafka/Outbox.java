@@ -4,10 +4,15 @@ import braid.client.BraidClient;
 import braid.host.Loop;
 import braid.link.Futures;
 import braid.link.LinkProtocol.Failure;
+import braid.model.BraidException;
+import braid.protocol.Deadlines;
 import braid.protocol.KafkaProtocol;
 import braid.protocol.KafkaProtocol.Produce;
 import braid.protocol.KafkaProtocol.Produced;
 import braid.protocol.KafkaProtocol.ProducerBatch;
+import braid.protocol.LeaderTime;
+import braid.server.Errand;
+import braid.server.FrontendContext;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,30 +36,46 @@ final class Outbox {
     /** With so many requests unanswered, an intake is no quicker for more. */
     private static final int SENT_REQUESTS = 8;
 
+    private static final long STALL_PAUSE_MICROS = 50_000;
+
+    private record Entry(Errand errand, ProducerBatch batch, CompletableFuture<Void> result) {}
+
     private static final class Load {
-        final List<ProducerBatch> batches = new ArrayList<>();
-        final List<CompletableFuture<Void>> results = new ArrayList<>();
+        final List<Entry> entries = new ArrayList<>();
         long bytes;
     }
 
     private static final class Section {
         final ArrayDeque<Load> unsent = new ArrayDeque<>();
+
+        /** By the order in which they were sent, those that came late. They go again, before all others. */
+        final TreeMap<Long, Load> late = new TreeMap<>();
+
+        final Deadlines deadlines;
+        long loads;
         long sentBytes;
         int sentRequests;
+
+        Section(Loop loop) {
+            this.deadlines = new Deadlines(loop);
+        }
     }
 
+    private final FrontendContext context;
     private final Loop loop;
     private final BraidClient client;
     private final Map<Integer, Section> sections = new TreeMap<>();
     private long unsavedBytes;
+    private boolean pausing;
 
-    Outbox(Loop loop, BraidClient client) {
-        this.loop = loop;
+    Outbox(FrontendContext context, BraidClient client) {
+        this.context = context;
+        this.loop = context.loop();
         this.client = client;
     }
 
-    CompletableFuture<Void> add(int section, ProducerBatch batch) {
-        ArrayDeque<Load> unsent = sections.computeIfAbsent(section, key -> new Section()).unsent;
+    CompletableFuture<Void> add(Errand errand, int section, ProducerBatch batch) {
+        ArrayDeque<Load> unsent = sections.computeIfAbsent(section, key -> new Section(loop)).unsent;
         if (unsent.isEmpty()) {
             loop.execute(this::flush);
         }
@@ -63,8 +84,7 @@ final class Outbox {
         }
         Load load = unsent.getLast();
         CompletableFuture<Void> result = new CompletableFuture<>();
-        load.batches.add(batch);
-        load.results.add(result);
+        load.entries.add(new Entry(errand, batch, result));
         load.bytes += batch.weight();
         unsavedBytes += batch.weight();
         return result;
@@ -77,38 +97,90 @@ final class Outbox {
 
     private void flush() {
         sections.forEach((number, section) -> {
-            while (!section.unsent.isEmpty()
+            if (section.sentRequests == 0) {
+                section.late.descendingMap().values().forEach(section.unsent::addFirst);
+                section.late.clear();
+            }
+            while (!pausing
+                    && section.late.isEmpty()
+                    && !section.unsent.isEmpty()
                     && section.sentRequests < SENT_REQUESTS
                     && section.sentBytes + section.unsent.peek().bytes <= SENT_BYTES) {
-                send(number, section, section.unsent.remove());
+                // The deadline is fixed first, so that a pause in between is noticed.
+                LeaderTime deadline = section.deadlines.next();
+                if (context.isWaking()) {
+                    pause();
+                } else {
+                    send(number, section, withoutWithdrawn(section.unsent.remove()), deadline);
+                }
             }
         });
     }
 
-    private void send(int number, Section section, Load load) {
-        section.sentBytes += load.bytes;
-        section.sentRequests++;
-        Futures.whenDone(
-                loop,
-                client.call(new Produce(number, load.batches)).whenComplete((produced, failure) -> {
-                    section.sentBytes -= load.bytes;
-                    section.sentRequests--;
-                    unsavedBytes -= load.bytes;
-                    if (!section.unsent.isEmpty()) {
-                        loop.execute(this::flush);
-                    }
-                }),
-                produced -> answer(load, produced),
-                refusal -> load.results.forEach(result -> result.completeExceptionally(refusal)));
+    private void pause() {
+        pausing = true;
+        loop.schedule(STALL_PAUSE_MICROS, () -> {
+            pausing = false;
+            flush();
+        });
     }
 
-    private static void answer(Load load, Produced produced) {
-        for (int i = 0; i < load.results.size(); i++) {
+    private Load withoutWithdrawn(Load load) {
+        Load wanted = new Load();
+        for (Entry entry : load.entries) {
+            BraidException why = entry.errand.whyWithdrawn();
+            if (why == null) {
+                wanted.entries.add(entry);
+                wanted.bytes += entry.batch.weight();
+            } else {
+                unsavedBytes -= entry.batch.weight();
+                loop.execute(() -> entry.result.completeExceptionally(why));
+            }
+        }
+        return wanted;
+    }
+
+    private void send(int number, Section section, Load load, LeaderTime deadline) {
+        if (load.entries.isEmpty()) {
+            return;
+        }
+        long place = section.loads++;
+        long sentAt = loop.nowMicros();
+        section.sentBytes += load.bytes;
+        section.sentRequests++;
+        load.entries.forEach(entry -> entry.errand.onSent(section.deadlines.lapseAt()));
+        List<ProducerBatch> batches = load.entries.stream().map(Entry::batch).toList();
+        Futures.whenDone(
+                loop,
+                client.call(new Produce(number, batches, deadline)).whenComplete((produced, failure) -> {
+                    section.sentBytes -= load.bytes;
+                    section.sentRequests--;
+                    loop.execute(this::flush);
+                }),
+                produced -> {
+                    if (produced.wasLate()) {
+                        section.deadlines.onLate(produced.time(), sentAt);
+                        section.late.put(place, load);
+                    } else {
+                        section.deadlines.onInTime(produced.time(), sentAt);
+                        answer(load, produced);
+                    }
+                    load.entries.forEach(entry -> entry.errand.onAnswered());
+                },
+                refusal -> {
+                    unsavedBytes -= load.bytes;
+                    load.entries.forEach(entry -> entry.result.completeExceptionally(refusal));
+                });
+    }
+
+    private void answer(Load load, Produced produced) {
+        unsavedBytes -= load.bytes;
+        for (int i = 0; i < load.entries.size(); i++) {
             Failure refusal = produced.outcomes().get(i).refusal();
             if (refusal == null) {
-                load.results.get(i).complete(null);
+                load.entries.get(i).result.complete(null);
             } else {
-                load.results.get(i).completeExceptionally(refusal.toException());
+                load.entries.get(i).result.completeExceptionally(refusal.toException());
             }
         }
     }

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One produce request. An idempotent producer's batches go through an intake, which checks their sequence numbers; all
- * others go to the client library's writer. The answer names no offset, since a batch's keys scatter.
+ * others go to their connection's {@link WriteQueue}. The answer names no offset, since a batch's keys scatter.
  */
 final class Production {
     private static final String JAVA_CLIENT = "apache-kafka-java";
@@ -38,8 +38,8 @@ final class Production {
 
     private static final long MEMORY_PAUSE_MICROS = 20_000;
 
-    /** What the library's writer needs for each change, beyond its bytes. */
-    private static final long WRITE_BYTES = 200;
+    /** What a plain producer's change takes beyond its bytes, in its part and its shard's answer. */
+    private static final long WRITE_BYTES = 32;
 
     private final Call<ProduceRequestData> call;
     private final ProduceResponseData reply = new ProduceResponseData();
@@ -64,9 +64,7 @@ final class Production {
 
     static CompletableFuture<ProduceResponseData> start(Call<ProduceRequestData> call) {
         call.requireFew(call.request().topicData(), TopicProduceData::partitionData);
-        if (call.request().acks() == 0) {
-            call.connection().skipReply();
-        }
+        call.connection().onWrite(call.request().acks() != 0);
         Production production = new Production(call);
         CompletableFuture<Void> handedOver = completedFuture(null);
         for (TopicProduceData topic : call.request().topicData()) {
@@ -118,7 +116,7 @@ final class Production {
                     ErrorCode.INVALID_ARGUMENT,
                     "'" + table.name() + "' is a feed, which can only be read. Write to one of its tables.");
         }
-        return call.caller().writes.awaitTurn().thenCompose(turn -> {
+        return call.connection().writes.awaitTurn().thenCompose(turn -> {
             CompletableFuture<?> obstacle;
             try {
                 obstacle = trySave(table, data, onStarted);
@@ -152,7 +150,8 @@ final class Production {
                 return earlier;
             }
         }
-        long bytes = decoded.changes().length() + (decoded.batch().hasProducerId() ? 0 : WRITE_BYTES * decoded.count());
+        long length = decoded.changes().length();
+        long bytes = decoded.batch().hasProducerId() ? length : 2 * length + WRITE_BYTES * decoded.count();
         broker.budget.addWork(bytes);
         onStarted.accept(completedFuture(decoded)
                 .thenCompose(batch -> save(table, data.index(), batch))
@@ -172,11 +171,14 @@ final class Production {
     private CompletableFuture<Void> save(Feed table, int partition, Decoded decoded) {
         RecordBatch batch = decoded.batch();
         if (!batch.hasProducerId()) {
-            return call.caller().writes.write(table.tables().get(0), decoded.changes());
+            return call.connection()
+                    .writes
+                    .write(call.caller().sessions, table.tables().get(0), decoded.changes());
         }
         return call.caller()
                 .outbox
                 .add(
+                        call.connection().errand,
                         table.homes().get(partition) / KafkaProtocol.sectionSize(table.shards()),
                         new ProducerBatch(
                                 table.id(),

@@ -1,102 +1,168 @@
 package braid.kafka;
 
-import braid.client.Saved;
-import braid.client.Writer;
 import braid.host.Loop;
-import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ChangeFormat;
 import braid.model.ErrorCode;
+import braid.model.Limits;
 import braid.model.Table;
+import braid.server.Errand;
+import braid.server.Parts;
+import braid.server.PlainSessions;
 import braid.wire.ByteReader;
+import braid.wire.ByteWriter;
 import braid.wire.Bytes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 
 /**
- * Hands the batches of producers that are not idempotent to the client library's writer. Such a producer sends a refused
- * batch again, with whatever part of it was taken the first time. So it is made to wait while the writer's buffer is
- * full, and may retry on full disks only if none of its batch was saved.
+ * Saves in order what a producer that is not idempotent sends on one connection. Such a producer sends a refused batch
+ * again, with whatever part of it was taken the first time. So it is made to wait while much is unsaved, and may retry on
+ * full disks only if none of its batch was saved.
  */
 final class WriteQueue {
-    private static final long PAUSE_MICROS = 5_000;
+    private static final long UNSAVED_BYTES = 8 << 20;
+
+    private record Piece(Table table, Bytes changes, CompletableFuture<Void> saved) {}
 
     private final Loop loop;
-    private final Writer writer;
+    private final Errand errand;
     private final ArrayDeque<CompletableFuture<Void>> waiting = new ArrayDeque<>();
 
-    /** The shards whose last write found no room. A batch tries those before any other. */
-    private final BitSet withoutRoom = new BitSet();
+    /** For each shard with a batch under way, what is to follow that. */
+    private final Map<Integer, ArrayDeque<Piece>> following = new HashMap<>();
 
-    /** Whether the writer has yet to take some of the last batch. */
+    private long unsavedBytes;
+
+    /** Whether some of the last batch has yet to get its place in the order. */
     private boolean busy;
 
-    WriteQueue(Loop loop, Writer writer) {
+    WriteQueue(Loop loop, Errand errand) {
         this.loop = loop;
-        this.writer = writer;
+        this.errand = errand;
     }
 
     /** Completes when one batch may be written, at once. Until then it need not be decompressed. */
     CompletableFuture<Void> awaitTurn() {
-        if (!busy && waiting.isEmpty()) {
+        if (isFree() && waiting.isEmpty()) {
             return CompletableFuture.completedFuture(null);
         }
         waiting.add(new CompletableFuture<>());
         return waiting.getLast();
     }
 
-    /** Saves changes, after those of all earlier turns. */
-    CompletableFuture<Void> write(Table table, Bytes changes) {
+    /** Saves changes, after those of all earlier turns. Shards whose last write found no room are tried before any other. */
+    CompletableFuture<Void> write(PlainSessions sessions, Table table, Bytes changes) {
+        Parts parts = divide(table, changes);
+        Set<Integer> first =
+                parts.byShard().keySet().stream().filter(sessions::lacksRoom).collect(Collectors.toSet());
+        List<CompletableFuture<Void>> writes = new ArrayList<>();
         busy = true;
-        BitSet first = (BitSet) withoutRoom.clone();
-        List<CompletableFuture<Saved>> writes = new ArrayList<>();
-        CompletableFuture<Void> taken = offer(table, first.isEmpty() ? Bytes.EMPTY : changes, first::get, writes)
-                .thenCompose(offered -> outcomeOf(writes))
-                .thenCompose(hasRoom -> offer(table, changes, shard -> !first.get(shard), writes));
-        var unused = taken.whenComplete((done, failure) -> {
-            busy = false;
-            if (!waiting.isEmpty()) {
-                loop.execute(this::giveTurns);
-            }
-        });
-        return taken.thenCompose(all -> outcomeOf(writes));
+        offer(sessions, table, parts, first::contains, writes);
+        return outcomeOf(writes)
+                .thenRun(() -> offer(sessions, table, parts, shard -> !first.contains(shard), writes))
+                .whenComplete((done, failure) -> {
+                    busy = false;
+                    giveTurnsSoon();
+                })
+                .thenCompose(all -> outcomeOf(writes))
+                .exceptionallyCompose(
+                        failure -> errand.lapsed().thenCompose(late -> CompletableFuture.failedFuture(failure)));
     }
 
-    private void giveTurns() {
-        while (!busy && !waiting.isEmpty()) {
-            waiting.remove().complete(null);
-        }
-    }
-
-    /** Completes when the writer has taken the changes of some shards. */
-    private CompletableFuture<Void> offer(
-            Table table, Bytes changes, IntPredicate shards, List<CompletableFuture<Saved>> writes) {
+    private static Parts divide(Table table, Bytes changes) {
+        Parts parts = new Parts(table);
         ChangeFormat change = new ChangeFormat();
         for (ByteReader in = changes.reader(); in.hasRemaining(); ) {
-            int left = in.remaining();
             change.read(in);
-            int shard = table.shardOf(table.partitionOf(change));
-            try {
-                if (shards.test(shard)) {
-                    writes.add(writer.write(table.name(), change)
-                            .whenComplete((saved, failure) -> withoutRoom.set(
-                                    shard, failure != null && Futures.isRefusal(failure, ErrorCode.DISK_FULL))));
-                }
-            } catch (BraidException refusal) {
-                Bytes rest = changes.slice(changes.length() - left, left);
-                return refusal.code() == ErrorCode.OVERLOADED
-                        ? Broker.pause(loop, PAUSE_MICROS).thenCompose(later -> offer(table, rest, shards, writes))
-                        : CompletableFuture.failedFuture(refusal);
-            }
+            change.validate();
+            parts.add(table.partitionOf(change), change.encoded());
         }
-        return CompletableFuture.completedFuture(null);
+        return parts;
     }
 
-    private static CompletableFuture<Void> outcomeOf(List<CompletableFuture<Saved>> writes) {
+    private boolean isFree() {
+        return !busy && unsavedBytes < UNSAVED_BYTES;
+    }
+
+    private void giveTurnsSoon() {
+        if (!waiting.isEmpty()) {
+            loop.execute(() -> {
+                while (isFree() && !waiting.isEmpty()) {
+                    waiting.remove().complete(null);
+                }
+            });
+        }
+    }
+
+    private void offer(
+            PlainSessions sessions,
+            Table table,
+            Parts parts,
+            IntPredicate shards,
+            List<CompletableFuture<Void>> writes) {
+        parts.byShard().forEach((shard, inOrder) -> {
+            if (shards.test(shard)) {
+                boolean idle = !following.containsKey(shard);
+                ArrayDeque<Piece> queue = following.computeIfAbsent(shard, unused -> new ArrayDeque<>());
+                for (Parts.Part part : inOrder) {
+                    queue.add(new Piece(table, part.changes(), new CompletableFuture<>()));
+                    writes.add(queue.getLast().saved);
+                    unsavedBytes += part.changes().length();
+                }
+                if (idle) {
+                    sendNext(sessions, shard, queue);
+                }
+            }
+        });
+    }
+
+    /** Sends as one batch what has gathered for a shard. */
+    private void sendNext(PlainSessions sessions, int shard, ArrayDeque<Piece> queue) {
+        if (queue.isEmpty()) {
+            following.remove(shard);
+            return;
+        }
+        List<Piece> pieces = new ArrayList<>(List.of(queue.remove()));
+        int bytes = pieces.get(0).changes.length();
+        while (!queue.isEmpty()
+                && queue.element().table.equals(pieces.get(0).table)
+                && bytes + queue.element().changes.length() <= Limits.BATCH_BYTES) {
+            bytes += queue.element().changes.length();
+            pieces.add(queue.remove());
+        }
+        Bytes changes = pieces.size() == 1 ? pieces.get(0).changes : join(pieces, bytes);
+        var unused = sessions.save(errand, shard, changes)
+                .whenCompleteAsync(
+                        (ack, failure) -> {
+                            unsavedBytes -= changes.length();
+                            giveTurnsSoon();
+                            sendNext(sessions, shard, queue);
+                            for (Piece piece : pieces) {
+                                if (failure == null) {
+                                    piece.saved.complete(null);
+                                } else {
+                                    piece.saved.completeExceptionally(failure);
+                                }
+                            }
+                        },
+                        loop);
+    }
+
+    private static Bytes join(List<Piece> pieces, int bytes) {
+        ByteWriter all = new ByteWriter(bytes);
+        pieces.forEach(piece -> all.writeRaw(piece.changes));
+        return all.view();
+    }
+
+    private static CompletableFuture<Void> outcomeOf(List<CompletableFuture<Void>> writes) {
         return Refusals.orElse(CompletableFuture.allOf(writes.toArray(CompletableFuture<?>[]::new)), why -> {
             if (why.code() != ErrorCode.DISK_FULL
                     || writes.stream().allMatch(CompletableFuture::isCompletedExceptionally)) {

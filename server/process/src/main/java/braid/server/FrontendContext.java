@@ -92,6 +92,11 @@ public final class FrontendContext {
         return shared.node.reach().trouble();
     }
 
+    /** Returns whether the node has just stood still, so that its clients may have left unnoticed. */
+    public boolean isWaking() {
+        return shared.node.reach().isWaking();
+    }
+
     /** Calls back on the loop when {@link #trouble()} begins and when it ends. */
     public void onTroubleChange(Runnable listener) {
         shared.node.context().loop().execute(() -> shared.node.reach().onChange(() -> loop.execute(listener)));

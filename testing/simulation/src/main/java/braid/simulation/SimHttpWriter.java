@@ -32,6 +32,10 @@ final class SimHttpWriter {
     private final Map<Table, String> writers = new HashMap<>();
     private final Map<Write, JsonNode> receipts = new LinkedHashMap<>();
     private int number;
+
+    /** Plain requests keep their order, also after a refusal. Only one that got no answer may yet be overtaken. */
+    private int series;
+
     private boolean busy;
 
     SimHttpWriter(SimCluster cluster, boolean numbered) {
@@ -81,7 +85,7 @@ final class SimHttpWriter {
         }
         Table table = wishes.get(0).table;
         String path = "POST /v1/tables/" + table.name();
-        String writer = numbered ? writers.get(table) : "request " + number;
+        String writer = numbered ? writers.get(table) : "series " + series;
         if (writer == null) {
             http.call(path + "/writers", "", made -> {
                 writers.put(table, made.required("writer").asText());
@@ -105,16 +109,18 @@ final class SimHttpWriter {
     }
 
     private void onAnswer(List<Write> writes, @Nullable JsonNode answer) {
-        if (answer != null && SimHttp.errorIn(answer) == null) {
+        if (answer == null) {
+            series++;
+        } else if (SimHttp.errorIn(answer) == null) {
             check(answer.required("saved").asInt() == writes.size(), "Not all of a request was saved", answer);
             for (int i = 0; i < writes.size(); i++) {
                 cluster.history.acknowledged(writes.get(i));
                 receipts.put(writes.get(i), answer.required("changes").required(i));
             }
-        } else if (answer != null && !SimHttp.isRetryable(answer)) {
+        } else if (!SimHttp.isRetryable(answer)) {
             Loss loss = cluster.history.loss();
             check(
-                    loss != null && SimHttp.errorIn(answer) == ErrorCode.WRITER_FORGOTTEN,
+                    numbered && loss != null && SimHttp.errorIn(answer) == ErrorCode.WRITER_FORGOTTEN,
                     "A good write was refused for good",
                     answer);
             writers.remove(writes.get(0).table());

@@ -1,50 +1,83 @@
 package braid.simulation;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.BraidClient;
+import braid.client.Change;
 import braid.client.ReadOptions;
 import braid.client.Saved;
-import braid.model.Table;
+import braid.protocol.Deadlines;
+import braid.protocol.WriteProtocol;
 import braid.testing.SimHost;
+import braid.wire.Bytes;
 import java.time.Duration;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
+import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A write that is held up somewhere must not be saved behind what was written once its sender had gone. */
 final class LateWritesTest extends Story {
+    private static final List<String> KEYS =
+            IntStream.range(0, 20).mapToObj(i -> "key" + i).toList();
+
+    enum Way {
+        HTTP,
+        KAFKA,
+        IDEMPOTENT_KAFKA
+    }
+
+    /** A client of one node, which sets all keys to a value in one request. */
+    private interface Client {
+        /** Completes with whether the write was acknowledged. */
+        CompletableFuture<Boolean> put(String value);
+
+        void hangUp();
+    }
+
+    @BeforeEach
+    void startCluster() {
+        start(3, 3, 30, 1);
+        cluster.createTable("notes", 30, "");
+    }
+
     @Test
     void aDeadWritersBatchInAPausedProxyIsNotSavedBehindItsSuccessors() {
-        start(3, 3, 30, 1);
-        Table notes = cluster.createTable("notes", 30, "");
         for (SimNode paused : cluster.nodes) {
             SimHost host = cluster.newHost("first");
             BraidClient first = cluster.client(host);
             putAll(first, "placed").forEach(world::await);
 
             paused.host.pause();
-            List<CompletableFuture<Saved>> unused = putAll(first, "paid");
+            var unused = putAll(first, "paid");
             world.runFor(50_000);
             host.crash();
             putAll(cluster.client(cluster.newHost("second")), "shipped").forEach(world::await);
             pass(1);
             paused.host.resume();
-            pass(3);
 
-            Map<String, String> last = new HashMap<>();
-            read(ReadOptions.feed(notes.name()).untilNow()).forEach(each -> last.put(each.keyText(), each.valueText()));
-            assertThat(last.values()).containsOnly("shipped");
-            awaitHealth();
+            assertAllEndShipped();
         }
     }
 
     @Test
     void aWriterWhoseBatchesTakeLongerThanTheirLifeStillGetsThrough() {
-        start(3, 3, 30, 1);
         save("key");
         network.delay(writer.host.name(), Duration.ofMillis(300));
         pass(400);
@@ -52,9 +85,213 @@ final class LateWritesTest extends Story {
         assertThat(save("key").isAcknowledged()).isTrue();
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void aNodeThatIsCutOffDoesNotSaveWhatItRefusedWhenTheCutHeals(Way way) {
+        Client first = clientThatHasWritten(way, 2);
+
+        cutFromPeers(node(2));
+        assertThat(world.await(first.put("paid"))).isFalse();
+        ship(way, 0);
+        network.heal();
+
+        assertAllEndShipped();
+    }
+
+    /** Node 2's copies are all held up. They arrive right after the refusal, which comes when its patience ends. */
+    @Test
+    void aRefusalWaitsUntilNoCopyCanBeSaved() {
+        Client first = clientThatHasWritten(Way.HTTP, 2);
+        Client second = clientThatHasWritten(Way.HTTP, 0);
+        List<Runnable> heldUp = new ArrayList<>();
+        network.intercept((from, to, envelope, wire) -> {
+            if (envelope.message() instanceof WriteProtocol.Write && from.equals(node(2).name())) {
+                heldUp.add(() -> wire.accept(envelope, 0L));
+            } else {
+                wire.accept(envelope, 0L);
+            }
+        });
+
+        CompletableFuture<Boolean> paid = first.put("paid");
+        world.runFor(9_900_000);
+        network.resetConnections(node(1).name()); // So that the last copies are sent just now.
+        assertThat(world.await(paid)).isFalse();
+        assertThat(world.await(second.put("shipped"))).isTrue();
+        heldUp.forEach(Runnable::run);
+
+        assertAllEndShipped();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aNodeThatWakesFromALongPauseSavesNothingThatLayInItsSockets(Way way) {
+        Client connected = clientThatHasWritten(way, 2);
+        Client inAcceptQueue = client(way, 2);
+
+        node(2).host.pause();
+        var unused = List.of(connected.put("paid"), inAcceptQueue.put("paid"));
+        pass(3);
+        ship(way, 0);
+        node(2).host.resume();
+
+        assertAllEndShipped();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aNodeThatWakesFromAShortPauseServesOnlyThoseWhoStillWait(Way way) {
+        Client gone = clientThatHasWritten(way, 2);
+        node(2).host.pause();
+        var unused = gone.put("paid");
+        world.runFor(100_000);
+        gone.hangUp();
+        ship(way, 0);
+        node(2).host.resume();
+        assertAllEndShipped();
+
+        Client patient = clientThatHasWritten(way, 2);
+        node(2).host.pause();
+        CompletableFuture<Boolean> shipped = patient.put("shipped");
+        pass(1);
+        node(2).host.resume();
+        assertThat(world.await(shipped)).isTrue();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aNodeStopsSendingTheWritesOfAClientThatHasGone(Way way) {
+        Client first = clientThatHasWritten(way, 2);
+
+        cutFromPeers(node(2));
+        var unused = first.put("paid");
+        world.runFor(100_000);
+        first.hangUp();
+        ship(way, 0);
+        world.runFor(Deadlines.LIFE_MICROS);
+        network.heal();
+
+        assertAllEndShipped();
+    }
+
+    private void assertAllEndShipped() {
+        awaitHealth();
+        pass(3);
+        List<Change> all = read(ReadOptions.feed("notes").untilNow());
+        for (String key : KEYS) {
+            assertThat(all.stream()
+                            .filter(change -> change.keyText().equals(key))
+                            .map(Change::valueText))
+                    .endsWith("shipped");
+        }
+    }
+
+    private void ship(Way way, int node) {
+        while (!world.await(client(way, node).put("shipped"))) {
+            world.runFor(100_000);
+        }
+    }
+
+    private Client clientThatHasWritten(Way way, int node) {
+        Client client = client(way, node);
+        assertThat(world.await(client.put("placed"))).isTrue();
+        return client;
+    }
+
+    private Client client(Way way, int node) {
+        return way == Way.HTTP ? new HttpClient(node) : new Producer(node, way == Way.IDEMPOTENT_KAFKA);
+    }
+
     private static List<CompletableFuture<Saved>> putAll(BraidClient client, String value) {
-        return IntStream.range(0, 20)
-                .mapToObj(i -> client.writer().put("notes", "key" + i, value))
+        return KEYS.stream()
+                .map(key -> client.writer().put("notes", key, value))
                 .toList();
+    }
+
+    private final class HttpClient implements Client {
+        private final int node;
+        private @Nullable SimSocket socket;
+        private CompletableFuture<Boolean> answer = new CompletableFuture<>();
+        private final StringBuilder heard = new StringBuilder();
+
+        HttpClient(int node) {
+            this.node = node;
+        }
+
+        @Override
+        public CompletableFuture<Boolean> put(String value) {
+            if (socket == null) {
+                socket = SimSocket.dial(
+                        cluster.newHost("client"),
+                        SimNode.httpAddressOf(node),
+                        this::onBytes,
+                        why -> answer.complete(false));
+            }
+            String body = KEYS.stream()
+                    .map(key -> "{\"key\": \"%s\", \"value\": \"%s\"}".formatted(key, value))
+                    .collect(Collectors.joining("\n"));
+            answer = new CompletableFuture<>();
+            heard.setLength(0);
+            socket.send(Bytes.utf8("POST /v1/tables/notes/changes HTTP/1.1\r\nHost: localhost\r\nContent-Length: "
+                    + body.length() + "\r\n\r\n" + body));
+            return answer;
+        }
+
+        @Override
+        public void hangUp() {
+            requireNonNull(socket).close();
+        }
+
+        private void onBytes(Bytes bytes) {
+            if (heard.append(bytes.text()).toString().endsWith("}\n")) {
+                answer.complete(heard.toString().startsWith("HTTP/1.1 200"));
+            }
+        }
+    }
+
+    private final class Producer implements Client {
+        private final SimKafkaClient client = new SimKafkaClient(cluster, cluster.newHost("producer"));
+        private final String address;
+        private final long id;
+        private int sequence;
+
+        Producer(int node, boolean idempotent) {
+            var request = new InitProducerIdRequestData().setTransactionalId(null);
+            this.address = SimNode.kafkaAddressOf(node);
+            this.id = idempotent
+                    ? world.await(client.call(SimNode.kafkaAddressOf(0), request, 4, InitProducerIdResponseData.class))
+                            .producerId()
+                    : -1;
+        }
+
+        @Override
+        public CompletableFuture<Boolean> put(String value) {
+            SimpleRecord[] records = KEYS.stream()
+                    .map(key -> new SimpleRecord(
+                            1, Bytes.utf8(key).copy(), Bytes.utf8(value).copy()))
+                    .toArray(SimpleRecord[]::new);
+            var data = new PartitionProduceData()
+                    .setRecords(
+                            id < 0
+                                    ? MemoryRecords.withRecords(Compression.NONE, records)
+                                    : MemoryRecords.withIdempotentRecords(
+                                            Compression.NONE, id, (short) 0, sequence, records));
+            sequence += records.length;
+            var request = new ProduceRequestData().setAcks((short) -1);
+            request.topicData().add(new TopicProduceData().setName("notes").setPartitionData(List.of(data)));
+            return client.call(address, request, 9, ProduceResponseData.class)
+                    .handle((reply, failure) -> failure == null
+                            && reply.responses()
+                                            .iterator()
+                                            .next()
+                                            .partitionResponses()
+                                            .get(0)
+                                            .errorCode()
+                                    == 0);
+        }
+
+        @Override
+        public void hangUp() {
+            client.close();
+        }
     }
 }

@@ -1,0 +1,70 @@
+package braid.http;
+
+import braid.client.Saved;
+import braid.json.ChangeInput;
+import braid.link.Futures;
+import braid.model.Table;
+import braid.protocol.WriteProtocol.Ack;
+import braid.server.Parts;
+import braid.server.Parts.Part;
+import braid.wire.Bytes;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The changes of one request, on their way to the shards. The same request becomes the same batches at any frontend. So if
+ * its sender has numbered it, the shards save it once however often it is sent, and answer each time alike.
+ */
+final class BodyWrite {
+    /** More batches than the largest request can make for one shard. */
+    static final int PARTS = 64;
+
+    /** Saves a shard's first, second or later part. */
+    interface Sender {
+        CompletableFuture<Ack> save(int shard, int index, Bytes changes);
+    }
+
+    private final Parts parts;
+    private final int[] partitions;
+    private final Saved[] saved;
+    private final Map<Part, List<Integer>> lines = new HashMap<>();
+
+    BodyWrite(Table table, List<ChangeInput> changes) {
+        this.parts = new Parts(table);
+        this.partitions = new int[changes.size()];
+        this.saved = new Saved[changes.size()];
+        for (int line = 0; line < changes.size(); line++) {
+            ChangeInput change = changes.get(line);
+            partitions[line] = table.partitionOf(change.key());
+            lines.computeIfAbsent(parts.add(partitions[line], change.encoded()), part -> new ArrayList<>())
+                    .add(line);
+        }
+    }
+
+    /** Saves the changes. A shard's parts go one after the other, since it would let a later one overtake. */
+    CompletableFuture<List<Saved>> save(Sender sender) {
+        List<CompletableFuture<Void>> shards = new ArrayList<>();
+        parts.byShard().forEach((shard, inOrder) -> {
+            CompletableFuture<Void> earlier = CompletableFuture.completedFuture(null);
+            for (int i = 0; i < inOrder.size(); i++) {
+                int index = i;
+                Part part = inOrder.get(index);
+                earlier = earlier.thenCompose(done -> sender.save(shard, index, part.changes()))
+                        .thenAccept(ack -> note(lines.getOrDefault(part, List.of()), ack));
+            }
+            shards.add(earlier);
+        });
+        return Futures.all(shards).thenApply(done -> Arrays.asList(saved));
+    }
+
+    private void note(List<Integer> ofPart, Ack ack) {
+        for (int i = 0; i < ofPart.size(); i++) {
+            int line = ofPart.get(i);
+            saved[line] = new Saved(partitions[line], ack.sequences()[i], ack.stamp());
+        }
+    }
+}

@@ -1,0 +1,97 @@
+package braid.server;
+
+import braid.host.Loop;
+import braid.link.Futures;
+import braid.model.ErrorCode;
+import braid.protocol.WriteProtocol.Ack;
+import braid.protocol.WriteProtocol.Batch;
+import braid.protocol.WriteProtocol.SessionOpened;
+import braid.wire.Bytes;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Numbers the writes of clients that number nothing, so that the frontend's own retries save them once.
+ *
+ * <p>Each batch borrows a sparse session for itself. So one that is given up leaves no gap before another client's, and a
+ * loss in a forced recovery is not reported to whoever writes next. Owned by the loop.
+ */
+public final class PlainSessions {
+    /** Far less than it takes a shard to forget a writer. */
+    private static final long FRESH_MICROS = 10_000_000;
+
+    private static final long WHILE_WANTED = Long.MAX_VALUE / 2;
+
+    private record Numbers(long session, long next) {}
+
+    private static final class ToShard {
+        /** The last one used comes first, since a shard remembers only so many. */
+        final ArrayDeque<Numbers> free = new ArrayDeque<>();
+
+        @Nullable
+        CompletableFuture<SessionOpened> opening;
+
+        /** A stamp that the shard had closed not long ago. */
+        long since;
+
+        long freshUntil = Long.MIN_VALUE;
+        boolean lacksRoom;
+    }
+
+    private final Loop loop;
+    private final BatchSender sender;
+    private final Map<Integer, ToShard> shards = new HashMap<>();
+
+    public PlainSessions(Loop loop, BatchSender sender) {
+        this.loop = loop;
+        this.sender = sender;
+    }
+
+    /** Saves one of some {@link Parts}. Two that must keep their order must not be under way together. */
+    public CompletableFuture<Ack> save(Errand errand, int shard, Bytes changes) {
+        ToShard way = wayTo(shard);
+        return Futures.retrying(loop, WHILE_WANTED, () -> errand.whyWithdrawn() == null, () -> recentStamp(shard))
+                .thenCompose(since -> {
+                    Numbers numbers =
+                            way.free.isEmpty() ? new Numbers(loop.random().nextLong(), 1) : way.free.pop();
+                    Batch batch =
+                            new Batch(shard, numbers.session, since, numbers.next, numbers.next - 1, changes, true);
+                    return sender.save(errand, batch, WHILE_WANTED).whenComplete((ack, failure) -> {
+                        way.free.push(new Numbers(numbers.session, numbers.next + 1));
+                        way.lacksRoom = failure != null && Futures.isRefusal(failure, ErrorCode.DISK_FULL);
+                        if (failure == null) {
+                            onClosed(way, ack.stamp());
+                        }
+                    });
+                });
+    }
+
+    /** Returns whether the last write to a shard found its disks full. */
+    public boolean lacksRoom(int shard) {
+        return wayTo(shard).lacksRoom;
+    }
+
+    private CompletableFuture<Long> recentStamp(int shard) {
+        ToShard way = wayTo(shard);
+        if (loop.nowMicros() < way.freshUntil) {
+            return CompletableFuture.completedFuture(way.since);
+        }
+        if (way.opening == null || way.opening.isDone()) {
+            way.opening = sender.open(shard);
+        }
+        return way.opening.thenApply(opened -> onClosed(way, opened.since()));
+    }
+
+    private long onClosed(ToShard way, long stamp) {
+        way.since = stamp;
+        way.freshUntil = loop.nowMicros() + FRESH_MICROS;
+        return stamp;
+    }
+
+    private ToShard wayTo(int shard) {
+        return shards.computeIfAbsent(shard, unused -> new ToShard());
+    }
+}
