@@ -7,6 +7,7 @@ import braid.catalog.CatalogCopy;
 import braid.host.Loop;
 import braid.link.Futures;
 import braid.link.Link;
+import braid.link.LinkProtocol;
 import braid.link.Links;
 import braid.link.Request;
 import braid.model.BraidException;
@@ -63,9 +64,6 @@ public final class Peers {
     public @Nullable Link to(int node) {
         Peer peer = peers.computeIfAbsent(node, key -> new Peer());
         peer.usedAt = loop.nowMicros();
-        if (peer.link != null && isSomeoneElse(node, peer.link)) {
-            peer.link.close();
-        }
         if (peer.link == null && peer.usedAt >= peer.redialAt) {
             dial(node, peer);
         }
@@ -110,6 +108,11 @@ public final class Peers {
                 : Futures.refused(ErrorCode.UNAVAILABLE, "Node " + node + " is unreachable.");
     }
 
+    /** Returns all links of this node, also those that it has accepted. */
+    public Links links() {
+        return links;
+    }
+
     public long wrongDoubts() {
         return links.wrongDoubts();
     }
@@ -137,20 +140,18 @@ public final class Peers {
                 .toList();
     }
 
-    /** An address can pass from one node to another. A founder's address is dialled before its node is known. */
-    private static boolean isSomeoneElse(int node, Link link) {
-        return link.remote() != null && link.node() != node && node < CatalogCopy.FIRST_SEED;
-    }
-
     private void dial(int node, Peer peer) {
         String address = catalog.addressOf(node);
-        Link link = node == self ? links.dialSelf() : address != null ? links.dial(address) : null;
+        int expected = node < CatalogCopy.FIRST_SEED ? node : LinkProtocol.ANY_NODE;
+        Link link = node == self ? links.dialSelf() : address != null ? links.dial(address, expected) : null;
         peer.link = link;
         if (link == null) {
             return;
         }
         link.onClosed(reason -> {
-            if (peer.link == link) {
+            if (reason.code() == ErrorCode.CONFLICT) {
+                loop.fail(reason); // Another process runs as this node.
+            } else if (peer.link == link) {
                 peer.link = null;
                 peer.redialAt = loop.nowMicros() + REDIAL_MICROS;
                 warnIfRefused(peer, address, reason);

@@ -26,6 +26,7 @@ public final class Control {
         spreader.start();
         new Refresher(context, shards, catalog, spreader).start();
         greeter.start();
+        new Twins(context, shards.replicas(), catalog).start();
         joiner.start(reconciler::startReplicas);
         reconciler.start();
         new FailureDetector(context, shards.replicas(), catalog).start();

@@ -57,7 +57,12 @@ public final class Node {
         Loop loop = host.loop();
         Dispatcher dispatcher = new Dispatcher();
         CatalogCopy catalog = new CatalogCopy(host, config);
-        Links links = new Links(loop, host.network(), dispatcher, () -> Hello.of(catalog.cluster(), config.id(), ""));
+        Links links = new Links(
+                loop,
+                host.network(),
+                dispatcher,
+                () -> Hello.ofNode(
+                        catalog.cluster(), config.id(), shards().replicas().incarnation()));
         Peers peers = new Peers(loop, links, catalog, config.id());
         Beat beat = new Beat(loop, () -> router().readBeat(shards().all()));
         RoundMeter rounds =

@@ -40,6 +40,8 @@ public final class Link {
     final Connection.Listener listener = new Events();
     private final Links links;
     private final String name;
+    private final boolean dialled;
+    private final int expected;
     private final Liveness liveness;
     private final Consumer<Message> receiver;
     private final Map<Long, Call> calls = new LinkedHashMap<>();
@@ -50,22 +52,30 @@ public final class Link {
     private @Nullable Hello remote;
     private @Nullable BraidException closed;
     private boolean doomed;
+    private long toldCluster;
     private long lastCall;
     private long sent;
     private int requestsOpen;
     private boolean heard;
     private long bytesRead;
 
-    Link(Links links, String name, Function<Link, Liveness> liveness) {
+    Link(Links links, String name, boolean dialled, int expected, Function<Link, Liveness> liveness) {
         this.links = links;
         this.name = name;
+        this.dialled = dialled;
+        this.expected = expected;
         this.liveness = liveness.apply(this);
         this.receiver = links.dispatcher.receiverFor(this);
     }
 
     void start(Connection started) {
         connection = started;
-        started.send(new Envelope(0, links.hello()));
+        sendHello();
+    }
+
+    /** Returns whether this side has dialled the other. */
+    public boolean isDialled() {
+        return dialled;
     }
 
     /** Returns the other side's greeting, or null before it arrives. Handlers always find it set. */
@@ -214,6 +224,22 @@ public final class Link {
                 () -> new BraidException(ErrorCode.TIMED_OUT, "No reply from " + name + " in time."));
     }
 
+    /** Judges the other side's greeting anew, and tells a node if this side has since learnt its cluster. */
+    void review() {
+        try {
+            if (closed == null && remote != null && !doomed) {
+                links.onGreeted(this, greeted(remote));
+                Hello own = links.hello();
+                boolean betweenNodes = node() != LinkProtocol.CLIENT && own.node() != LinkProtocol.CLIENT;
+                if (closed == null && betweenNodes && toldCluster != own.cluster()) {
+                    sendHello();
+                }
+            }
+        } catch (BraidException refusal) {
+            refuse(refusal);
+        }
+    }
+
     void check() {
         liveness.check();
     }
@@ -233,6 +259,12 @@ public final class Link {
         if (closed == null) {
             requireNonNull(connection).send(new Envelope(0, signal));
         }
+    }
+
+    private void sendHello() {
+        Hello own = links.hello();
+        toldCluster = own.cluster();
+        requireNonNull(connection).send(new Envelope(0, own.addressedTo(expected)));
     }
 
     private void failCalls(Predicate<Call> which, Supplier<BraidException> reason) {
@@ -259,6 +291,10 @@ public final class Link {
         } else if (remote == null) {
             remote = greeted(message);
             links.dispatcher.greet(this, remote);
+            review();
+        } else if (message instanceof Hello again && again.node() == node() && node() != LinkProtocol.CLIENT) {
+            remote = again;
+            review();
         } else if (call > 0) {
             onRequest(call, message);
         } else if (!(message instanceof Signal)) {
@@ -285,6 +321,13 @@ public final class Link {
                     ErrorCode.WRONG_CLUSTER,
                     "The two sides belong to different clusters, %x and %x. Was the cluster made anew?"
                             .formatted(own.cluster(), other.cluster()));
+        }
+        if (expected != LinkProtocol.ANY_NODE && other.node() != expected) {
+            throw unavailable("node %d is there, not node %d".formatted(other.node(), expected));
+        }
+        if (other.to() != LinkProtocol.ANY_NODE && other.to() != own.node()) {
+            throw new BraidException(
+                    ErrorCode.UNAVAILABLE, "This is node %d, not node %d.".formatted(own.node(), other.to()));
         }
         return other;
     }

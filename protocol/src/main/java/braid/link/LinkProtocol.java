@@ -12,17 +12,35 @@ public final class LinkProtocol implements Vocabulary.Protocol {
     public static final int OLDEST_VERSION = 5;
     /** Stands for the node id of a client. */
     public static final int CLIENT = -1;
+    /** Stands for whichever node is at an address. */
+    public static final int ANY_NODE = -1;
 
     /**
-     * The first message in each direction. The lower {@code version} of the two is spoken.
+     * The first message in each direction. The lower {@code version} of the two is spoken. A node greets other nodes again
+     * when it learns its cluster.
      *
      * @param cluster the cluster's random id, or 0 if the sender does not know it yet
      * @param token a client's credential, or empty
+     * @param incarnation drawn at random when a node's process starts; 0 from a client
+     * @param to the node that was dialled, or {@link #ANY_NODE}
      */
     @Tag(1)
-    public record Hello(int version, int oldestVersion, long cluster, int node, String token) implements Message {
+    public record Hello(int version, int oldestVersion, long cluster, int node, String token, long incarnation, int to)
+            implements Message {
+        public Hello(int version, int oldestVersion, long cluster, int node, String token) {
+            this(version, oldestVersion, cluster, node, token, 0, ANY_NODE);
+        }
+
+        public static Hello ofNode(long cluster, int node, long incarnation) {
+            return new Hello(VERSION, OLDEST_VERSION, cluster, node, "", incarnation, ANY_NODE);
+        }
+
         public static Hello of(long cluster, int node, String token) {
             return new Hello(VERSION, OLDEST_VERSION, cluster, node, token);
+        }
+
+        Hello addressedTo(int receiver) {
+            return new Hello(version, oldestVersion, cluster, node, token, incarnation, receiver);
         }
 
         /** Leaves out the token. */

@@ -7,9 +7,11 @@ import braid.link.LinkProtocol.Hello;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -24,6 +26,7 @@ public final class Links {
     private final Network network;
     private final Supplier<Hello> self;
     private final Set<Link> open = new LinkedHashSet<>();
+    private final List<BiConsumer<Link, Hello>> nodeChecks = new ArrayList<>();
     private Loop.Timer sweeper = () -> {};
     private long sweeps;
     private long sweptAt;
@@ -39,20 +42,35 @@ public final class Links {
 
     /** Returns a link that can be used at once. It closes within a second if the other side falls silent. */
     public Link dial(String address) {
+        return dial(address, LinkProtocol.ANY_NODE);
+    }
+
+    /** Dials one node. An address can pass to another, which then takes in nothing that is sent on the link. */
+    public Link dial(String address, int node) {
         return start(
-                new Link(this, address, link -> new Prober(link, this)),
+                new Link(this, address, true, node, link -> new Prober(link, this)),
                 listener -> network.connect(address, listener));
     }
 
     /** Returns a link to this same process, on which messages pass without being encoded. */
     public Link dialSelf() {
         return start(
-                new Link(this, "this node", link -> Liveness.NONE),
+                new Link(this, "this node", true, LinkProtocol.ANY_NODE, link -> Liveness.NONE),
                 listener -> Pipe.connect(loop, listener, end -> accept(end, link -> Liveness.NONE)));
     }
 
     public void listen(String address) throws IOException {
         network.listen(address, connection -> accept(connection, link -> new Responder(link, loop)));
+    }
+
+    /** Adds a check of other nodes' greetings, before their messages and at each {@link #review}. It refuses by throwing. */
+    public void checkNodes(BiConsumer<Link, Hello> check) {
+        nodeChecks.add(check);
+    }
+
+    /** Judges every link's greeting anew, since this side knows more than it did. */
+    public void review() {
+        List.copyOf(open).forEach(Link::review);
     }
 
     public int count() {
@@ -87,6 +105,12 @@ public final class Links {
         return self.get();
     }
 
+    void onGreeted(Link link, Hello hello) {
+        if (hello.node() != LinkProtocol.CLIENT) {
+            nodeChecks.forEach(check -> check.accept(link, hello));
+        }
+    }
+
     void forget(Link link) {
         open.remove(link);
         if (open.isEmpty()) {
@@ -115,7 +139,8 @@ public final class Links {
     }
 
     private Connection.Listener accept(Connection connection, Function<Link, Liveness> liveness) {
-        return start(new Link(this, "a caller", liveness), listener -> connection).listener;
+        return start(new Link(this, "a caller", false, LinkProtocol.ANY_NODE, liveness), listener -> connection)
+                .listener;
     }
 
     private Link start(Link link, Function<Connection.Listener, Connection> connector) {

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 record SegmentHeader(long number, long floor, int salt) {
     static final int BYTES = 32;
     private static final int MAGIC = 0x42524A4C;
-    private static final int VERSION = 1;
+    /** Version 1 is the same, but has fewer kinds of record. */
+    private static final int VERSION = 2;
 
     Bytes encode() {
         ByteWriter out = new ByteWriter(BYTES);
@@ -41,10 +42,10 @@ record SegmentHeader(long number, long floor, int salt) {
             return null;
         }
         long version = in.readFixed(4);
-        if (version != VERSION) {
+        if (version < 1 || version > VERSION) {
             throw new BraidException(
                     ErrorCode.UNSUPPORTED_VERSION,
-                    "The file %s has format version %d, but this program reads version %d. Run the release that wrote it."
+                    "The file %s has format version %d, but this program reads up to %d. Run the release that wrote it."
                             .formatted(name, version, VERSION));
         }
         return new SegmentHeader(in.readFixed(8), in.readFixed(8), (int) in.readFixed(4));

@@ -2,13 +2,21 @@ package braid.replication;
 
 import braid.raft.Entry;
 import braid.raft.RaftMessage;
+import braid.replication.ReplicationProtocol.KnownProcess;
 import braid.replication.ReplicationProtocol.PeerMessage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
 
 /**
  * The conversation with one other node, on behalf of every shard that the two share. It drops late and repeated
  * messages, notices lost ones, and knows whether each side hears the other.
+ *
+ * <p>It speaks with one process of that node. Another is <em>admitted</em> once it has answered a message that was sent
+ * after all the node's other processes were known here, and those are then replaced for good. So the process that this
+ * node's messages reach wins, and never one that died before its successor started.
  *
  * <p>Silence is counted in this node's own ticks, so a node that was itself paused blames nobody.
  */
@@ -39,6 +47,11 @@ final class Contact {
     private final long ownIncarnation;
     private final Transport transport;
     private final Listener listener;
+    private final Processes processes;
+    private final Supplier<List<KnownProcess>> toTell;
+    /** The node's processes that are not replaced, each with the number of messages sent before it was known. */
+    private final Map<Long, Long> claimants = new TreeMap<>();
+
     private List<RaftMessage> outbox = new ArrayList<>();
     private long outboxBytes;
     private long sent;
@@ -50,8 +63,11 @@ final class Contact {
     private long leisureBegan = Long.MIN_VALUE / 2;
     private long greetingsLeft;
     private int ticksSinceSent = HEARTBEAT_TICKS;
+    private long newsAfter;
+    private boolean told;
 
     private long incarnation;
+    private boolean admitted;
     private long received;
     private long echo;
     private boolean wantsUs;
@@ -59,12 +75,26 @@ final class Contact {
     private boolean diskFull;
     private int ticksSinceHeard;
 
-    Contact(int node, long ownIncarnation, Transport transport, Listener listener) {
+    Contact(
+            int node,
+            long ownIncarnation,
+            Transport transport,
+            Listener listener,
+            Processes processes,
+            Supplier<List<KnownProcess>> toTell) {
         this.node = node;
         this.ownIncarnation = ownIncarnation;
         this.transport = transport;
         this.listener = listener;
+        this.processes = processes;
+        this.toTell = toTell;
         this.token = ownIncarnation;
+        onProcessesChanged();
+    }
+
+    /** Returns the incarnation of the process that is reachable, or 0. */
+    long reached() {
+        return reachable ? incarnation : 0;
     }
 
     boolean isReachable() {
@@ -108,8 +138,18 @@ final class Contact {
     }
 
     void receive(PeerMessage message) {
-        boolean restarted = message.incarnation() != incarnation;
-        if (!restarted && message.sequence() <= received) {
+        if (!message.processes().isEmpty()) {
+            processes.learn(message.processes());
+        }
+        boolean other = message.incarnation() != incarnation;
+        boolean stranger = other || !admitted;
+        if (stranger ? processes.isReplaced(node, message.incarnation()) : message.sequence() <= received) {
+            return;
+        }
+        boolean answers = message.echo() == token;
+        boolean restarted = stranger && answers && outlivesAllOthers(message);
+        if (other && !restarted && reachable) {
+            messageDue = true; // If it has taken over the node's address, it will hear this.
             return;
         }
         boolean gap = restarted || message.sequence() != received + 1 || message.token() != echo;
@@ -118,15 +158,33 @@ final class Contact {
             messageDue = true;
             greetingsLeft = HEARTBEAT_TICKS;
         }
+        if (other) {
+            tellAgain();
+        }
+        admitted = restarted || (admitted && !other);
         incarnation = message.incarnation();
         received = message.sequence();
         echo = message.token();
         wantsUs = message.wanted();
         diskFull = message.diskFull();
-        reachable = message.echo() == token;
+        reachable = admitted && answers;
+        told |= answers && message.heard() > newsAfter;
         ticksSinceHeard = 0;
+        if (!admitted) {
+            messageDue |= answers;
+            return;
+        }
 
+        if (restarted || (claimants.size() > 1 && answers && outlivesAllOthers(message))) {
+            processes.succeed(
+                    node,
+                    incarnation,
+                    claimants.keySet().stream()
+                            .filter(each -> each != incarnation)
+                            .toList());
+        }
         if (restarted) {
+            messageDue = true;
             listener.onRestarted(node);
         }
         if (wasReachable && !reachable) {
@@ -137,6 +195,26 @@ final class Contact {
         for (RaftMessage raftMessage : message.raftMessages()) {
             listener.onRaftMessage(node, raftMessage);
         }
+    }
+
+    /** Takes in what is new about the other node's processes. */
+    void onProcessesChanged() {
+        List<Long> running = processes.of(node).stream()
+                .filter(each -> !each.isReplaced())
+                .map(KnownProcess::incarnation)
+                .toList();
+        claimants.keySet().retainAll(running);
+        running.forEach(each -> claimants.putIfAbsent(each, sent));
+        if (admitted && !claimants.containsKey(incarnation)) {
+            admitted = false;
+            lose();
+        }
+    }
+
+    /** Puts the known processes into every message, until the other node has heard one of those. */
+    void tellAgain() {
+        told = false;
+        newsAfter = sent;
     }
 
     void send(RaftMessage raftMessage) {
@@ -172,13 +250,27 @@ final class Contact {
 
     void flush() {
         if (messageDue) {
-            PeerMessage message = new PeerMessage(ownIncarnation, ++sent, token, echo, wanted, outbox, ownDiskFull);
+            PeerMessage message = new PeerMessage(
+                    ownIncarnation,
+                    ++sent,
+                    token,
+                    echo,
+                    wanted,
+                    outbox,
+                    ownDiskFull,
+                    received,
+                    told ? List.of() : toTell.get());
             outbox = new ArrayList<>();
             outboxBytes = 0;
             messageDue = false;
             ticksSinceSent = 0;
             transport.send(node, message);
         }
+    }
+
+    private boolean outlivesAllOthers(PeerMessage answer) {
+        return claimants.entrySet().stream()
+                .allMatch(each -> each.getKey() == answer.incarnation() || each.getValue() < answer.heard());
     }
 
     private void add(RaftMessage raftMessage) {

@@ -1,6 +1,7 @@
 package braid.replication;
 
 import braid.raft.RaftMessage;
+import braid.replication.ReplicationProtocol.KnownProcess;
 import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntHashSet;
@@ -11,24 +12,38 @@ final class Contacts {
     private final long incarnation;
     private final Transport transport;
     private final Contact.Listener listener;
+    private final Processes processes;
     private final Int2ObjectHashMap<Contact> byNode = new Int2ObjectHashMap<>();
     private final IntHashSet needed = new IntHashSet();
     /** A copy to go through, since one contact's news may bring up another. */
     private List<Contact> all = List.of();
 
-    Contacts(int self, long incarnation, Transport transport, Contact.Listener listener) {
+    Contacts(int self, long incarnation, Transport transport, Contact.Listener listener, Processes processes) {
         this.self = self;
         this.incarnation = incarnation;
         this.transport = transport;
         this.listener = listener;
+        this.processes = processes;
+        processes.onNews(this::onNews);
+    }
+
+    long incarnation() {
+        return incarnation;
+    }
+
+    /** Returns the incarnation of the process that is reachable as a node, or 0. */
+    long reached(int node) {
+        Contact contact = byNode.get(node);
+        return contact == null ? 0 : contact.reached();
     }
 
     Contact get(int node) {
         Contact contact = byNode.get(node);
         if (contact == null) {
-            contact = new Contact(node, incarnation, transport, listener);
+            contact = new Contact(node, incarnation, transport, listener, processes, this::processesOfAll);
             byNode.put(node, contact);
             all = List.copyOf(byNode.values());
+            all.forEach(Contact::tellAgain);
         }
         return contact;
     }
@@ -94,5 +109,20 @@ final class Contacts {
             contact.setOwnDiskFull(ownDiskFull);
             contact.flush();
         }
+    }
+
+    private void onNews(List<KnownProcess> news) {
+        for (Contact contact : all) {
+            if (news.stream().anyMatch(each -> each.node() == contact.node)) {
+                all.forEach(Contact::tellAgain);
+                contact.onProcessesChanged();
+            }
+        }
+    }
+
+    private List<KnownProcess> processesOfAll() {
+        return all.stream()
+                .flatMap(contact -> processes.of(contact.node).stream())
+                .toList();
     }
 }

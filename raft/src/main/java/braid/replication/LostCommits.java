@@ -42,6 +42,9 @@ public final class LostCommits {
 
     private void onKept(Bytes bytes) {
         Stored record = Records.decode(Stored.class, bytes);
+        if (record instanceof Stored.Met) {
+            return;
+        }
         long index = 0;
         if (record instanceof Stored.Entries more) {
             index = more.entries().get(more.entries().size() - 1).index();

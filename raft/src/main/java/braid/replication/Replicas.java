@@ -13,6 +13,7 @@ import braid.raft.HardState;
 import braid.raft.Members;
 import braid.raft.Raft;
 import braid.raft.RaftMessage;
+import braid.replication.ReplicationProtocol.KnownProcess;
 import braid.replication.ReplicationProtocol.PeerMessage;
 import braid.wire.Message;
 import braid.wire.Records;
@@ -42,6 +43,7 @@ public final class Replicas {
 
     private final Loop loop;
     private final StateMachine.Factory factory;
+    private final Processes processes = new Processes();
     private final Contacts contacts;
     private final GroupCommit commits;
     private final Surroundings surroundings;
@@ -61,7 +63,7 @@ public final class Replicas {
         this.loop = host.loop();
         applier = new Applier(host.calculator(), Math.max(1, budgets.appendBytes() / 4));
         this.factory = factory;
-        contacts = new Contacts(self, loop.random().nextLong() | 1, transport, new ContactEvents());
+        contacts = new Contacts(self, loop.random().nextLong() | 1, transport, new ContactEvents(), processes);
         commits = new GroupCommit(loop, journal, 4 * budgets.appendBytes(), new SyncEvents());
         surroundings = new Surroundings(self, loop, contacts, commits, budgets, this::wake, () -> electionsWon++);
         absences = new Absences(surroundings, this::create);
@@ -83,11 +85,18 @@ public final class Replicas {
             Host host, int self, Transport transport, StateMachine.Factory factory, int segmentBytes, Budgets budgets)
             throws IOException {
         Map<Integer, Replay> stored = new TreeMap<>();
+        List<KnownProcess> met = new ArrayList<>();
         Journal journal = Journal.open(host, segmentBytes, (bytes, place) -> {
             Stored record = Records.decode(Stored.class, bytes);
-            stored.computeIfAbsent(record.shard(), shard -> new Replay()).add(record, bytes, place);
+            if (record instanceof Stored.Met more) {
+                met.addAll(more.processes());
+            } else {
+                stored.computeIfAbsent(record.shard(), shard -> new Replay()).add(record, bytes, place);
+            }
         });
         Replicas replicas = new Replicas(host, self, transport, factory, journal, budgets);
+        replicas.processes.learn(met);
+        replicas.processes.onNews(replicas::saveProcesses);
         stored.forEach(replicas::resume);
         journal.markEndWhile(() -> replicas.all.stream().anyMatch(HostedReplica::isOnlyCopy));
         host.loop().every(Raft.TICK_MICROS, replicas::tick);
@@ -101,6 +110,25 @@ public final class Replicas {
         }
         contacts.get(fromNode).receive(raftMessages);
         wake();
+    }
+
+    /** Returns the random number that tells this process from all others of its node. */
+    public long incarnation() {
+        return contacts.incarnation();
+    }
+
+    /** Returns the incarnation of the process that is reachable as a node, or 0. */
+    public long reachedAs(int node) {
+        return contacts.reached(node);
+    }
+
+    /** Returns whether another process is known to have taken this one's place as a node. */
+    public boolean isReplaced(int node, long incarnation) {
+        return processes.isReplaced(node, incarnation);
+    }
+
+    public void onProcessesChanged(Runnable listener) {
+        processes.onNews(news -> listener.run());
     }
 
     /** The connection to a node was reset or has fallen silent. Its shards look for new leaders at once. */
@@ -244,6 +272,10 @@ public final class Replicas {
                     ErrorCode.INVALID_ARGUMENT,
                     "A shard needs at least one voter, each named once, not " + voters + ".");
         }
+    }
+
+    private void saveProcesses(List<KnownProcess> some) {
+        commits.write(new Stored.Met(some), new Footprint());
     }
 
     private boolean canSave(int node) {
@@ -401,6 +433,7 @@ public final class Replicas {
             List<Runnable> copies = new ArrayList<>();
             all.forEach(replica -> copies.add(() -> replica.copyForward(segment)));
             copies.add(absences::copyForward);
+            processes.nodes().forEach(node -> copies.add(() -> saveProcesses(processes.of(node))));
             return copies;
         }
     }

@@ -21,6 +21,8 @@ public final class ReplicationProtocol implements Vocabulary.Protocol {
      * @param echo the receiver's token, or 0 if the sender does not hear it
      * @param wanted whether the sender needs heartbeats in return
      * @param diskFull whether the sender's disk is full
+     * @param heard the {@code sequence} of the receiver's last message, if there is an {@code echo}
+     * @param processes those of the nodes that the sender deals with, until it knows that the receiver has them
      */
     @Tag(80)
     public record PeerMessage(
@@ -30,7 +32,9 @@ public final class ReplicationProtocol implements Vocabulary.Protocol {
             long echo,
             boolean wanted,
             List<RaftMessage> raftMessages,
-            boolean diskFull)
+            boolean diskFull,
+            long heard,
+            List<KnownProcess> processes)
             implements Message {
         static final Fields<PeerMessage> FIELDS = new Fields<>() {
             @Override
@@ -42,6 +46,8 @@ public final class ReplicationProtocol implements Vocabulary.Protocol {
                 out.writeByte(message.wanted() ? 1 : 0);
                 Records.writeList(out, RaftMessage.class, message.raftMessages());
                 out.writeByte(message.diskFull() ? 1 : 0);
+                out.writeSigned(message.heard());
+                Records.writeList(out, KnownProcess.class, message.processes());
             }
 
             @Override
@@ -53,8 +59,21 @@ public final class ReplicationProtocol implements Vocabulary.Protocol {
                         in.readSigned(),
                         in.readByte() != 0,
                         Records.readList(in, RaftMessage.class),
-                        in.readByte() != 0);
+                        in.readByte() != 0,
+                        in.readSigned(),
+                        Records.readList(in, KnownProcess.class));
             }
         };
+    }
+
+    /**
+     * A process that some node has admitted as another node.
+     *
+     * @param replacedAs 0 until it is replaced, and then above that of the node's earlier processes
+     */
+    public record KnownProcess(int node, long incarnation, int replacedAs) {
+        boolean isReplaced() {
+            return replacedAs > 0;
+        }
     }
 }

@@ -4,6 +4,7 @@ import braid.raft.Checkpoint;
 import braid.raft.Entry;
 import braid.raft.HardState;
 import braid.raft.Tombstone;
+import braid.replication.ReplicationProtocol.KnownProcess;
 import braid.wire.ByteReader;
 import braid.wire.ByteWriter;
 import braid.wire.Fields;
@@ -52,4 +53,14 @@ sealed interface Stored {
     /** Replaces all that came before for the shard. */
     @Tag(4)
     record Removed(int shard, Tombstone tombstone) implements Stored {}
+
+    /** Adds to the {@link Processes}. Whatever is saved with the help of a process comes after this in the journal. */
+    @Tag(5)
+    record Met(List<KnownProcess> processes) implements Stored {
+        /** Returns no shard's number. */
+        @Override
+        public int shard() {
+            return Integer.MIN_VALUE;
+        }
+    }
 }

@@ -117,14 +117,14 @@ class JournalTest {
         save("record");
         ByteWriter header = new ByteWriter();
         header.writeRaw(new SegmentHeader(1, 1, 0).encode());
-        header.setFixed(4, 2, 4);
+        header.setFixed(4, 3, 4);
         header.setFixed(28, header.view().slice(0, 28).checksum(), 4);
         try (Disk.File file = disk.open("journal-0")) {
             file.write(0, header.view());
             file.sync();
         }
         long written = disk.bytesWritten();
-        assertThatThrownBy(this::restart).isInstanceOf(BraidException.class).hasMessageContaining("version 2");
+        assertThatThrownBy(this::restart).isInstanceOf(BraidException.class).hasMessageContaining("version 3");
         assertThat(disk.bytesWritten()).isEqualTo(written);
     }
 

@@ -280,9 +280,25 @@ class AbsentVoterTest {
         Canvass canvass = new Canvass(true, new LogPosition(leader.lastTerm(), leader.lastIndex()), false);
 
         // D was a member once, say. The inquiry did not ask it.
+        cluster.wires.cutOneWay(B, D);
+        cluster.deliver(new Wires.Sent(D, B, new PeerMessage(1, 1, 1, 0, true, List.of(), false, 0, List.of())));
+        cluster.run(1);
+        PeerMessage greeting = cluster.wires.last(B, D);
         for (int ahead = 1; ahead <= 2; ahead++) {
             RaftMessage message = new RaftMessage(0, leader.term() + ahead, 1, RaftMessage.ANYONE, canvass);
-            cluster.deliver(new Wires.Sent(D, B, new PeerMessage(1, ahead, 1, 0, true, List.of(message), false)));
+            cluster.deliver(new Wires.Sent(
+                    D,
+                    B,
+                    new PeerMessage(
+                            1,
+                            1 + ahead,
+                            1,
+                            greeting.token(),
+                            true,
+                            List.of(message),
+                            false,
+                            greeting.sequence(),
+                            List.of())));
             cluster.run(10);
             assertThat(votes).hasSize(ahead - 1);
         }

@@ -116,7 +116,8 @@ class ReturningReplicaTest {
         cluster.restartOn(B, oldDisk);
         cluster.run(1_000);
 
-        acks.forEach(cluster::deliver);
+        // A drops what a replaced process has sent, so the ack must come by way of the new one.
+        acks.forEach(sent -> sent.message().raftMessages().forEach(ack -> cluster.wires.slipIn(B, A, ack)));
         cluster.await(() -> cluster.history(0).contains("order"));
         cluster.crash(A);
         cluster.run(3_000);

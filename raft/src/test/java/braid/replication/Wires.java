@@ -90,7 +90,19 @@ final class Wires {
                 from,
                 to,
                 new PeerMessage(
-                        last.incarnation(), sequence, last.token(), last.echo(), true, List.of(raftMessage), false));
+                        last.incarnation(),
+                        sequence,
+                        last.token(),
+                        last.echo(),
+                        true,
+                        List.of(raftMessage),
+                        false,
+                        last.heard(),
+                        List.of()));
+    }
+
+    PeerMessage last(int from, int to) {
+        return lastSent.get(new Direction(from, to));
     }
 
     long incarnation(int from, int to) {
@@ -110,7 +122,9 @@ final class Wires {
                 whole.echo(),
                 whole.wanted(),
                 kept,
-                whole.diskFull());
+                whole.diskFull(),
+                whole.heard(),
+                whole.processes());
         messages++;
         raftMessages += message.raftMessages().size();
         Bytes encoded = Records.encode(PeerMessage.class, message);

@@ -291,7 +291,7 @@ final class NativeSecurityTest extends SecuredFixture {
 
     @Test
     void onlyACertificateOfThisClusterMakesANode(@TempDir Path folder) throws IOException {
-        Hello asNode = Hello.of(0, 1, cluster.nodes.credentials().token());
+        Hello asNode = Hello.of(0, 99, cluster.nodes.credentials().token());
         Request<GroupList> nodesOnly = new ListInShard(0);
         NodeFolder own = cluster.nodes.authority().host("127.0.0.1");
         assertThat(ask(networkOf(own), asNode, nodesOnly)).isInstanceOf(GroupList.class);

@@ -31,6 +31,7 @@ public final class SimNetwork {
     final ByteWriter scratch = new ByteWriter();
     private final RandomGenerator random;
     private final Map<String, SimHost> addresses = new HashMap<>();
+    private final Map<Route, SimHost> ownAnswers = new HashMap<>();
     private final Set<SimConnection> ends = new LinkedHashSet<>();
     private final Set<Route> cuts = new HashSet<>();
     private final Set<String> isolated = new HashSet<>();
@@ -101,6 +102,11 @@ public final class SimNetwork {
         List.copyOf(ends).forEach(SimConnection::transmit);
     }
 
+    /** Leads one machine's new connections to an address to some host, whoever has last listened there. */
+    public void resolve(String asker, String address, SimHost host) {
+        ownAnswers.put(new Route(asker, address), host);
+    }
+
     /** Resets every connection of a machine. Of what is in flight, some first part arrives. */
     public void resetConnections(String host) {
         endsOf(host).forEach(SimConnection::reset);
@@ -157,7 +163,9 @@ public final class SimNetwork {
 
     Connection connect(SimProcess from, String address, Connection.Listener listener) {
         SimConnection near = new SimConnection(this, from);
-        near.dial(addresses.getOrDefault(address, from.host).process(), address, listener);
+        SimHost far = ownAnswers.getOrDefault(
+                new Route(from.host.name(), address), addresses.getOrDefault(address, from.host));
+        near.dial(far.process(), address, listener);
         return near;
     }
 

@@ -189,7 +189,7 @@ final class Faults {
 
     /** Restarts a node on its own disk, an old one or an empty one. Every other running node must have caught up. */
     void restartOnAnyDisk(SimNode node) {
-        boolean mayLoseData = node == unlucky || (!damageMayBeHidden && unlucky.isRunning());
+        boolean mayLoseData = mayLoseData(node);
         Kind kind = cluster.pick(
                 mayLoseData ? List.of(Kind.KILL, Kind.EMPTY_DISK, Kind.OLD_DISK) : List.of(Kind.KILL, Kind.POWER_CUT));
         unlucky = mayLoseData ? node : unlucky;
@@ -197,6 +197,11 @@ final class Faults {
         count++;
         takeBackups();
         begin(kind, node).run();
+    }
+
+    /** Returns whether a node's disk may be the next to lose data, given that every other running node has caught up. */
+    boolean mayLoseData(SimNode node) {
+        return node == unlucky || (!damageMayBeHidden && unlucky.isRunning());
     }
 
     private SimNode victim(Kind kind) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import braid.config.NodeConfig;
 import braid.link.Futures;
 import braid.model.BraidException;
+import braid.model.ErrorCode;
 import braid.node.Node;
 import braid.testing.SimDisk;
 import braid.testing.SimHost;
@@ -18,11 +19,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A node on its simulated machine. */
 final class SimNode {
-    final SimHost host;
-    final NodeConfig config;
+    SimHost host;
+    NodeConfig config;
     /** Whether it has been told to leave the cluster, or will never run again. */
     boolean leaving;
 
+    private final World world;
     private final Consumer<Node> onStarted;
     private @Nullable Node node;
     private final LongSummaryStatistics clockOffsetsMillis = new LongSummaryStatistics(1, 0, 0, 0);
@@ -30,15 +32,11 @@ final class SimNode {
     private boolean keptDown;
 
     SimNode(World world, NodeConfig config, Consumer<Node> onStarted) {
+        this.world = world;
         this.onStarted = onStarted;
         this.host = world.host("node" + config.id());
         this.config = config;
-        host.onFailure(cause -> {
-            boolean wasRemoved = leaving && cause instanceof BraidException;
-            if (!wasRemoved && !isInjected(cause)) {
-                world.fail(host.name(), cause);
-            }
-        });
+        host.onFailure(this::onFailure);
     }
 
     static String addressOf(int id) {
@@ -81,6 +79,30 @@ final class SimNode {
                 throw new UncheckedIOException(e);
             }
         });
+    }
+
+    /** Starts the node on another machine, on a disk or an empty one. The old process is left to run until it is refused. */
+    void moveTo(SimHost spare, boolean sameAddress, SimDisk.@Nullable Image disk) {
+        SimHost old = host;
+        old.onFailure(cause -> {
+            if (!Futures.isRefusal(cause, ErrorCode.CONFLICT) && !isInjected(cause)) {
+                world.fail(old.name(), cause);
+            }
+        });
+        setClockOffset(Duration.ZERO);
+        host = spare;
+        host.onFailure(this::onFailure);
+        host.crash();
+        if (disk != null) {
+            host.disk().restore(disk);
+        }
+        config = sameAddress ? config : at(spare.name());
+        restart();
+    }
+
+    /** Makes this node's address lead one other node to a machine, as a name server's stale answer does. */
+    void resolveTo(SimHost machine, SimNode asker) {
+        world.network().resolve(asker.name(), addressOf(id()), machine);
     }
 
     /** Hands its leaderships away and exits, as on SIGTERM. */
@@ -142,6 +164,29 @@ final class SimNode {
     /** Returns the latest time that this node's clock has ever shown. */
     long highestClockMillis() {
         return Math.max(highestClockMillis, host.loop().wallMicros() / 1000);
+    }
+
+    private NodeConfig at(String machine) {
+        String address = machine + ":7400";
+        return new NodeConfig(
+                config.id(),
+                address,
+                address,
+                config.zone(),
+                config.founders(),
+                config.clusterSize(),
+                config.shards(),
+                machine + ":7401",
+                machine + ":7402",
+                config.policy(),
+                config.tuning());
+    }
+
+    private void onFailure(Throwable cause) {
+        boolean wasRemoved = leaving && cause instanceof BraidException;
+        if (!wasRemoved && !isInjected(cause)) {
+            world.fail(host.name(), cause);
+        }
     }
 
     private static boolean isInjected(Throwable failure) {

@@ -53,6 +53,8 @@ final class HandBackTest extends Story {
                         all.raftMessages().stream()
                                 .filter(message -> message.shard() != shard)
                                 .toList(),
-                        all.diskFull()));
+                        all.diskFull(),
+                        all.heard(),
+                        all.processes()));
     }
 }
