@@ -22,7 +22,7 @@ class Cluster:
     """Settings are written with _ for a dot. Nodes that are `apart` each have a host of their own, and can be cut off."""
 
     def __init__(self, size=3, heap='512m', apart=False, secure=False, **settings):
-        self.size, self.heap, self.apart, self.nodes, self.hosts, self.admin = size, heap, apart, {}, {}, None
+        self.size, self.heap, self.apart, self.nodes, self.hosts, self.env, self.admin = size, heap, apart, {}, {}, {}, None
         self.settings = {name.replace('_', '.'): value for name, value in settings.items()}
         if apart:
             self.settings['insecure'] = 'true'
@@ -53,6 +53,11 @@ class Cluster:
             sh(*self.hosts[n], 'ip', '-batch', '-', input=f'link set lo up\naddr add {self.host(n)}/24 dev eth0\nlink set eth0 up\n')
         return self.hosts[n]
 
+    def set_clock(self, n, seconds):
+        """Sets a node's wall clock ahead, from its next start on."""
+        self.env[n] = {'LD_PRELOAD': glob.glob('/usr/lib/*/faketime/libfaketimeMT.so.1')[0], 'FAKETIME': f'{seconds:+d}s',
+                       'FAKETIME_DONT_FAKE_MONOTONIC': '1', 'FAKETIME_FORCE_MONOTONIC_FIX': '0'}
+
     def start(self, *nodes, **own):
         for n in nodes or range(self.size):
             settings = {'id': n, 'data': self.data(n), 'listen': self.address(n), 'cluster.size': self.size,
@@ -60,7 +65,7 @@ class Cluster:
             Path(f'node{n}.conf').write_text(''.join(f'{name} = {value}\n' for name, value in settings.items()))
             os.makedirs(f'disk{n}', exist_ok=True)
             self.nodes[n] = Program(f'node{n}', *self.inside(n), BRAID, 'node', 'run', '--config', f'node{n}.conf', env={
-                **os.environ, 'BRAID_JAVA_OPTS': f'-Xms128m -XX:MinHeapSize=128m -XX:TieredStopAtLevel=1 -Xmx{self.heap}'})
+                **os.environ, 'BRAID_JAVA_OPTS': f'-Xms128m -XX:MinHeapSize=128m -XX:TieredStopAtLevel=1 -Xmx{self.heap}', **self.env.get(n, {})})
         return self
 
     def up(self, **tables):

@@ -1,0 +1,185 @@
+package braid.simulation;
+
+import static braid.simulation.ExpectedToFail.SYMPTOM;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import braid.client.Batch;
+import braid.client.BraidClient;
+import braid.client.ReadOptions;
+import braid.client.Reader;
+import braid.client.Start;
+import braid.host.Disk;
+import braid.model.BraidException;
+import braid.model.ChangeFormat;
+import braid.model.ErrorCode;
+import braid.protocol.KafkaProtocol.NewProducer;
+import braid.protocol.KafkaProtocol.Produce;
+import braid.protocol.KafkaProtocol.ProducerBatch;
+import braid.simulation.SimCluster.Plan;
+import braid.testing.SimDisk;
+import braid.wire.ByteWriter;
+import braid.wire.Bytes;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The README's known issues that need simulated time, disks or messages. The others are in testing/known-issues. */
+class KnownIssuesTest extends Story {
+    @ExpectedToFail
+    void aRepairWhoseSyncFailedIsDoneAgain() throws IOException {
+        start(3, 1, 20, 1);
+        for (int i = 0; i < 400; i++) {
+            writer.write(orders, "key" + i, world.noise(200));
+            world.runUntil(writer::isDone);
+        }
+        pass(5);
+        SimNode node = followerOf(0);
+        SimDisk disk = node.host.disk();
+        String file = disk.list("history.").get(0);
+        byte[] sound = contents(disk, file);
+        disk.flipBit(file, sound.length / 2);
+        await(() -> node.counter("history_damaged_shards") > 0);
+        node.host.onFailure(cause -> {});
+        disk.failNextSync();
+        await(() -> !node.host.isUp());
+        assertThat(contents(disk, file)).as("the repair, in the page cache").isEqualTo(sound);
+
+        node.restart();
+        awaitHealth();
+        pass(120);
+        node.host.crash();
+
+        assertThat(contents(disk, file)).as(SYMPTOM).isEqualTo(sound);
+    }
+
+    @ExpectedToFail
+    void aQuietKafkaProducerIsToldOfItsLoss() {
+        start(6, 2, 20, 1);
+        long quiet = world.await(cluster.operator.call(new NewProducer())).id();
+        SimNode survivor = followerOf(1);
+        network.isolate(survivor.name());
+        assertThat(isSaved(quiet, 0)).isTrue();
+        recoverFrom(survivor);
+        assertThat(read(ReadOptions.feed("changes").untilNow())).isEmpty();
+
+        long busy = world.await(cluster.operator.call(new NewProducer())).id();
+        for (int minute = 0; minute < 17; minute++) {
+            assertThat(isSaved(busy, minute)).isTrue();
+            pass(60);
+        }
+
+        assertThat(isSaved(quiet, 1)).as(SYMPTOM).isFalse();
+    }
+
+    @ExpectedToFail
+    void aReaderOfLostChangesGetsNoNewerOnes() {
+        start(9, 3, 30, 3);
+        String lost = keyIn(1);
+        String sound = keyIn(2);
+        world.await(move(lost, 2));
+        BraidClient client = cluster.client(cluster.newHost("application"));
+        Reader reader = world.await(
+                client.openReader(ReadOptions.feed("changes").streams(2).from(Start.latest())));
+        List<String> seen = new ArrayList<>();
+        SimNode survivor = followerOf(1);
+        network.isolate(survivor.name());
+        world.await(client.writer().put("orders", lost, "lost"));
+        world.await(move(lost, 1));
+        world.await(client.writer().put("orders", sound, "after the move"));
+        await(() -> poll(reader, seen).contains("after the move"));
+        assertThat(seen).contains("lost");
+
+        List<String> late = cluster.replicasOf(2).stream().map(SimNode::name).toList();
+        network.intercept((from, to, envelope, forward) -> {
+            if (!(late.contains(to) && isNewsOfTheCatalog(envelope.message()))) {
+                forward.accept(envelope, 0);
+            }
+        });
+        recoverFrom(survivor);
+        world.await(cluster.operator.writer().put("orders", sound, "newer"));
+        pass(1);
+        network.intercept(null);
+        await(() -> poll(reader, seen).contains(ErrorCode.CURSOR_UNSAFE.name()));
+
+        assertThat(seen).as(SYMPTOM).doesNotContain("newer");
+    }
+
+    @ExpectedToFail
+    void aCursorOfLostChangesIsRefusedAfterManyTerms() {
+        start(new Plan(6, 2, keeping(Duration.ofSeconds(20)), SMALL), 20, 2);
+        cluster.createTable("busy", 20, "");
+        ReadOptions stream = ReadOptions.feed("changes").streams(1).untilNow();
+        SimNode survivor = followerOf(1);
+        network.isolate(survivor.name());
+        world.await(cluster.operator.writer().put("orders", keyIn(1), "lost"));
+        ReadOptions resuming = stream.from(Start.after(read(stream).get(0).cursor()));
+        recoverFrom(survivor);
+        cluster.nodes.forEach(SimNode::startIfDown);
+        awaitHealth();
+        assertRefused(ErrorCode.CURSOR_UNSAFE, () -> read(resuming));
+
+        for (int term = 0; term < 265; term++) {
+            SimNode leader = leaderOf(1);
+            leader.host.pause();
+            pass(2);
+            leader.host.resume();
+            pass(1);
+        }
+        BraidClient client = cluster.client(cluster.newHost("application"));
+        for (int i = 0; i < 200; i++) {
+            world.await(client.writer().put("busy", "key" + i, "value"));
+        }
+        pass(40);
+        world.await(client.writer().put("orders", keyIn(1), "new"));
+
+        assertThat(catchThrowable(() -> read(resuming))).as(SYMPTOM).isNotNull();
+    }
+
+    /** Loses the other replicas of shard 1, and with them all that the survivor has missed. */
+    private void recoverFrom(SimNode survivor) {
+        cluster.replicasOf(1).stream().filter(node -> node != survivor).forEach(node -> node.host.crash());
+        network.blackHoleConnections(survivor.name());
+        network.heal();
+        pass(3);
+        world.await(cluster.operator.admin().recover(1));
+        pass(1);
+    }
+
+    private static boolean isNewsOfTheCatalog(Object message) {
+        return message.getClass().getSimpleName().equals("Delta"); // The class is not public.
+    }
+
+    /** Sends an idempotent producer's record for shard 1 through the intake of shard 0. */
+    private boolean isSaved(long producer, int sequence) {
+        ByteWriter record = new ByteWriter();
+        ChangeFormat.write(record, Bytes.utf8(keyIn(1)), Bytes.utf8("value"), List.of());
+        var batch = new ProducerBatch(orders.id(), 0, producer, 0, sequence, 1, record.view());
+        var produced = world.await(cluster.operator.call(new Produce(0, List.of(batch))));
+        return produced.outcomes().get(0).refusal() == null;
+    }
+
+    /** Adds the values that have come, and the code of a failure. */
+    private static List<String> poll(Reader reader, List<String> seen) {
+        try {
+            for (Batch batch = reader.poll(); batch != null; batch = reader.poll()) {
+                batch.forEach(change -> seen.add(change.valueText()));
+                if (batch.handOff() != null) {
+                    reader.pass(batch.stream());
+                }
+            }
+        } catch (BraidException failure) {
+            seen.add(failure.code().name());
+        }
+        return seen;
+    }
+
+    private static byte[] contents(SimDisk disk, String name) throws IOException {
+        try (Disk.File file = disk.open(name)) {
+            byte[] bytes = new byte[(int) file.size()];
+            file.read(0, bytes, 0, bytes.length);
+            return bytes;
+        }
+    }
+}
