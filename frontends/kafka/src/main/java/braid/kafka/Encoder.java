@@ -48,7 +48,7 @@ final class Encoder {
         long millis = timestampOf(scan);
         if (count == 0) {
             batch.writeRaw(ROOM_FOR_HEADER);
-            firstMillis = millis;
+            firstMillis = Math.max(0, millis); // Kafka allows no base before 1970, but a record may lie below it.
             latestMillis = millis;
         }
         latestMillis = Math.max(latestMillis, millis);

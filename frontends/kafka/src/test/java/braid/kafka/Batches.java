@@ -21,6 +21,8 @@ import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
 
 /** Record batches with a valid checksum and any content. */
 final class Batches {
+    static final int FIRST_TIMESTAMP_AT = 27;
+
     private static final int LENGTH_AT = 8;
     private static final int CHECKSUM_AT = 17;
     private static final int ATTRIBUTES_AT = 21;

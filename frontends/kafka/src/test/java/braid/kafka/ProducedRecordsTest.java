@@ -8,6 +8,7 @@ import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -20,12 +21,16 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.InvalidReplicationFactorException;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -60,6 +65,20 @@ class ProducedRecordsTest extends ClusterFixture {
         cluster.createTable("timed", 4);
         send(List.of(new ProducerRecord<>("timed", null, 1_600_000_000_000L, "key", "value")));
         assertThat(cluster.readAll("timed")).map(ConsumerRecord::timestamp).containsExactly(1_600_000_000_000L);
+    }
+
+    /** The Java producer refuses such a time, but librdkafka sends it. */
+    @Test
+    void recordKeepsATimestampFromBefore1970() throws Exception {
+        cluster.createTable("born", 1);
+        long born = -157_766_400_000L;
+        byte[] batch = Batches.bytesOf(MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(0, new byte[1])));
+        ByteBuffer.wrap(batch).putLong(Batches.FIRST_TIMESTAMP_AT, born);
+        try (Wire producer = new Wire(cluster.nodes.kafkaAddress(0))) {
+            assertThat(producer.produce("born", Batches.sealed(batch))).isEqualTo(Errors.NONE);
+        }
+
+        assertThat(cluster.readAll("born")).map(ConsumerRecord::timestamp).containsExactly(born);
     }
 
     @ParameterizedTest
