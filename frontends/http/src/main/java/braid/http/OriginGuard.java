@@ -1,8 +1,11 @@
 package braid.http;
 
+import static io.netty.handler.codec.http.HttpHeaderNames.ACCEPT_LANGUAGE;
 import static io.netty.handler.codec.http.HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN;
 import static io.netty.handler.codec.http.HttpHeaderNames.HOST;
 import static io.netty.handler.codec.http.HttpHeaderNames.ORIGIN;
+import static io.netty.handler.codec.http.HttpHeaderNames.REFERER;
+import static io.netty.handler.codec.http.HttpHeaderNames.USER_AGENT;
 
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -53,7 +56,9 @@ final class OriginGuard {
         }
         boolean own = origin != null
                 ? origin.equalsIgnoreCase("http://" + host) || origin.equalsIgnoreCase("https://" + host)
-                : !request.headers().get("Sec-Fetch-Site", "none").endsWith("-site") || isLinkToPage(request);
+                : request.headers().contains("Sec-Fetch-Site")
+                        ? !request.headers().get("Sec-Fetch-Site").endsWith("-site") || isLinkToPage(request)
+                        : !isGroupReadOfUnknownPage(request, host);
         if (!own) {
             throw forbidden("A page of another origin may not use this node, unless the origin is listed in "
                     + Settings.HTTP_ORIGINS.name() + ".");
@@ -71,6 +76,18 @@ final class OriginGuard {
 
     private boolean isListed(@Nullable String origin) {
         return origin != null && origins.contains(origin);
+    }
+
+    /**
+     * To a plain HTTP host, a browser sends neither header with an image or a script. The page cannot see the answer, but a
+     * read in a group may make that group. It can hide its {@code Referer}, but not that a browser asks.
+     */
+    private static boolean isGroupReadOfUnknownPage(HttpRequest request, String host) {
+        String page = request.headers().get(REFERER, "");
+        return request.headers().get(USER_AGENT, "").startsWith("Mozilla/")
+                && request.headers().contains(ACCEPT_LANGUAGE)
+                && !page.startsWith("http://" + host + "/")
+                && Target.parse(request.uri()).query().containsKey("group");
     }
 
     private static boolean isLinkToPage(HttpRequest request) {

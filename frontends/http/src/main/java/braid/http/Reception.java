@@ -51,7 +51,7 @@ final class Reception {
             exchange.onEnd(() -> needingTheCluster.remove(exchange));
             site.context.trouble().ifPresent(exchange::sendAway);
         }
-        var visit = site.bearers.admit(exchange.request(), exchange.channel(), exchange::fail);
+        var visit = site.bearers.admit(exchange.request(), exchange.channel(), exchange::sendAway);
         exchange.onEnd(visit.leave());
         Futures.whenDone(
                 site.loop,

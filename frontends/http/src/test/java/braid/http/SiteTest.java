@@ -78,6 +78,21 @@ final class SiteTest extends FrontendFixture {
         assertThat(required).map(JsonNode::asText).allMatch(change::has);
     }
 
+    /** To a host that is neither loopback nor HTTPS, a browser sends nothing that says whose image this is. */
+    @Test
+    void anImageOfAnUnknownPageMakesNoGroup() {
+        String read = changes + "?group=" + table + "&from=latest&wait=0s";
+        String browser = "Mozilla/5.0 (X11; Linux x86_64)";
+        curl.get(read, "User-Agent", browser, "Accept-Language", "en").isRefusal(403, FORBIDDEN, "origin");
+        curl.get(read, "User-Agent", browser, "Accept-Language", "en", "Referer", "http://stranger.test/")
+                .isRefusal(403, FORBIDDEN, "origin");
+        assertThat(curl.get("/v1/groups").ok().findValuesAsText("name")).doesNotContain(table);
+
+        curl.get(read, "User-Agent", browser, "Accept-Language", "en", "Referer", "http://" + curl.address() + "/")
+                .ok();
+        assertThat(curl.get("/v1/groups").ok().findValuesAsText("name")).contains(table);
+    }
+
     @Test
     void aPageOfAnotherOriginCannotDriveTheFrontend() throws IOException {
         curl.post(changes, lines(0, 1), "Origin", "http://stranger.test").isRefusal(403, FORBIDDEN, "http.origins");

@@ -6,13 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import braid.cli.SecuredCluster.Issued;
 import braid.host.tls.Secrets;
 import braid.model.Right.Level;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -86,7 +87,7 @@ final class HttpSecurityTest extends SecuredFixture {
     }
 
     @Test
-    void revokingBreaksOffAnOpenAnswer() throws Exception {
+    void revokingEndsAnOpenAnswerAndSaysWhy() throws Exception {
         Issued key = cluster.token(Level.READ, "changes");
         HttpRequest events = request("/v1/feeds/changes/changes?from=earliest", key.secret())
                 .header("Accept", "text/event-stream")
@@ -96,11 +97,13 @@ final class HttpSecurityTest extends SecuredFixture {
                 .body()) {
             assertThat(answer.read()).isPositive();
             cluster.revoke(key);
+            ByteArrayOutputStream rest = new ByteArrayOutputStream();
             try {
-                answer.transferTo(OutputStream.nullOutputStream());
+                answer.transferTo(rest);
             } catch (IOException brokenOff) {
-                // It may also end with an event that says why. One that went on would fail by the timeout.
+                // An answer that has failed has no proper end. One that went on would fail by the timeout.
             }
+            assertThat(rest.toString(StandardCharsets.UTF_8)).contains("event: failure", "UNAUTHENTICATED");
         }
         HttpResponse<String> later = get("/v1/feeds", key.secret());
         assertThat(later.statusCode()).isEqualTo(401);
