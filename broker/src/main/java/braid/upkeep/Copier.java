@@ -76,15 +76,15 @@ final class Copier {
         private final Manifest manifest;
         private final List<Integer> sources;
         private final FileAges ages;
-        private final boolean distrustEnded;
+        private final boolean isRepair;
 
-        Job(Shard shard, Manifest manifest, List<Integer> sources, boolean distrustEnded) {
+        Job(Shard shard, Manifest manifest, List<Integer> sources, boolean isRepair) {
             this.shard = shard.id();
             this.copies = shard.logs().history().copies();
             this.manifest = manifest;
             this.sources = sources;
             this.ages = new FileAges(context, shard.logs().history().clock(), shard.id(), sources);
-            this.distrustEnded = distrustEnded;
+            this.isRepair = isRepair;
         }
 
         CompletableFuture<Void> filesAfter(long stamp) {
@@ -108,19 +108,31 @@ final class Copier {
                                     : CompletableFuture.failedFuture(error));
         }
 
+        /** A source that is damaged itself gives what comes before its damage. Then this replica can mend that. */
         private CompletableFuture<Long> file(int node, Outline theirs) {
             if (!theirs.reaches(manifest)) {
-                return Futures.refused(ErrorCode.UNAVAILABLE, "Node " + node + " is behind with shard " + shard + ".");
+                return (theirs.partial() ? parts(node, theirs) : completedFuture(null))
+                        .thenCompose(some -> Futures.refused(
+                                ErrorCode.UNAVAILABLE,
+                                "Node " + node + " has only a part of a file of shard " + shard + "."));
             }
             Outline outline = theirs.asOf(manifest);
-            return (distrustEnded ? completedFuture(false) : copies.hasEnded(outline))
-                    .thenCompose(here -> here ? completedFuture(null) : partsFrom(node, outline, 0))
+            return (isRepair ? completedFuture(false) : copies.hasEnded(outline))
+                    .thenCompose(here -> here
+                            ? completedFuture(null)
+                            : parts(node, outline)
+                                    .thenCompose(all -> copies.finish(outline, ages.endedAtMillis(outline.through()))))
                     .thenApply(done -> outline.through());
+        }
+
+        private CompletableFuture<Void> parts(int node, Outline outline) {
+            return (isRepair ? copies.beginRepair(outline) : completedFuture(null))
+                    .thenCompose(begun -> partsFrom(node, outline, 0));
         }
 
         private CompletableFuture<Void> partsFrom(int node, Outline outline, int part) {
             if (part == outline.parts()) {
-                return copies.finish(outline, ages.endedAtMillis(outline.through()));
+                return completedFuture(null);
             }
             return copies.has(outline, part)
                     .thenCompose(here -> here

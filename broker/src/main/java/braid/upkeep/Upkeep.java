@@ -55,7 +55,7 @@ public final class Upkeep implements Shards.Fetcher {
                         GetOutline.class,
                         (link, get) -> history(shards, get.shard())
                                 .copies()
-                                .outline(get.stamp())
+                                .outlineDespiteDamage(get.stamp())
                                 .thenApply(Outlined::new));
         context.dispatcher()
                 .serve(

@@ -29,6 +29,9 @@ public record NumbersFile(String name, int count) {
 
     /** Makes the numbers durable, and with {@code isFirst} the file's name too. Returns false if there was no room. */
     public boolean write(Disk disk, boolean isFirst, long... numbers) throws IOException {
+        if (isFirst && read(disk) == null) {
+            disk.delete(name); // An unreadable page cannot be written over in part.
+        }
         Disk.File file;
         try {
             file = disk.create(name);

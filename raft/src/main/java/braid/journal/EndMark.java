@@ -3,6 +3,7 @@ package braid.journal;
 import braid.host.Disk;
 import braid.host.NumbersFile;
 import java.io.IOException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +31,13 @@ record EndMark(long segment, long length) {
         return FILE.write(disk, isFirst, segment, length);
     }
 
-    boolean isBeyond(StoredSegment last) {
+    /** Returns whether a run of segments has all that the disk's mark covers, if there is one. */
+    static boolean isReachedBy(List<StoredSegment> live, Disk disk) {
+        EndMark mark = load(disk);
+        return mark == null || (!live.isEmpty() && !mark.isBeyond(live.get(live.size() - 1)));
+    }
+
+    private boolean isBeyond(StoredSegment last) {
         return segment > last.number() || (segment == last.number() && length > last.length());
     }
 }

@@ -43,15 +43,9 @@ public final class Inspection {
                     searchBehindADamagedHeader(file.readAll(), cutOff);
                 }
             }
-            EndMark mark = EndMark.load(disk);
-            return mark == null || (last != null && !mark.isBeyond(last));
+            return EndMark.isReachedBy(live, disk);
         } finally {
-            for (StoredSegment segment : found) {
-                segment.file().file().close();
-            }
-            for (SegmentFile file : headless) {
-                file.file().close();
-            }
+            Recovery.close(found, headless);
         }
     }
 

@@ -1,6 +1,7 @@
 package braid.journal;
 
 import braid.host.Disk;
+import braid.host.Salvage;
 import braid.wire.Bytes;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -23,10 +24,28 @@ record Recovery(List<StoredSegment> live, List<SegmentFile> unused) {
     private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
 
     static Recovery of(Disk disk) throws IOException {
+        return of(disk, true);
+    }
+
+    private static Recovery of(Disk disk, boolean maySalvage) throws IOException {
         List<StoredSegment> found = new ArrayList<>();
         List<SegmentFile> unused = new ArrayList<>();
-        scan(disk, found, unused);
+        List<String> unreadable = scan(disk, found, unused);
         List<StoredSegment> live = lastCompleteRun(found);
+        if (!EndMark.isReachedBy(live, disk)) {
+            throw new IOException("The journal changed while it was read. Check the disk, and start the node again.");
+        }
+        if (!unreadable.isEmpty()) {
+            close(found, unused);
+            if (!maySalvage) {
+                throw new IOException("Even new copies of " + unreadable + " cannot be read. Replace the disk.");
+            }
+            for (String name : unreadable) {
+                LOG.warn("A part of {} cannot be read, so the file is replaced. Check the disk.", name);
+                Salvage.replace(disk, name, "salvaged.journal.next");
+            }
+            return of(disk, false);
+        }
         long lastLive = live.isEmpty() ? 0 : live.get(live.size() - 1).number();
         for (StoredSegment segment : found) {
             if (segment.number() > lastLive) {
@@ -54,11 +73,12 @@ record Recovery(List<StoredSegment> live, List<SegmentFile> unused) {
                 .toList();
     }
 
-    /** Opens every file, and sorts them into segments, in order, and files with no valid header. */
-    static void scan(Disk disk, List<StoredSegment> found, List<SegmentFile> unused) throws IOException {
+    /** Opens every file, and sorts them into segments, in order, and files with no valid header. Returns those with unreadable pages. */
+    static List<String> scan(Disk disk, List<StoredSegment> found, List<SegmentFile> unused) throws IOException {
+        List<String> unreadable = new ArrayList<>();
         for (String name : disk.list(SegmentFile.PREFIX)) {
             SegmentFile file = SegmentFile.open(disk, name);
-            Bytes content = file.readAll();
+            Bytes content = file.readAll(unreadable::add);
             SegmentHeader header = SegmentHeader.read(name, content);
             if (header == null) {
                 unused.add(file);
@@ -67,6 +87,13 @@ record Recovery(List<StoredSegment> live, List<SegmentFile> unused) {
             }
         }
         found.sort(Comparator.comparingLong(StoredSegment::number));
+        return unreadable;
+    }
+
+    static void close(List<StoredSegment> found, List<SegmentFile> unused) throws IOException {
+        for (SegmentFile file : new Recovery(found, unused).files()) {
+            file.file().close();
+        }
     }
 
     static List<StoredSegment> lastCompleteRun(List<StoredSegment> segments) {

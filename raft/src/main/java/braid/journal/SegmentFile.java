@@ -1,8 +1,10 @@
 package braid.journal;
 
 import braid.host.Disk;
+import braid.host.Salvage;
 import braid.wire.Bytes;
 import java.io.IOException;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 
 /**
@@ -31,8 +33,15 @@ record SegmentFile(String name, Disk.File file, int keptId) {
     }
 
     Bytes readAll() throws IOException {
+        return readAll(damaged -> {});
+    }
+
+    /** Gives zeros for the pages that cannot be read, and then names the file. */
+    Bytes readAll(Consumer<String> onUnreadable) throws IOException {
         byte[] content = new byte[Math.toIntExact(file.size())];
-        file.read(0, content, 0, content.length);
+        if (!Salvage.read(file, 0, content)) {
+            onUnreadable.accept(name);
+        }
         return Bytes.of(content);
     }
 

@@ -5,8 +5,11 @@ import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.wire.Bytes;
+import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * Both ends of copying a shard's history between replicas, part by part: a file's header is part 0, and its windows
@@ -14,6 +17,9 @@ import java.util.concurrent.CompletableFuture;
  * is taken up where it stopped. Every failure that is not a bug is a {@link BraidException}.
  */
 public final class Copies {
+    /** An outline, and where this replica has each of its windows. */
+    private record Shape(Outline outline, long[] offsets) {}
+
     private final Archive archive;
     private final int shard;
     private final History history;
@@ -30,17 +36,18 @@ public final class Copies {
 
     /** Describes the durable file that holds what follows a stamp. */
     public CompletableFuture<Outline> outline(long stamp) {
-        return history.guarded(historyView -> archive.copier().submit(() -> {
-            Summary summary = summaryAfter(historyView, stamp);
-            return new Outline(summary.start(), summary.ends(), historyView.openWindows(summary.start()) < 0);
-        }));
+        return onCopier(view -> wholeFile(view, stamp).outline);
+    }
+
+    /** Does the same, or else describes what comes before the file's damage. That may be what another replica lacks. */
+    public CompletableFuture<Outline> outlineDespiteDamage(long stamp) {
+        return despiteDamage(stamp, Shape::outline);
     }
 
     /** Reads a part of the file with this start from the disk, and checks it. */
     public CompletableFuture<Bytes> read(long start, int part) {
-        return history.guarded(historyView -> archive.copier().submit(() -> {
-            Summary summary = summaryAfter(historyView, start);
-            if (summary.start() != start || part < 0 || part > summary.ends().length) {
+        return despiteDamage(start, shape -> {
+            if (shape.outline.start() != start || part < 0 || part >= shape.outline.parts()) {
                 throw notHere();
             }
             return HistoryFile.use(
@@ -49,9 +56,17 @@ public final class Copies {
                     start,
                     file -> part == 0
                             ? file.wholeHeader()
-                            : file.window(summary.offsets()[part - 1], summary.after(part - 1))
+                            : file.window(shape.offsets[part - 1], shape.outline.stampAfter(part - 1))
                                     .readForCopy(file));
-        }));
+        });
+    }
+
+    /**
+     * Notes on the disk that a file is being repaired, until {@link #finish}. If that sync fails, the mended pages stay
+     * readable though they were never saved, and nothing else would tell the next process.
+     */
+    public CompletableFuture<Void> beginRepair(Outline outline) {
+        return onWriter(() -> writer.beginRepair(outline.start())).thenAccept(noted -> {});
     }
 
     /** Returns whether a file like this has ended here too, and is durable. Does not look at the windows' blocks.
@@ -94,7 +109,11 @@ public final class Copies {
     public CompletableFuture<Void> finish(Outline outline, long endedAtMillis) {
         return onWriter(() -> {
                     StoredFile file = writer.sync(outline.start(), true);
-                    return outline.ended() ? writer.end(outline.start(), outline.parts() - 1, endedAtMillis) : file;
+                    if (outline.ended()) {
+                        file = writer.end(outline.start(), outline.parts() - 1, endedAtMillis);
+                    }
+                    writer.endRepair(outline.start());
+                    return file;
                 })
                 .thenAccept(this::onCopied);
     }
@@ -104,15 +123,41 @@ public final class Copies {
         history.onMoved();
     }
 
-    private Summary summaryAfter(HistoryView historyView, long stamp) {
-        boolean trimmed = stamp < historyView.trimmedThrough() && stamp < historyView.firstStart();
-        if (trimmed || stamp >= historyView.manifest().through()) {
+    /** The first try notes any damage for this replica's own repair. */
+    private <T> CompletableFuture<T> despiteDamage(long stamp, Function<Shape, T> job) {
+        return onCopier(view -> job.apply(wholeFile(view, stamp)))
+                .exceptionallyCompose(refusal -> onCopier(view -> job.apply(soundPart(view, stamp))));
+    }
+
+    private Shape wholeFile(HistoryView view, long stamp) {
+        long start = startBefore(view, stamp);
+        Summary summary = HistoryFile.use(archive.disk(), shard, start, file -> view.summary(start, file));
+        view.checkChain(summary, stamp);
+        return new Shape(new Outline(start, summary.ends(), view.openWindows(start) < 0, false), summary.offsets());
+    }
+
+    /** An ended file is whole without its summary if its windows reach the next file. */
+    private Shape soundPart(HistoryView view, long stamp) {
+        long start = startBefore(view, stamp);
+        int open = view.openWindows(start);
+        List<Window> windows = HistoryFile.use(
+                archive.disk(), shard, start, file -> file.soundWindows(open < 0 ? Summary.MAX_WINDOWS : open));
+        Summary summary = Summary.of(shard, start, windows);
+        boolean ended =
+                open < 0 && summary.through() > stamp && Arrays.binarySearch(view.starts(), summary.through()) >= 0;
+        return new Shape(new Outline(start, summary.ends(), ended, !ended), summary.offsets());
+    }
+
+    private long startBefore(HistoryView view, long stamp) {
+        boolean trimmed = stamp < view.trimmedThrough() && stamp < view.firstStart();
+        if (trimmed || stamp >= view.manifest().through()) {
             throw notHere();
         }
-        long start = historyView.startBefore(stamp);
-        Summary summary = HistoryFile.use(archive.disk(), shard, start, file -> historyView.summary(start, file));
-        historyView.checkChain(summary, stamp);
-        return summary;
+        return view.startBefore(stamp);
+    }
+
+    private <T> CompletableFuture<T> onCopier(Function<HistoryView, T> job) {
+        return history.guarded(view -> archive.copier().submit(() -> job.apply(view)));
     }
 
     private <T> CompletableFuture<T> onWriter(Callable<T> job) {

@@ -27,6 +27,7 @@ public final class History {
 
     private final Archive archive;
     private final int shard;
+    private final HistoryWriter writer;
     private final Inventory inventory;
     private final Sealer sealer;
     private final Copies copies;
@@ -46,7 +47,7 @@ public final class History {
         this.latest = manifest;
         this.durable = manifest;
         this.edition = archive.nextEdition();
-        HistoryWriter writer = new HistoryWriter(archive.disk(), shard);
+        this.writer = new HistoryWriter(archive.disk(), shard);
         this.inventory = new Inventory(archive.loop(), archive.writer(shard), writer, archive::onLoansEnded);
         this.sealer = new Sealer(archive, shard, writer, this::onDurable, this::noteDamage);
         this.copies = new Copies(archive, shard, this, inventory, writer);
@@ -56,7 +57,7 @@ public final class History {
         CompletableFuture<Void> checked = guarded(view -> archive.writer(shard)
                 .submit(() -> writer.checkOpenFile(view.manifest()))
                 .thenAccept(loans -> inventory.onLoansFound(view.manifest().openStart(), loans)));
-        Futures.whenDone(archive.loop(), checked, sound -> checkLoans(), noted -> checkLoans());
+        Futures.whenDone(archive.loop(), checked, sound -> checkTheRest(), noted -> checkTheRest());
     }
 
     /** Returns the manifest as of the last seal or trim, durable or not. */
@@ -283,15 +284,16 @@ public final class History {
     }
 
     /** Each of these files is noted, however many there are: unlike a gap, it would not be found again. */
-    private void checkLoans() {
-        Futures.whenDone(
-                archive.loop(),
-                inventory.surveyed().thenCompose(surveyed -> borrowing.findLost()),
-                lost -> {
-                    lost.forEach(this::addDamage);
-                    checkedAtStart = true;
-                },
-                archive.loop()::fail);
+    private void checkTheRest() {
+        long trimmedThrough = trimmedThrough();
+        CompletableFuture<Void> checked = inventory
+                .surveyed()
+                .thenCompose(surveyed -> borrowing.findLost())
+                .thenAccept(lost -> lost.forEach(this::addDamage))
+                .thenCompose(noted -> archive.writer(shard).submit(() -> writer.repairsBegun(trimmedThrough)))
+                .thenAccept(starts ->
+                        starts.forEach(start -> addDamage(new DamageException(start, "a repair was cut short"))));
+        Futures.whenDone(archive.loop(), checked, noted -> checkedAtStart = true, archive.loop()::fail);
     }
 
     private void noteGaps() {

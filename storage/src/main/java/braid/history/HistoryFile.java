@@ -156,7 +156,24 @@ final class HistoryFile implements Closeable {
     /** Finds the first windows by following their directories from the header. */
     List<Window> windows(int count) throws IOException {
         List<Window> windows = new ArrayList<>();
-        long offset = wholeHeader().length();
+        follow(wholeHeader().length(), count, windows);
+        return windows;
+    }
+
+    /** Finds as many of the first windows as come before any damage. */
+    List<Window> soundWindows(int count) throws IOException {
+        List<Window> windows = new ArrayList<>();
+        long firstOffset = wholeHeader().length();
+        try {
+            follow(firstOffset, count, windows);
+        } catch (IOException | MalformedException damage) {
+            // Nothing says where the next window starts.
+        }
+        return windows;
+    }
+
+    private void follow(long firstOffset, int count, List<Window> windows) throws IOException {
+        long offset = firstOffset;
         long after = start;
         while (windows.size() < count) {
             Window window = window(offset, after);
@@ -164,7 +181,6 @@ final class HistoryFile implements Closeable {
             offset = window.endOffset();
             after = window.directory().through();
         }
-        return windows;
     }
 
     /** Returns the summary that an ended file holds. */

@@ -1,11 +1,13 @@
 package braid.history;
 
 import braid.host.Disk;
+import braid.host.Salvage;
 import braid.wire.Bytes;
 import braid.wire.MalformedException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +21,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class HistoryWriter {
     private static final Pattern START = Pattern.compile("[0-7][0-9a-f]{15}");
+
+    /** Goes before a history file's name, for an empty file that says that it is being repaired. */
+    private static final String REPAIRING = "repairing.";
+
+    /** Something to write to a file. */
+    private interface Change {
+        void makeIn(Disk.File file) throws IOException;
+    }
 
     /** The place of a part, and the loans of those before it, remembered so that appending need not search the file. */
     private record Place(long start, int part, long offset, Loans loans) {
@@ -40,7 +50,32 @@ final class HistoryWriter {
 
     /** Returns the starts of the shard's files. */
     List<Long> list() throws IOException {
-        String prefix = HistoryFile.prefix(shard);
+        return startsAfter(HistoryFile.prefix(shard));
+    }
+
+    /** Returns the starts of the files whose repair was begun and not ended, and forgets those that never came and are trimmed. */
+    List<Long> repairsBegun(long trimmedThrough) throws IOException {
+        List<Long> begun = new ArrayList<>();
+        for (long start : startsAfter(REPAIRING + HistoryFile.prefix(shard))) {
+            if (start >= trimmedThrough || list().contains(start)) {
+                begun.add(start);
+            } else {
+                endRepair(start);
+            }
+        }
+        return begun;
+    }
+
+    boolean beginRepair(long start) throws IOException {
+        disk.create(REPAIRING + HistoryFile.name(shard, start)).close();
+        return true;
+    }
+
+    void endRepair(long start) throws IOException {
+        disk.delete(REPAIRING + HistoryFile.name(shard, start));
+    }
+
+    private List<Long> startsAfter(String prefix) throws IOException {
         return disk.list(prefix).stream()
                 .map(name -> name.substring(prefix.length()))
                 .filter(START.asMatchPredicate())
@@ -60,9 +95,7 @@ final class HistoryWriter {
     /** Writes a part after those before it, which must be there. It is not durable until {@link #sync}. */
     void write(long start, int part, Part content) throws IOException {
         Place place = placeOf(start, part);
-        try (Disk.File file = disk.create(HistoryFile.name(shard, start))) {
-            content.writeTo(file, place.offset);
-        }
+        change(start, file -> content.writeTo(file, place.offset));
         next = place.after(content.length(), content.loans());
     }
 
@@ -90,10 +123,10 @@ final class HistoryWriter {
         StoredFile before = describe(start);
         long endedAtMillis = before.end() == summary.through() ? before.endedAtMillis() : nowMillis;
         Bytes ending = HistoryFile.encodeEnding(summary, windows, endedAtMillis);
-        try (Disk.File file = disk.create(HistoryFile.name(shard, start))) {
+        change(start, file -> {
             file.write(offset, ending);
             file.truncate(offset + ending.length());
-        }
+        });
         sync(start, false);
         return HistoryFile.use(disk, shard, start, HistoryFile::describe);
     }
@@ -168,9 +201,7 @@ final class HistoryWriter {
         for (Window window : windows) {
             if (window.directory().loans().include(segment)) {
                 Part filling = HistoryFile.use(disk, shard, start, file -> window.bodiesIn(segment, file));
-                try (Disk.File file = disk.create(HistoryFile.name(shard, start))) {
-                    filling.writeTo(file, window.offset());
-                }
+                change(start, file -> filling.writeTo(file, window.offset()));
             }
         }
         sync(start, false);
@@ -179,11 +210,28 @@ final class HistoryWriter {
     void delete(List<Long> starts) throws IOException {
         for (long start : starts) {
             disk.delete(HistoryFile.name(shard, start));
+            endRepair(start);
         }
         if (starts.contains(next.start)) {
             next = Place.NOWHERE;
         }
         disk.syncFolder();
+    }
+
+    /** A write fails if it meets a page that cannot be read. The file then gets zeros there, and is damaged. */
+    private void change(long start, Change change) throws IOException {
+        String name = HistoryFile.name(shard, start);
+        Disk.File file = disk.create(name);
+        try (file) {
+            change.makeIn(file);
+        } catch (Disk.FullException noRoom) {
+            throw noRoom;
+        } catch (IOException failure) {
+            if (Salvage.replace(disk, name, "salvaged." + HistoryFile.prefix(shard) + "next")) {
+                throw new DamageException(start, name, failure);
+            }
+            throw new IOException("Could not write " + name + ": " + failure.getMessage(), failure);
+        }
     }
 
     private Place placeOf(long start, int part) {

@@ -6,8 +6,9 @@ import java.util.Arrays;
  * The shape of a history file, which is the same on every replica that has got as far.
  *
  * @param windowEnds the stamp of each window's last change
+ * @param partial whether the file goes on, but its replica cannot find the later windows because of damage
  */
-public record Outline(long start, long[] windowEnds, boolean ended) {
+public record Outline(long start, long[] windowEnds, boolean ended, boolean partial) {
     /** Returns the number of parts: the header, and then each window. */
     public int parts() {
         return 1 + windowEnds.length;
@@ -27,7 +28,7 @@ public record Outline(long start, long[] windowEnds, boolean ended) {
     public Outline asOf(Manifest manifest) {
         return start < manifest.openStart()
                 ? this
-                : new Outline(start, Arrays.copyOf(windowEnds, manifest.openWindows()), false);
+                : new Outline(start, Arrays.copyOf(windowEnds, manifest.openWindows()), false, false);
     }
 
     boolean endsLike(StoredFile file) {

@@ -162,6 +162,11 @@ public final class SimDisk implements Disk {
         existing(name).flipBit(position, random.nextInt(8));
     }
 
+    /** Makes the page at a position fail when it is read, or written in part, as a bad sector does. */
+    public void makeUnreadable(String name, long position) throws IOException {
+        existing(name).makeUnreadable(position);
+    }
+
     /** Flips one bit in the written part of some file with this prefix, and returns its name, or null if none has any. */
     public @Nullable String flipRandomBit(String prefix) {
         var candidates = files.entrySet().stream()
@@ -282,6 +287,9 @@ public final class SimDisk implements Disk {
             if (position + length > size()) {
                 throw new EOFException("The file ends at " + size() + ", before " + (position + length));
             }
+            if (!file().canRead(position, length)) {
+                throw new IOException("Input/output error (simulated)");
+            }
             file().read(position, into, offset, length);
             bytesRead += length;
             busyMicros += 20 + length / 1000;
@@ -290,6 +298,9 @@ public final class SimDisk implements Disk {
         @Override
         public void write(long position, Bytes bytes) throws IOException {
             beforeChange();
+            if (!file().canWrite(position, bytes.length())) {
+                throw new IOException("Input/output error (simulated)");
+            }
             long room = capacity == ROOMY ? ROOMY : size() + freeBytes() - position;
             int fits = (int) Math.max(0, Math.min(bytes.length(), room));
             if (fits > 0) {

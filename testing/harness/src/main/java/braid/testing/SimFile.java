@@ -26,11 +26,29 @@ final class SimFile {
     /** Pages that a failed sync has marked clean. They can be read, but only another write gets them to the disk. */
     private final BitSet unwritten = new BitSet();
 
+    /** Pages that cannot be read, nor written in part. */
+    private final BitSet unreadable = new BitSet();
+
     private long size;
     private long syncedSize;
 
     long size() {
         return size;
+    }
+
+    void makeUnreadable(long position) {
+        unreadable.set((int) (position / PAGE));
+    }
+
+    boolean canRead(long position, int length) {
+        int bad = unreadable.nextSetBit((int) (position / PAGE));
+        return bad < 0 || length == 0 || (long) bad * PAGE >= position + length;
+    }
+
+    /** The pages at either end must be read first, unless they are covered. */
+    boolean canWrite(long position, int length) {
+        long end = position + length;
+        return (position % PAGE == 0 || canRead(position, 1)) && (end % PAGE == 0 || canRead(end, 1));
     }
 
     void read(long position, byte[] into, int offset, int length) {
@@ -46,6 +64,7 @@ final class SimFile {
         unsynced.add(new Write(position, bytes));
         put(position, bytes, 0, bytes.length);
         markUnwritten(position, bytes.length, false);
+        unreadable.clear((int) (position / PAGE), (int) ((position + bytes.length) / PAGE));
     }
 
     void truncate(long newSize) {
