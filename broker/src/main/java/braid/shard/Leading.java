@@ -26,6 +26,7 @@ final class Leading {
     private static final int OFF_LOOP_DIVISOR = 16;
 
     final WriteGate gate;
+    final StampClock clock;
 
     private final NodeContext context;
     private final Gather gather;
@@ -38,6 +39,7 @@ final class Leading {
 
     Leading(NodeContext context) {
         this.context = context;
+        this.clock = new StampClock(context);
         this.gate = WriteGate.of(context);
         this.gather = new Gather(context.loop(), context::tickMicros, this::flush);
     }
@@ -77,7 +79,7 @@ final class Leading {
      */
     long tickStamp() {
         long tick = context.tickMicros();
-        return Stamps.ofMillis((context.beat().micros() / tick + 1) * tick / 1000);
+        return Stamps.ofMillis((clock.micros() / tick + 1) * tick / 1000);
     }
 
     void answer(Link proxy, Ack ack) {

@@ -210,7 +210,10 @@ public final class Shards {
     }
 
     private void listen(Dispatcher dispatcher) {
-        dispatcher.on(PeerMessage.class, (link, message) -> replicas.onMessage(link.node(), message));
+        dispatcher.on(PeerMessage.class, (link, message) -> {
+            replicas.onMessage(link.node(), message);
+            leading.clock.onHeard(link.node());
+        });
         dispatcher.on(OpenWatch.class, this::openWatch);
         dispatcher.on(Raise.class, this::raise);
         serve(Close.class, (shard, close) -> shard.close(close.stamp()).thenApply(Stamped::new));

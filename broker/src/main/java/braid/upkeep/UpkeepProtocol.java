@@ -13,7 +13,7 @@ import braid.wire.Vocabulary;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What the replicas of a shard say to each other about their history. Tags 100 to 119. */
+/** What the replicas of a shard say to each other about their history. Tags 100 to 114. */
 public final class UpkeepProtocol implements Vocabulary.Protocol {
     /** Asks for the shape of the file that holds what follows a stamp. */
     @Tag(100)

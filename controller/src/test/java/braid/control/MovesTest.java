@@ -65,6 +65,7 @@ class MovesTest {
     @Test
     void layoutTakesEffectAtOrAboveEveryFenceAlsoOfAHomeWhoseClockIsAhead() {
         IntStream.of(3, 4, 5).forEach(node -> cluster.host(node).setClockOffset(Duration.ofMinutes(10)));
+        cluster.world.runFor(Duration.ofSeconds(1));
         Reshaped moved = cluster.await(admin.reshape("orders", new Shape.Share(0, 50, 3)));
 
         assertThat(fences(0)).singleElement().matches(fence -> fence.stamp() <= moved.stamp());
@@ -75,6 +76,7 @@ class MovesTest {
     @Test
     void eachLayoutTakesEffectAboveTheLastAlsoWhenItsOwnFencesAreLower() {
         IntStream.of(3, 4, 5).forEach(node -> cluster.host(node).setClockOffset(Duration.ofMinutes(10)));
+        cluster.world.runFor(Duration.ofSeconds(1));
         Reshaped ahead = cluster.await(admin.reshape("orders", new Shape.Share(2, 50, 3)));
         Reshaped behind = cluster.await(admin.reshape("orders", new Shape.Share(0, 50, 1)));
 

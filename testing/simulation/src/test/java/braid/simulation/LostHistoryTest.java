@@ -13,6 +13,7 @@ import braid.client.Start;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
 import braid.model.Lineage;
+import braid.model.Stamps;
 import braid.protocol.KafkaProtocol.FindOffset;
 import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.KafkaProtocol.Offset;
@@ -124,9 +125,10 @@ class LostHistoryTest extends Story {
         SimNode deposed = leaderOf(1);
         List<SimNode> others = othersThan(deposed);
         cutFromPeers(deposed);
-        deposed.setClockOffset(Duration.ofMinutes(1)); // Its log ends above all that the others will commit.
+        // Its log ends above all that the others will commit.
+        long ahead = Stamps.ofMillis(deposed.host.loop().wallMicros() / 1000 + 60_000);
         deposed.host.loop().execute(() -> {
-            var unused = SimCluster.shardOn(deposed, 1).close(0);
+            var unused = SimCluster.shardOn(deposed, 1).close(ahead);
         });
         pass(3);
         put(client, "lost");
@@ -168,6 +170,7 @@ class LostHistoryTest extends Story {
     @Test
     void aCursorPastAHandOffThatTheRestoreLostIsRefused() {
         cluster.replicasOf(1).forEach(node -> node.setClockOffset(Duration.ofSeconds(5)));
+        pass(1); // The nodes confirm each other's step.
         put(client, "kept");
         var moved = move(key, 0);
         world.runUntil(() -> isClosedPastItsFence(1));

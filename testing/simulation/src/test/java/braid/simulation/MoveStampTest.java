@@ -11,7 +11,7 @@ class MoveStampTest extends Story {
     void aMoveNeverHandsAnAcknowledgedWriteToAnotherStream() {
         start(6, 6, 600, 2);
         int shard = changes.homes().get(0) - 1; // Of stream 0, and not its home.
-        leaderOf(shard).setClockOffset(Duration.ofMinutes(10));
+        cluster.replicasOf(shard).forEach(node -> node.setClockOffset(Duration.ofMinutes(10)));
         pass(1);
         Write ahead = save(keyIn(shard));
 

@@ -132,7 +132,8 @@ class TopicsTest {
     @Test
     void latestOffsetMissesNoLaterWriteWhateverTheClocks() {
         start(1);
-        cluster.leaderOf(0).orElseThrow().setClockOffset(Duration.ofHours(1));
+        cluster.replicasOf(0).forEach(node -> node.setClockOffset(Duration.ofHours(1)));
+        world.runFor(Duration.ofSeconds(1));
         int feed = cluster.createFeed("one", List.of("orders"), List.of(), 1).id();
         world.await(produce(0, batch(1, 0, 0)));
         Offset latest = world.await(client.call(new FindOffset(feed, 0, Goal.LATEST, 0)));

@@ -98,11 +98,11 @@ class UnevenTrimsTest extends Story {
 
     private void trimAChangeFromTheFuture(int streams) {
         start(new Plan(6, 2, keeping(Duration.ofSeconds(8)), SMALL), 20, streams);
-        SimNode fast = leaderOf(1);
-        fast.setClockOffset(Duration.ofMinutes(10));
+        List<SimNode> fast = cluster.replicasOf(1);
+        fast.forEach(node -> node.setClockOffset(Duration.ofMinutes(10)));
         pass(1);
         save(keyIn(1));
-        fast.setClockOffset(Duration.ZERO);
+        fast.forEach(node -> node.setClockOffset(Duration.ZERO));
         pass(30);
     }
 }

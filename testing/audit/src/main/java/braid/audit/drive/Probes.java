@@ -63,7 +63,7 @@ record Probes(Recorder recorder, Path folder, long seed) {
 
     private void probeUnevenHistory(Random random) throws IOException, InterruptedException {
         Hosts hosts = new Hosts(folder);
-        hosts.setClockError(0, Duration.ZERO);
+        UnevenHistory.setClockErrors(hosts, Duration.ZERO);
         ClusterPlan skewed = THREE.withSettings(Retention.SETTINGS).withPrograms(hosts::programOf);
         try (LocalCluster cluster = LocalCluster.up(folder.resolve("skewed"), skewed)) {
             new UnevenHistory(recorder, cluster).trimChangesFromTheFuture(hosts);

@@ -23,21 +23,18 @@ import java.util.stream.Stream;
 record UnevenHistory(Recorder recorder, LocalCluster cluster) {
     private static final String TABLE = "uneven";
     private static final Duration AHEAD = Duration.ofDays(2);
+    private static final int NODES = 3;
     private static final int KEYS = 100;
     private static final int LARGE_VALUES = 200;
 
-    /** Node 0's clock is ahead for some writes. Nobody reads, since a reader would carry its stamps to every shard. */
+    /** All clocks are ahead for one shard's write. Nobody reads, since a reader would carry its stamp to every shard. */
     void trimChangesFromTheFuture(Hosts hosts) throws IOException, InterruptedException {
         try (BraidClient client = Login.to(cluster).connect(cluster.servers(), Probe.TIMEOUT)) {
             client.await(client.admin().createTable(TABLE, Scene.PARTITIONS, "", 1));
-            hosts.setClockError(0, AHEAD);
-            Scene.sleep(2_000);
-            long latest = keys("early").stream()
-                    .mapToLong(key ->
-                            client.await(client.writer().put(TABLE, key, "")).stamp())
-                    .max()
-                    .orElseThrow();
-            hosts.setClockError(0, Duration.ZERO);
+            setClockErrors(hosts, AHEAD);
+            Scene.sleep(3_000);
+            long latest = client.await(client.writer().put(TABLE, "early", "")).stamp();
+            setClockErrors(hosts, Duration.ZERO);
             boolean wasAhead = Stamps.toInstant(latest).isAfter(Instant.now().plus(AHEAD.dividedBy(2)));
             expect("whether a change shows the wrong clock", "true", Boolean.toString(wasAhead));
             Scene.sleep(Retention.TIME.toMillis() * 2);
@@ -47,6 +44,12 @@ record UnevenHistory(Recorder recorder, LocalCluster cluster) {
         // The changes must outlast the reads, so one node's frontends are asked.
         for (Probe probe : probes.subList(0, Probe.Frontend.values().length)) {
             expectFromEarliest(probe, "after a wrong clock", keys("kept"));
+        }
+    }
+
+    static void setClockErrors(Hosts hosts, Duration error) throws IOException {
+        for (int node = 0; node < NODES; node++) {
+            hosts.setClockError(node, error);
         }
     }
 
