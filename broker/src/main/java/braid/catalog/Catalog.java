@@ -70,8 +70,8 @@ public interface Catalog {
     /** Returns every table and feed, by name. */
     List<Feed> feeds();
 
-    /** Returns every table by its id, as of now. The map never changes, so any thread may read it. */
-    Map<Integer, Table> tables();
+    /** Returns every table's own feed by its id, as of now. The map never changes, so any thread may read it. */
+    Map<Integer, Feed> tables();
 
     /** Returns a count that rises whenever this copy learns that a feed may have been dropped. */
     long drops();

@@ -19,7 +19,6 @@ import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Layout;
 import braid.model.Stamps;
-import braid.model.Table;
 import braid.wire.Bytes;
 import braid.wire.Records;
 import java.io.IOException;
@@ -41,7 +40,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The copy of the catalog that a node keeps on its disk. It is always the whole catalog as of one stamp, its version,
- * so any copy can bring any older one up to date.
+ * so any copy can bring any of an older {@link Edition} up to date.
  */
 public final class CatalogCopy implements Catalog {
     /** Stands for the first of the configured founders, so that a node can call them before it knows who they are. */
@@ -57,7 +56,7 @@ public final class CatalogCopy implements Catalog {
     private final Map<Integer, Holding> holdings = new TreeMap<>();
     private final Map<Integer, Feed> feedsById = new HashMap<>();
     private final Map<String, Feed> feedsByName = new TreeMap<>();
-    private @Nullable Map<Integer, Table> tables;
+    private @Nullable Map<Integer, Feed> tables;
     private Set<Integer> slow = Set.of();
     private List<Recovery> recoveries = List.of();
     private Charter charter = Charter.NONE;
@@ -127,11 +126,11 @@ public final class CatalogCopy implements Catalog {
     }
 
     @Override
-    public Map<Integer, Table> tables() {
+    public Map<Integer, Feed> tables() {
         if (tables == null) {
             tables = feedsById.values().stream()
                     .filter(Feed::isTable)
-                    .collect(toUnmodifiableMap(Feed::id, feed -> feed.tables().get(0)));
+                    .collect(toUnmodifiableMap(Feed::id, feed -> feed));
         }
         return tables;
     }
@@ -244,18 +243,28 @@ public final class CatalogCopy implements Catalog {
         return version;
     }
 
+    public Edition edition() {
+        return new Edition(charter.epoch(), version);
+    }
+
     /** Returns the size of the keys and values. */
     public long bytes() {
         return bytes;
     }
 
-    /** Returns what a copy at an older version lacks. That is everything, if it has missed a tombstone that is gone. */
-    public List<Fact> factsAfter(long older) {
-        if (older >= version) {
+    /**
+     * Returns what an older copy lacks, and with that the charter, which tells its epoch. It lacks everything if it is of
+     * another epoch, or has missed a tombstone that is gone.
+     */
+    public List<Fact> factsAfter(Edition older) {
+        if (!edition().isAfter(older)) {
             return List.of();
         }
-        long after = older < purgedThrough() ? Stamps.NONE : older;
-        return facts.values().stream().filter(fact -> fact.stamp() > after).toList();
+        long after =
+                older.epoch() != charter.epoch() || older.version() < purgedThrough() ? Stamps.NONE : older.version();
+        return facts.values().stream()
+                .filter(fact -> fact.stamp() > after || isCharter(fact))
+                .toList();
     }
 
     public List<Fact> tombstonesThrough(long stamp) {
@@ -264,8 +273,16 @@ public final class CatalogCopy implements Catalog {
                 .toList();
     }
 
-    /** Takes in another copy's {@link #factsAfter} this one's version, or after any earlier one. */
+    /** Takes in another copy's {@link #factsAfter} this one's edition, or after any earlier one. */
     public void absorb(List<Fact> delta) {
+        long epoch = charterIn(delta).epoch();
+        if (epoch < charter.epoch()) {
+            return;
+        }
+        if (epoch > charter.epoch()) { // A new epoch states every fact anew.
+            clear();
+            version = Stamps.NONE;
+        }
         List<Fact> news = delta.stream().filter(fact -> fact.stamp() > version).toList();
         if (!news.isEmpty()) {
             long purged = purgedThroughIn(news);
@@ -298,11 +315,7 @@ public final class CatalogCopy implements Catalog {
     }
 
     private void apply(List<Fact> news) {
-        for (Fact fact : news) {
-            if (fact.key().equals(Schema.CHARTER.key(""))) {
-                adopt(Records.decode(Charter.class, fact.value()));
-            }
-        }
+        charter = charterIn(news);
         for (Fact fact : news) {
             // A value that came in a message shares the whole message's array.
             Fact old = facts.put(
@@ -315,11 +328,17 @@ public final class CatalogCopy implements Catalog {
         news.forEach(this::index);
     }
 
-    private void adopt(Charter next) {
-        if (next.epoch() != charter.epoch()) { // A new epoch states every fact anew.
-            clear();
-        }
-        charter = next;
+    /** Returns the charter among some facts, or else this copy's. */
+    private Charter charterIn(List<Fact> some) {
+        return some.stream()
+                .filter(CatalogCopy::isCharter)
+                .map(fact -> Records.decode(Charter.class, fact.value()))
+                .findAny()
+                .orElse(charter);
+    }
+
+    private static boolean isCharter(Fact fact) {
+        return fact.key().startsWith(Schema.CHARTER.prefix());
     }
 
     private void clear() {

@@ -25,8 +25,8 @@ final class CopyFile {
     private static final Logger LOG = LoggerFactory.getLogger(CopyFile.class);
     private static final String NEXT_NAME = "catalog.next";
     private static final int MARK = 0x42_43_41_54; // BCAT
-    /** Format 1 is the same, but no feed in it has horizons. */
-    private static final int FORMAT = 2;
+    /** Earlier formats are the same, but 2 has no record of eras and a small epoch, and no feed in 1 has horizons. */
+    private static final int FORMAT = 3;
 
     private static final int HEADER_BYTES = 6;
     private static final int CHECKSUM_BYTES = 4;

@@ -62,9 +62,10 @@ public final class Schema {
      *
      * @param shards 0 until they are placed
      * @param formed every shard has had a leader. No table exists before, so until then there is nothing to lose.
-     * @param epoch how often the catalog was forced back to life, which voids every fact from before
+     * @param epoch rises when the catalog is forced back to life, which voids every fact from before. It is the term
+     *     in which that was done, so two recoveries never share one.
      */
-    public record Charter(long cluster, int shards, boolean formed, int epoch) {
+    public record Charter(long cluster, int shards, boolean formed, long epoch) {
         public static final Charter NONE = new Charter(0, 0, false, 0);
     }
 

@@ -3,6 +3,7 @@ package braid.shard;
 import braid.model.BraidException;
 import braid.model.ChangeFormat;
 import braid.model.ErrorCode;
+import braid.model.Feed;
 import braid.model.Limits;
 import braid.model.PartitionIds;
 import braid.model.Table;
@@ -15,10 +16,10 @@ import java.util.Map;
  * An instance is for one thread, which need not be the loop.
  */
 final class Admission {
-    private final Map<Integer, Table> tables;
+    private final Map<Integer, Feed> tables;
     private final ChangeFormat change = new ChangeFormat();
 
-    Admission(Map<Integer, Table> tables) {
+    Admission(Map<Integer, Feed> tables) {
         this.tables = tables;
     }
 
@@ -32,35 +33,44 @@ final class Admission {
         }
     }
 
-    /** Throws unless each change is well formed, and has its key in its own partition. */
+    /** Throws unless each change is well formed, is for the table that its writer means, and has its key in its own partition. */
     void admit(Batch batch) {
+        Feed feed = null;
+        Table table = null;
+        Table misplaced = null;
+        long tableSum = 0;
         try {
-            Table table = null;
             for (ByteReader in = batch.changes().reader(); in.hasRemaining(); ) {
                 long id = in.readVarint();
-                if (table == null || table.id() != PartitionIds.table(id)) {
-                    table = tableOf(id);
+                if (feed == null || table == null || table.id() != PartitionIds.table(id)) {
+                    feed = feedOf(id, batch);
+                    table = feed.tables().get(0);
                 }
+                tableSum += feed.identity();
                 change.read(in);
                 change.validate();
                 int partition = table.partitionOf(change);
                 if (id != PartitionIds.of(table.id(), partition) || table.shardOf(partition) != batch.shard()) {
-                    throw invalid("A key of table " + table.name() + " was sent to the wrong partition or shard.");
+                    misplaced = table;
                 }
             }
         } catch (MalformedException e) {
             throw invalid("A batch is malformed: " + e.getMessage() + ".");
         }
+        if (batch.tableSum() != Batch.ANY_TABLES && batch.tableSum() != tableSum) {
+            throw new BraidException(ErrorCode.FENCED, "This node knows other tables by the ids that the writer has.");
+        }
+        if (misplaced != null) {
+            throw invalid("A key of table " + misplaced.name() + " was sent to the wrong partition or shard.");
+        }
     }
 
-    private Table tableOf(long partitionId) {
-        Table table = tables.get(PartitionIds.table(partitionId));
-        if (table == null) {
-            throw new BraidException(
-                    ErrorCode.UNAVAILABLE,
-                    "This node has not heard of table " + PartitionIds.table(partitionId) + " yet.");
+    private Feed feedOf(long partitionId, Batch batch) {
+        Feed feed = tables.get(PartitionIds.table(partitionId));
+        if (feed == null) {
+            throw batch.unknownTable(PartitionIds.table(partitionId));
         }
-        return table;
+        return feed;
     }
 
     private static BraidException invalid(String why) {

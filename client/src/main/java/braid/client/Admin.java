@@ -142,20 +142,29 @@ public final class Admin {
 
     /** Says what {@link #recover(int)} would keep and put at risk. */
     public CompletableFuture<Recovered> previewRecovery(int shard) {
-        return client.call(new PlanRecovery(List.of(shard)))
-                .thenApply(plan -> plan.steps().get(0));
+        return planRecovery(List.of(shard), false).thenApply(plan -> plan.get(0));
     }
 
     /** Returns a plan for {@link #recover(List)}: a step for the catalog and each shard that cannot elect a leader. */
     public CompletableFuture<List<Recovered>> previewRecovery() {
-        return client.call(new PlanRecovery(List.of())).thenApply(Recoveries::steps);
+        return planRecovery(List.of(), false);
     }
 
-    /** Forces a shard that has lost its majority back to life. Acknowledged changes may be lost, and readers are told. */
+    /**
+     * Forces a shard that has lost its majority back to life. Acknowledged changes may be lost, and readers are told. Fails
+     * with {@code CONFLICT} if that would keep less than the last preview said.
+     */
     public CompletableFuture<Recovered> recover(int shard) {
-        return previewRecovery(shard)
-                .thenCompose(step -> recover(List.of(step)))
-                .thenApply(done -> done.get(0));
+        return planRecovery(List.of(shard), true).thenCompose(this::recover).thenApply(done -> done.get(0));
+    }
+
+    /** Does the same for the catalog and every shard that cannot elect a leader. */
+    public CompletableFuture<List<Recovered>> recoverAll() {
+        return planRecovery(List.of(), true).thenCompose(this::recover);
+    }
+
+    private CompletableFuture<List<Recovered>> planRecovery(List<Integer> shards, boolean unseen) {
+        return client.call(new PlanRecovery(shards, unseen)).thenApply(Recoveries::steps);
     }
 
     /**

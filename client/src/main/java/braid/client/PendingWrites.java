@@ -3,7 +3,6 @@ package braid.client;
 import braid.model.ChangeFormat;
 import braid.model.Header;
 import braid.model.PartitionIds;
-import braid.model.Table;
 import braid.wire.ByteReader;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
@@ -11,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +31,9 @@ final class PendingWrites {
         final Generation.Share share;
         int partition;
 
+        @Nullable
+        Destination destination;
+
         private Result(Generation.Share share) {
             this.share = share;
         }
@@ -48,6 +51,7 @@ final class PendingWrites {
     private ByteWriter bytes;
 
     private int weight;
+    private long tableSum;
 
     private PendingWrites(Generation.Share share, String table, int changeBytes) {
         this.table = table;
@@ -59,24 +63,24 @@ final class PendingWrites {
     static PendingWrites of(
             Generation.Share share,
             String table,
-            @Nullable Table found,
+            @Nullable Destination found,
             Bytes key,
             @Nullable Bytes value,
             List<Header> headers) {
         PendingWrites write = new PendingWrites(share, table, key.length() + (value == null ? 0 : value.length()));
-        write.begin(found, found == null ? 0 : found.partitionOf(key));
+        write.begin(found, found == null ? 0 : found.table.partitionOf(key));
         ChangeFormat.write(write.bytes, key, value, headers);
         return write.weighed();
     }
 
-    static PendingWrites of(Generation.Share share, String table, @Nullable Table found, ChangeFormat change) {
+    static PendingWrites of(Generation.Share share, String table, @Nullable Destination found, ChangeFormat change) {
         PendingWrites write = new PendingWrites(share, table, change.encoded().length());
         write.copy(found, change);
         return write.weighed();
     }
 
     /** Places a write that was made before its table had been looked up. */
-    void placeIn(Table found) {
+    void placeIn(Destination found) {
         ByteReader in = bytes.view().reader();
         long unused = in.readVarint();
         ChangeFormat change = new ChangeFormat();
@@ -93,6 +97,7 @@ final class PendingWrites {
         bytes.writeRaw(later.bytes.view());
         results.add(later.results.get(0));
         weight += later.weight;
+        tableSum += later.tableSum;
         return true;
     }
 
@@ -102,6 +107,15 @@ final class PendingWrites {
 
     Generation generation() {
         return Objects.requireNonNull(generation, "The writes have not been through the buffer.");
+    }
+
+    /** Returns the sum of the tables' identities, one for each write. */
+    long tableSum() {
+        return tableSum;
+    }
+
+    Stream<Destination> destinations() {
+        return results.stream().map(result -> Objects.requireNonNull(result.destination));
     }
 
     int batchBytes() {
@@ -128,15 +142,17 @@ final class PendingWrites {
         return taken;
     }
 
-    private void copy(@Nullable Table found, ChangeFormat change) {
-        begin(found, found == null ? 0 : found.partitionOf(change));
+    private void copy(@Nullable Destination found, ChangeFormat change) {
+        begin(found, found == null ? 0 : found.table.partitionOf(change));
         bytes.writeRaw(change.encoded());
     }
 
-    private void begin(@Nullable Table found, int partition) {
+    private void begin(@Nullable Destination found, int partition) {
         results.get(0).partition = partition;
-        shard = found == null ? UNPLACED : found.shardOf(partition);
-        bytes.writeVarint(found == null ? 0 : PartitionIds.of(found.id(), partition));
+        results.get(0).destination = found;
+        tableSum = found == null ? 0 : found.identity;
+        shard = found == null ? UNPLACED : found.table.shardOf(partition);
+        bytes.writeVarint(found == null ? 0 : PartitionIds.of(found.table.id(), partition));
     }
 
     private PendingWrites weighed() {

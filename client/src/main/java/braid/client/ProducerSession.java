@@ -14,6 +14,7 @@ import braid.wire.Bytes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +53,10 @@ final class ProducerSession {
             this.writes = writes;
         }
 
+        long tableSum() {
+            return writes.stream().mapToLong(PendingWrites::tableSum).sum();
+        }
+
         boolean isSaved() {
             return answer != null && answer.failure() == null;
         }
@@ -83,7 +88,7 @@ final class ProducerSession {
     private boolean windowWasFull;
     private boolean opening;
 
-    /** Whether the shard was recovered by force, and takes no batch until the session has heard of it. */
+    /** Whether the shard may have been recovered by force, and takes no batch until the session has heard of it. */
     private boolean fenced;
 
     private boolean paused;
@@ -334,6 +339,7 @@ final class ProducerSession {
                         batch.changes,
                         false,
                         session.recoveries())
+                .forTables(batch.tableSum())
                 .until(deadlines.next());
     }
 
@@ -371,6 +377,14 @@ final class ProducerSession {
                 leaveProxy();
             }
             startOver(Math.max(MIN_PAUSE_MICROS, why.retryAfterMillis() * 1000L));
+            return;
+        }
+        List<PendingWrites> refused = inFlight.isEmpty() ? List.of() : inFlight.element().writes;
+        refused.stream().flatMap(PendingWrites::destinations).forEach(Destination::check);
+        BraidException loss = lossOf(refused);
+        if (loss != null) {
+            abandon(loss);
+            failWritesToLostTables(loss);
         } else if (why.code() == ErrorCode.FENCED) {
             fenced = true;
             inFlight.forEach(each -> each.answer = null); // What was saved and not yet reported may be lost.
@@ -378,6 +392,23 @@ final class ProducerSession {
         } else {
             abandon(why);
         }
+    }
+
+    private static @Nullable BraidException lossOf(List<PendingWrites> writes) {
+        return writes.stream()
+                .flatMap(PendingWrites::destinations)
+                .map(Destination::loss)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Each would otherwise take a whole batch of other writes with it. */
+    private void failWritesToLostTables(BraidException why) {
+        List<PendingWrites> doomed = new ArrayList<>();
+        waiting.removeIf(write -> lossOf(List.of(write)) != null && doomed.add(write));
+        bytesWaiting -= doomed.stream().mapToLong(PendingWrites::batchBytes).sum();
+        outcomes.fail(doomed, why);
     }
 
     /** Gives up the batches in flight. The writes that wait behind them get a new session, once no copy of the old can be saved. */

@@ -6,10 +6,8 @@ import braid.link.LinkProtocol.Time;
 import braid.link.Pacer;
 import braid.model.BraidException;
 import braid.model.ChangeFormat;
-import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Header;
-import braid.model.Table;
 import braid.protocol.ReadProtocol.Describe;
 import braid.protocol.WriteProtocol.GetRoutes;
 import braid.protocol.WriteProtocol.Routes;
@@ -43,7 +41,7 @@ public final class Writer {
     private final LoopGate gate;
     private final WriteBuffer buffer;
     private final boolean waitsWhenFull;
-    private final Map<String, Table> tables = new ConcurrentHashMap<>();
+    private final Map<String, Destination> tables = new ConcurrentHashMap<>();
 
     @SuppressWarnings("ThreadLocalUsage") // A thread has a share in each writer.
     private final ThreadLocal<Generation.Share> shares = ThreadLocal.withInitial(Generation.Share::new);
@@ -187,7 +185,7 @@ public final class Writer {
 
     private void route(PendingWrites write) {
         if (write.shard == PendingWrites.UNPLACED) {
-            Table table = tables.get(write.table);
+            Destination table = tables.get(write.table);
             if (table == null) {
                 awaitTable(write);
                 return;
@@ -206,16 +204,23 @@ public final class Writer {
         }
         Futures.whenDone(
                 nodes.loop,
-                nodes.call(new Describe(name, true, 0))
-                        .thenCombine(fetchRoutes(), (found, routed) -> tableOf(found.feed())),
+                lookUp(name)
+                        .thenCombine(
+                                fetchRoutes(),
+                                (feed, routed) ->
+                                        new Destination(feed, () -> lookUp(name), lost -> tables.remove(name, lost))),
                 table -> {
                     tables.put(name, table);
-                    shards = table.shards();
+                    shards = table.table.shards();
                     sessions.openAhead(shards);
                     takeBacklog(name).forEach(this::route);
                     pacer.request();
                 },
                 refusal -> outcomes.fail(takeBacklog(name), refusal));
+    }
+
+    private CompletableFuture<Feed> lookUp(String table) {
+        return nodes.call(new Describe(table, true, 0)).thenApply(found -> found.feed());
     }
 
     private List<PendingWrites> takeBacklog(String table) {
@@ -242,21 +247,5 @@ public final class Writer {
         direct = routes.direct();
         tickMicros = routes.time().tickMicros();
         return routes.time();
-    }
-
-    private static Table tableOf(Feed feed) {
-        if (!feed.isTable()) {
-            throw new BraidException(
-                    ErrorCode.INVALID_ARGUMENT,
-                    "'%s' is a feed, which can only be read. Write to one of its tables: %s."
-                            .formatted(
-                                    feed.name(),
-                                    String.join(
-                                            ", ",
-                                            feed.tables().stream()
-                                                    .map(Table::name)
-                                                    .toList())));
-        }
-        return feed.tables().get(0);
     }
 }

@@ -2,14 +2,19 @@ package braid.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.model.Feed;
 import braid.model.Table;
 import braid.wire.Bytes;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class WriteBufferTest {
-    private static final Table TABLE = Table.create(1, "t", 1, "", 1, 1);
+    private static final Destination TABLE = new Destination(
+            Feed.create(1, 7, "t", List.of(Table.create(1, "t", 1, "", 1, 1)), List.of(), 1),
+            CompletableFuture::new,
+            lost -> {});
 
     private final WriteBuffer buffer = new WriteBuffer(1 << 20);
 
@@ -41,7 +46,7 @@ class WriteBufferTest {
         assertThat(drainCounts()).containsExactly(1, 1, 2);
     }
 
-    private void add(@Nullable Table found, int valueBytes) {
+    private void add(@Nullable Destination found, int valueBytes) {
         Bytes value = Bytes.of(new byte[valueBytes]);
         buffer.add(PendingWrites.of(new Generation.Share(), "t", found, Bytes.utf8("key"), value, List.of()), false);
     }

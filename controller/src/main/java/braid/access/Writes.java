@@ -38,6 +38,8 @@ final class Writes {
     /** The tables allowed so far, so that a change costs one bit's test. */
     private final BitSet allowed = new BitSet();
 
+    private long allowedAtDrops;
+
     private final ChangeFormat change = new ChangeFormat();
 
     Writes(Catalog catalog, Token token) {
@@ -93,9 +95,10 @@ final class Writes {
     private @Nullable BraidException refusalOf(Batch batch) {
         try {
             for (ByteReader in = batch.changes().reader(); in.hasRemaining(); change.read(in)) {
-                BraidException refusal = refusalOf(PartitionIds.table(in.readVarint()));
+                int table = PartitionIds.table(in.readVarint());
+                BraidException refusal = refusalOf(table);
                 if (refusal != null) {
-                    return refusal;
+                    return catalog.table(table) == null ? batch.unknownTable(table) : refusal;
                 }
             }
             return null;
@@ -105,6 +108,10 @@ final class Writes {
     }
 
     private @Nullable BraidException refusalOf(int tableId) {
+        if (allowedAtDrops != catalog.drops()) { // A recovery of the catalog may have given an id to another table.
+            allowedAtDrops = catalog.drops();
+            allowed.clear();
+        }
         if (everywhere || (tableId >= 0 && allowed.get(tableId))) {
             return null;
         }

@@ -5,10 +5,12 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
+import braid.catalog.Edition;
+import braid.catalog.Schema;
 import braid.catalog.Schema.Charter;
 import braid.catalog.Schema.Forced;
 import braid.catalog.Schema.Holding;
-import braid.control.ControlProtocol.TakeOverCatalog;
+import braid.control.RecoveryProtocol.TakeOverCatalog;
 import braid.link.LinkProtocol.Done;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -22,6 +24,7 @@ import braid.shard.Registers;
 import braid.shard.Shard;
 import braid.shard.Shards;
 import braid.wire.Bytes;
+import braid.wire.Records;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -65,7 +68,10 @@ final class CatalogRecovery {
                 throw new BraidException(ErrorCode.BUSY, "The catalog has changed since it was looked at.");
             }
             takingOver = request.step();
-            replicas.forceRecover(Catalog.SHARD, List.of(context.self()));
+            replicas.forceRecover(
+                    Catalog.SHARD,
+                    List.of(context.self()),
+                    Succession.of(catalog, Catalog.SHARD).term());
             return new Done();
         });
     }
@@ -81,19 +87,20 @@ final class CatalogRecovery {
         List<Integer> named = catalog.replicasOf(Catalog.SHARD);
         Shard own = shards.led(Catalog.SHARD);
         List<Registers.Register> registers = own.registers().under("");
+        long term = own.replica().term();
+        Succession succession = Succession.of(catalog, Catalog.SHARD);
         boolean unrecorded = step != null
+                || succession.lacks(term)
                 || (own.replica().members().voters().equals(alone) && !named.isEmpty() && !named.equals(alone));
-        if (!unrecorded
-                && registers.stream().mapToLong(Registers.Register::stamp).max().orElse(Stamps.NONE)
-                        >= catalog.version()) {
+        if (!unrecorded && !catalog.edition().isAfter(editionOf(own))) {
             return completedFuture(null);
         }
         editor.raiseStamps(catalog.version() + STAMP_LEAP);
         return editor.edit(draft -> {
             registers.forEach(register -> draft.set(register.key(), Bytes.EMPTY));
-            catalog.factsAfter(Stamps.NONE).forEach(fact -> draft.set(fact.key(), fact.value()));
+            catalog.factsAfter(Edition.NONE).forEach(fact -> draft.set(fact.key(), fact.value()));
             Charter old = catalog.charter();
-            draft.put(new Charter(old.cluster(), old.shards(), old.formed(), old.epoch() + 1));
+            draft.put(new Charter(old.cluster(), old.shards(), old.formed(), Math.max(term, old.epoch() + 1)));
             if (unrecorded) {
                 Catalog.Recovery recovery =
                         new Catalog.Recovery(Catalog.SHARD, step == null ? Stamps.NONE : step.stamp());
@@ -102,7 +109,21 @@ final class CatalogRecovery {
                         new Forced(0, recovery, context.self(), missing, 0),
                         catalog.recoveries().size());
                 draft.put(Holding.at(Catalog.SHARD, step == null ? alone : step.voters()));
+                draft.put(Succession.KIND, Catalog.SHARD, succession.then(term, 0, named, missing));
             }
         });
+    }
+
+    private static Edition editionOf(Shard own) {
+        Registers.Register charter = own.registers().get(Schema.CHARTER.key(""));
+        return new Edition(
+                charter == null
+                        ? 0
+                        : Records.decode(Charter.class, requireNonNull(charter.value()))
+                                .epoch(),
+                own.registers().under("").stream()
+                        .mapToLong(Registers.Register::stamp)
+                        .max()
+                        .orElse(Stamps.NONE));
     }
 }

@@ -29,13 +29,16 @@ public final class Control {
         new Twins(context, shards.replicas(), catalog).start();
         joiner.start(reconciler::startReplicas);
         reconciler.start();
+        new ReplicaDisposer(context, shards.replicas(), catalog, surveyor, spreader).start();
+        new ShardFinder(context, shards, catalog, surveyor).start(editor);
+        new Lookout(context, catalog, spreader).start();
         new FailureDetector(context, shards.replicas(), catalog).start();
         new SlowCheck(context, shards).start(editor);
         new ShardRecovery(context, shards, catalog, editor, surveyor, spreader).start();
         new Registrar(context, shards, catalog, editor, surveyor).start(spreader);
         new SettingsAdopter(context.config(), catalog, editor).start();
         new SettingsEditor(context, catalog, editor, surveyor).start();
-        new Definitions(context, catalog, editor).start();
+        new Definitions(context, catalog, editor).start(shards);
         new Mover(context, catalog, editor).start();
         new StampSync(context).start(editor);
         new Pruner(context, catalog, editor).start();

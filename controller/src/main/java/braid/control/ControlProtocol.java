@@ -1,13 +1,12 @@
 package braid.control;
 
 import braid.catalog.Catalog;
+import braid.catalog.Edition;
 import braid.catalog.Fact;
 import braid.catalog.Schema.Card;
-import braid.catalog.Schema.Takeover;
 import braid.link.LinkProtocol.Done;
 import braid.link.Request;
 import braid.peer.ToShard;
-import braid.protocol.AdminProtocol.Recovered;
 import braid.replication.ReplicaStatus;
 import braid.wire.Message;
 import braid.wire.Tag;
@@ -24,9 +23,9 @@ public final class ControlProtocol implements Vocabulary.Protocol {
         }
     }
 
-    /** Says where a node is, and asks for the catalog after a version and for the cards of some nodes. */
+    /** Says where a node is, and asks for the catalog after an edition and for the cards of some nodes. */
     @Tag(160)
-    record Greet(Card card, long version, List<Integer> sought) implements Request<Greeted> {}
+    record Greet(Card card, Edition edition, List<Integer> sought) implements Request<Greeted> {}
 
     /** {@code others} are those of the sought nodes that have lately greeted the sender. */
     @Tag(161)
@@ -34,20 +33,20 @@ public final class ControlProtocol implements Vocabulary.Protocol {
 
     /** Asks to be recorded as a live node with this card. */
     @Tag(162)
-    record Join(Card card, long version) implements ToCatalog<Delta> {}
+    record Join(Card card, Edition edition) implements ToCatalog<Delta> {}
 
     /**
-     * Asks a parent in the tree for what came after a version.
+     * Asks a parent in the tree for what came after an edition.
      *
      * @param hold if there is nothing and the parent is current, answer only when there is
      * @param ofLeader only the catalog's leader counts as current
      */
     @Tag(163)
-    record Poll(long version, boolean hold, boolean ofLeader) implements Request<Delta> {}
+    record Poll(Edition edition, boolean hold, boolean ofLeader) implements Request<Delta> {}
 
     /** Asks for all that was committed before the request. */
     @Tag(164)
-    record Refresh(long version, boolean ofLeader) implements ToCatalog<Delta> {}
+    record Refresh(Edition edition, boolean ofLeader) implements ToCatalog<Delta> {}
 
     /** What the asker lacked; {@code current} if the sender hears of changes as they happen. */
     @Tag(165)
@@ -68,7 +67,7 @@ public final class ControlProtocol implements Vocabulary.Protocol {
     record Report(
             int node,
             String address,
-            long version,
+            Edition edition,
             boolean diskFull,
             List<ReplicaStatus> replicas,
             long historyBytes,
@@ -85,17 +84,6 @@ public final class ControlProtocol implements Vocabulary.Protocol {
     /** The sender is about to stop, so it must not be handed leadership. */
     @Tag(170)
     record Leaving() implements Message {}
-
-    /** Tells the catalog's survivor to carry out its forced recovery, with the newest copy. */
-    @Tag(171)
-    record TakeOverCatalog(Recovered step, List<Fact> news) implements Request<Done> {}
-
-    @Tag(172)
-    record RecordRecoveries(List<Recovered> steps) implements ToCatalog<Done> {}
-
-    /** A survivor has saved these. */
-    @Tag(173)
-    record TakenOver(List<Takeover> takeovers) implements ToCatalog<Done> {}
 
     /** Asks a node with which the sender shares a shard how long things take there. */
     @Tag(177)

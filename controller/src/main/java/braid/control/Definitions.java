@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.CatalogCopy;
-import braid.catalog.Kind;
 import braid.catalog.Schema;
 import braid.catalog.Schema.Committed;
 import braid.catalog.Schema.Definition;
@@ -24,10 +23,10 @@ import braid.protocol.AdminProtocol.GetTicket;
 import braid.protocol.AdminProtocol.ListFeeds;
 import braid.protocol.AdminProtocol.Ticket;
 import braid.reshape.Layouts;
+import braid.shard.Shards;
 import braid.wire.Bytes;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -45,24 +44,20 @@ final class Definitions {
     /** The catalog must fit in a shard's registers, with room to spare for the changes that keep it alive. */
     private static final long MAX_CATALOG_BYTES = 4 << 20;
 
-    private static final Kind<LastIds> LAST_IDS = new Kind<>("ids/", LastIds.class);
-
-    /** Feeds are numbered after all possible tables, so they do not use up the ids that fit in a partition's. */
-    private record LastIds(int table, int feed) {
-        static final LastIds NONE = new LastIds(0, Limits.TABLES + 1);
-    }
-
     private final NodeContext context;
     private final CatalogCopy catalog;
     private final Editor editor;
+    private final Ids ids;
 
     Definitions(NodeContext context, CatalogCopy catalog, Editor editor) {
         this.context = context;
         this.catalog = catalog;
         this.editor = editor;
+        this.ids = new Ids(context, catalog, editor);
     }
 
-    void start() {
+    void start(Shards shards) {
+        ids.start(shards);
         context.dispatcher()
                 .serve(
                         GetTicket.class,
@@ -88,6 +83,11 @@ final class Definitions {
 
     private CompletableFuture<Created> create(long ticket, String name, Function<Draft, Feed> maker) {
         Feed.checkName(name);
+        CompletableFuture<?> prepared = catalog.feed(name) == null ? ids.prepare() : completedFuture(null);
+        return prepared.thenCompose(ready -> record(ticket, name, maker));
+    }
+
+    private CompletableFuture<Created> record(long ticket, String name, Function<Draft, Feed> maker) {
         return editor.decide(draft -> {
             Feed existing = catalog.feed(name);
             if (existing != null
@@ -133,14 +133,14 @@ final class Definitions {
                     "The tables would have %d partitions in all, and %d shards hold %d. Take fewer, or a cluster with more shards."
                             .formatted(partitions, catalog.shards(), MAX_PARTITIONS_OF_A_SHARD * catalog.shards()));
         }
-        LastIds last = lastIds();
-        if (last.table >= Limits.TABLES) {
-            throw new BraidException(ErrorCode.TOO_LARGE, "A cluster can have " + Limits.TABLES + " tables.");
-        }
-        draft.put(LAST_IDS, "", new LastIds(last.table + 1, last.feed));
         int streams = streamsOf(request.streams(), request.partitions());
         Table table = Table.create(
-                last.table + 1, request.name(), request.partitions(), request.delimiter(), catalog.shards(), streams);
+                ids.nextTable(draft),
+                request.name(),
+                request.partitions(),
+                request.delimiter(),
+                catalog.shards(),
+                streams);
         return feedOf(table.id(), table.name(), List.of(table), List.of(), streams);
     }
 
@@ -160,9 +160,7 @@ final class Definitions {
         List<Table> tables = names.stream().map(this::table).toList();
         List<String> prefixes = request.prefixes().stream().distinct().toList();
         tables.forEach(table -> prefixes.forEach(prefix -> checkPrefix(table, prefix)));
-        LastIds last = lastIds();
-        draft.put(LAST_IDS, "", new LastIds(last.table, last.feed + 1));
-        return feedOf(last.feed + 1, request.name(), tables, prefixes, request.streams());
+        return feedOf(ids.nextFeed(draft), request.name(), tables, prefixes, request.streams());
     }
 
     private Feed feedOf(int id, String name, List<Table> tables, List<String> prefixes, int wantedStreams) {
@@ -216,10 +214,6 @@ final class Definitions {
             draft.remove(Schema.FEED, id);
             feed.layouts().forEach(layout -> draft.remove(Schema.LAYOUT, Committed.name(id, layout.version())));
         }
-    }
-
-    private LastIds lastIds() {
-        return Objects.requireNonNullElse(catalog.get(LAST_IDS, ""), LastIds.NONE);
     }
 
     static void checkRoom(CatalogCopy catalog) {

@@ -74,7 +74,7 @@ final class Greeter {
 
     private CompletableFuture<Card> greet(int node) {
         return context.peers()
-                .call(node, new Greet(card, catalog.version(), List.copyOf(catalogMembers())))
+                .call(node, new Greet(card, catalog.edition(), List.copyOf(catalogMembers())))
                 .thenApply(reply -> {
                     spreader.absorb(reply.delta());
                     believe(reply.card());
@@ -92,7 +92,7 @@ final class Greeter {
                 .map(greeters::get)
                 .filter(Objects::nonNull)
                 .toList();
-        return new Greeted(card, spreader.deltaAfter(greet.version()), others);
+        return new Greeted(card, spreader.deltaAfter(greet.edition()), others);
     }
 
     /** A node that answers at its known address keeps it, so a second process with its id gets none of its messages. */

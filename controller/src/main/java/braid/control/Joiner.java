@@ -47,6 +47,7 @@ final class Joiner {
     private Runnable onJoined = () -> {};
     private long pauseMicros = FIRST_PAUSE_MICROS;
     private int attempts;
+    private long joinedEpoch;
     private boolean trying;
 
     Joiner(NodeContext context, Shards shards, CatalogCopy catalog, Spreader spreader, Greeter greeter) {
@@ -62,7 +63,7 @@ final class Joiner {
     void start(Runnable whenJoined) {
         onJoined = whenJoined;
         catalog.onChange(() -> {
-            if (!trying && catalog.member(card.node()) != null && !isRecorded()) {
+            if (!trying && isDue()) {
                 begin();
             }
         });
@@ -79,6 +80,12 @@ final class Joiner {
         return member != null && member.card().address().equals(card.address());
     }
 
+    /** A catalog that was forced back to life may have forgotten this node, or have removed it meanwhile. */
+    private boolean isDue() {
+        return !isRecorded()
+                && (catalog.member(card.node()) != null || catalog.charter().epoch() != joinedEpoch);
+    }
+
     private boolean isRecorded() {
         Member member = catalog.member(card.node());
         return member != null && member.card().equals(card) && !member.lost();
@@ -90,6 +97,7 @@ final class Joiner {
     }
 
     private void attempt() {
+        joinedEpoch = catalog.charter().epoch();
         CompletableFuture<?> attempt = catalog.cluster() == 0 || attempts > 0
                 ? greet(Math.floorMod(card.node() + attempts + 1, founders))
                 : completedFuture(null);
@@ -112,7 +120,7 @@ final class Joiner {
     }
 
     private void onRecorded() {
-        if (!isRecorded() && catalog.member(card.node()) != null) {
+        if (isDue()) {
             context.loop().schedule(pauseMicros, this::attempt);
             return;
         }
@@ -133,7 +141,7 @@ final class Joiner {
             return CompletableFuture.failedFuture(Editor.noLeader(catalog));
         }
         Supplier<CompletableFuture<Void>> apply = () ->
-                context.leaders().callOnce(new Join(card, catalog.version())).thenAccept(spreader::absorb);
+                context.leaders().callOnce(new Join(card, catalog.edition())).thenAccept(spreader::absorb);
         return isRecorded()
                 ? catalog.refresh().thenCompose(fresh -> isRecorded() ? completedFuture(null) : apply.get())
                 : apply.get();

@@ -4,6 +4,7 @@ import braid.catalog.CatalogCopy;
 import braid.catalog.Schema;
 import braid.catalog.Schema.Holding;
 import braid.catalog.Schema.Takeover;
+import braid.control.ControlProtocol.Report;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Stamps;
@@ -101,6 +102,7 @@ final class RecoveryPlanner {
      */
     private @Nullable Recovered planIfStuck(int shard, int preferred) {
         Set<Integer> missing = nodesOf(shard);
+        missing.addAll(nodesOfBetterLog(shard, missing));
         Map<Integer, ReplicaStatus> found = new TreeMap<>();
         for (int node : List.copyOf(missing)) {
             ReplicaStatus replica = census.replica(node, shard);
@@ -116,8 +118,15 @@ final class RecoveryPlanner {
                 .toList();
         int survivor = ranked.isEmpty() ? preferred : ranked.get(0);
         ReplicaStatus best = found.get(survivor);
-        if (census.isLed(shard) || (best != null && canElect(shard, best.members()))) {
+        if (census.isLed(shard) || (best != null && canElect(best))) {
             return null;
+        }
+        if (best != null && Ids.mayClash(catalog, best)) {
+            throw new BraidException(
+                    ErrorCode.CONFLICT,
+                    ("The best log of %s, on node %d, is of a history that the cluster has left, and its changes could pass for"
+                                    + " those of newer tables. Start the missing nodes %s, or stop node %2$d to recover without it.")
+                            .formatted(Words.shards(List.of(shard)), survivor, missing));
         }
         // The rest of its log is kept too, but a deposed leader's may differ from what the others committed.
         return new Recovered(
@@ -155,9 +164,31 @@ final class RecoveryPlanner {
         return nodes;
     }
 
-    private boolean canElect(int shard, Members members) {
-        return members.presentOrFormer().stream().allMatch(node -> is(node, shard, replica -> replica.lastIndex() > 0))
-                || members.hasMajority(node -> is(node, shard, ReplicaStatus::trusted));
+    /** A catalog that was recovered from an old copy may not know where the shard is. Any node may then have its best log. */
+    private List<Integer> nodesOfBetterLog(int shard, Set<Integer> named) {
+        return census.reports().stream()
+                .map(Report::node)
+                .filter(node -> is(node, shard, replica -> replica.lastIndex() > 0))
+                .max(Comparator.<Integer, ReplicaStatus>comparing(node -> replicaOn(node, shard), BY_LOG)
+                        .thenComparing(named::contains))
+                .filter(best -> !named.contains(best))
+                .map(best -> Stream.concat(Stream.of(best), replicaOn(best, shard).members().voters().stream())
+                        .toList())
+                .orElse(List.of());
+    }
+
+    private ReplicaStatus replicaOn(int node, int shard) {
+        return Objects.requireNonNull(census.replica(node, shard));
+    }
+
+    /** Replicas that an earlier recovery has left out are set aside, and elect nobody. */
+    private boolean canElect(ReplicaStatus best) {
+        int shard = best.shard();
+        Members members = best.members();
+        return !Succession.of(catalog, shard).hasEnded(best.term())
+                && (members.presentOrFormer().stream()
+                                .allMatch(node -> is(node, shard, replica -> replica.lastIndex() > 0))
+                        || members.hasMajority(node -> is(node, shard, ReplicaStatus::trusted)));
     }
 
     private boolean is(int node, int shard, Predicate<ReplicaStatus> test) {

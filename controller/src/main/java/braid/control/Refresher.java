@@ -34,10 +34,13 @@ final class Refresher {
 
     void start() {
         context.dispatcher().serve(Refresh.class, (link, request) -> {
+            if (spreader.isOvertakenBy(link, request.edition())) {
+                throw Editor.noLeader(catalog);
+            }
             if (request.ofLeader()) {
                 shards.led(Catalog.SHARD);
             }
-            return refresh().thenApply(fresh -> spreader.deltaAfter(request.version()));
+            return refresh().thenApply(fresh -> spreader.deltaAfter(request.edition()));
         });
         catalog.refreshBy(this::refresh);
     }
@@ -91,8 +94,8 @@ final class Refresher {
         }
         OptionalInt parent = spreader.parent();
         if (parent.isPresent()) {
-            return spreader.fetch(parent.getAsInt(), new Refresh(catalog.version(), false));
+            return spreader.fetch(parent.getAsInt(), new Refresh(catalog.edition(), false));
         }
-        return context.leaders().callOnce(new Refresh(catalog.version(), true)).thenAccept(spreader::absorb);
+        return context.leaders().callOnce(new Refresh(catalog.edition(), true)).thenAccept(spreader::absorb);
     }
 }

@@ -59,7 +59,7 @@ final class Registrar {
                 Join.class,
                 (shard, join) -> checkUnique(join.card())
                         .thenCompose(unique -> admit(join.card()))
-                        .thenApply(done -> spreader.deltaAfter(join.version())));
+                        .thenApply(done -> spreader.deltaAfter(join.edition())));
         editor.onLeading(this::form);
     }
 

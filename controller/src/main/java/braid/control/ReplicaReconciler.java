@@ -1,7 +1,6 @@
 package braid.control;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
@@ -17,20 +16,15 @@ import braid.replication.ReplicaStatus;
 import braid.replication.Replicas;
 import braid.shard.Shards;
 import java.util.List;
-import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Brings this node's replicas in line with the catalog: it starts those that it should hold, moves those that it leads,
- * drops those that have moved away, and hands each shard to its preferred leader.
+ * and hands each shard to its preferred leader. The {@link ReplicaDisposer} sees to those that it should not hold.
  *
  * <p>The copy may be old, or from an old disk. Starting an untrusted replica and handing over leadership are harmless
  * then. For all else it asks the catalog's leader first.
  */
 final class ReplicaReconciler {
-    private static final Logger LOG = LoggerFactory.getLogger(ReplicaReconciler.class);
     private static final long TICK_MICROS = 250_000;
 
     private final NodeContext context;
@@ -72,34 +66,20 @@ final class ReplicaReconciler {
     }
 
     private void tick() {
-        List<ReplicaStatus> held = held();
+        List<ReplicaStatus> held = replicas.statuses();
         held.forEach(handover::prefer);
-        if (!confirming && held.stream().anyMatch(replica -> isStray(replica) || isOutOfPlace(replica))) {
+        if (!confirming && held.stream().anyMatch(this::isOutOfPlace)) {
             confirming = true;
             Futures.whenDone(
                     context.loop(),
-                    catalog.refresh().thenCompose(fresh -> align()),
+                    catalog.refresh().thenRun(this::align),
                     done -> confirming = false,
                     refusal -> confirming = false);
         }
     }
 
-    /** A replica goes only once the copy that says so is durable, or a restart would bring it back empty. */
-    private CompletableFuture<?> align() {
-        held().stream().filter(this::isOutOfPlace).forEach(this::move);
-        List<Integer> strays =
-                held().stream().filter(this::isStray).map(ReplicaStatus::shard).toList();
-        if (strays.isEmpty()) {
-            return completedFuture(null);
-        }
-        return catalog.save().thenRun(() -> {
-            for (ReplicaStatus replica : held()) {
-                if (strays.contains(replica.shard()) && isStray(replica)) {
-                    LOG.info("Dropping the replica of shard {}, which has moved away", replica.shard());
-                    replicas.remove(replica.shard());
-                }
-            }
-        });
+    private void align() {
+        replicas.statuses().stream().filter(this::isOutOfPlace).forEach(this::move);
     }
 
     private void move(ReplicaStatus leader) {
@@ -130,24 +110,8 @@ final class ReplicaReconciler {
                 && members.voters().containsAll(nodes);
     }
 
-    private boolean isStray(ReplicaStatus replica) {
-        Holding holding = catalog.holding(replica.shard());
-        boolean stillNeeded = replica.inTouch() && replica.members().voters().contains(context.self());
-        return holding != null
-                && !holding.nodes().contains(context.self())
-                && !stillNeeded
-                && !isBeingTakenOver(replica);
-    }
-
-    /** Until the {@link Survivor} is done, the shard does not grow, and no other copy of it is given up. */
+    /** Until the {@link Survivor} is done, the shard does not grow. */
     private boolean isBeingTakenOver(ReplicaStatus replica) {
         return catalog.get(Schema.TAKEOVER, replica.shard()) != null;
-    }
-
-    private List<ReplicaStatus> held() {
-        return replicas.shards().stream()
-                .map(replicas::status)
-                .filter(Objects::nonNull)
-                .toList();
     }
 }

@@ -5,20 +5,20 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
+import braid.catalog.Edition;
 import braid.catalog.Schema;
 import braid.catalog.Schema.Forced;
 import braid.catalog.Schema.Holding;
 import braid.catalog.Schema.Takeover;
-import braid.control.ControlProtocol.Poll;
-import braid.control.ControlProtocol.RecordRecoveries;
 import braid.control.ControlProtocol.Report;
-import braid.control.ControlProtocol.TakeOverCatalog;
-import braid.control.ControlProtocol.TakenOver;
+import braid.control.RecoveryProtocol.Outcome;
+import braid.control.RecoveryProtocol.RecordRecoveries;
+import braid.control.RecoveryProtocol.TakeOverCatalog;
+import braid.control.RecoveryProtocol.TakenOver;
 import braid.link.Futures;
 import braid.link.LinkProtocol.Done;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
-import braid.model.Stamps;
 import braid.model.Words;
 import braid.peer.NodeContext;
 import braid.protocol.AdminProtocol.PlanRecovery;
@@ -53,6 +53,7 @@ final class ShardRecovery {
     private final Editor editor;
     private final Surveyor surveyor;
     private final Spreader spreader;
+    private final Previews previews;
 
     ShardRecovery(
             NodeContext context,
@@ -67,38 +68,54 @@ final class ShardRecovery {
         this.editor = editor;
         this.surveyor = surveyor;
         this.spreader = spreader;
+        this.previews = new Previews(context, catalog);
     }
 
     void start() {
         context.dispatcher()
-                .serve(
-                        PlanRecovery.class,
-                        (link, asked) -> survey().thenApply(planner -> preview(asked.shards(), planner)));
+                .serve(PlanRecovery.class, (link, asked) -> survey().thenCompose(census -> plan(asked, census)));
         context.dispatcher()
                 .serve(
                         Recover.class,
-                        (link, asked) -> survey().thenCompose(planner -> carryOut(asked.plan(), planner)));
+                        (link, asked) -> survey().thenCompose(
+                                        census -> carryOut(asked.plan(), new RecoveryPlanner(catalog, census))));
         shards.serve(RecordRecoveries.class, (shard, request) -> editor.edit(draft -> record(draft, request.steps())));
-        shards.serve(TakenOver.class, (shard, request) -> editor.edit(draft -> finish(draft, request.takeovers())));
+        shards.serve(TakenOver.class, (shard, request) -> editor.edit(draft -> finish(draft, request.outcomes())));
         editor.serve(RecordRestore.class, this::recordRestore);
+        previews.start();
         new CatalogRecovery(context, shards, catalog, editor).start();
         new Survivor(context, shards, catalog).start();
     }
 
-    private CompletableFuture<RecoveryPlanner> survey() {
-        return catalog.refresh()
-                .exceptionally(behind -> null)
-                .thenCompose(fresh -> surveyor.surveyAll())
-                .thenCompose(census -> catchUp(census).thenApply(newest -> new RecoveryPlanner(catalog, census)));
+    private CompletableFuture<Census> survey() {
+        return catalog.refresh().exceptionally(behind -> null).thenCompose(fresh -> surveyNewest());
     }
 
-    private Recoveries preview(List<Integer> asked, RecoveryPlanner planner) {
-        return new Recoveries(
-                asked.isEmpty()
-                        ? planner.planAll(context.self())
-                        : asked.stream()
-                                .map(shard -> planner.plan(shard, context.self()))
-                                .toList());
+    /** A newer copy of the catalog may name further nodes, whose copies may be newer still. */
+    private CompletableFuture<Census> surveyNewest() {
+        List<Integer> asked = nodes();
+        return surveyor.survey(asked)
+                .thenCompose(census -> catchUp(census)
+                        .thenCompose(newest -> asked.containsAll(nodes()) ? completedFuture(census) : surveyNewest()));
+    }
+
+    private List<Integer> nodes() {
+        return catalog.members().stream().map(Schema.Member::node).toList();
+    }
+
+    private CompletableFuture<Recoveries> plan(PlanRecovery asked, Census census) {
+        RecoveryPlanner planner = new RecoveryPlanner(catalog, census);
+        boolean ofAll = asked.shards().isEmpty();
+        List<Recovered> plan = ofAll
+                ? planner.planAll(context.self())
+                : asked.shards().stream()
+                        .map(shard -> planner.plan(shard, context.self()))
+                        .toList();
+        if (asked.unseen()) {
+            previews.requireNoWorse(plan, ofAll);
+            return completedFuture(new Recoveries(plan));
+        }
+        return previews.announce(plan, ofAll, census).thenApply(told -> new Recoveries(plan));
     }
 
     /** Leaves out the shards that have come back by themselves. */
@@ -124,7 +141,7 @@ final class ShardRecovery {
         for (Recovered step : due) {
             if (step.shard() == Catalog.SHARD) {
                 return context.peers()
-                        .call(step.survivor(), new TakeOverCatalog(step, catalog.factsAfter(Stamps.NONE)))
+                        .call(step.survivor(), new TakeOverCatalog(step, catalog.factsAfter(Edition.NONE)))
                         .thenCompose(forced ->
                                 patiently(() -> fetchFrom(step.survivor()).thenRun(() -> {
                                     if (!isRecorded(step)) {
@@ -164,10 +181,18 @@ final class ShardRecovery {
         }
     }
 
-    private void finish(Draft draft, List<Takeover> takeovers) {
-        takeovers.stream()
-                .filter(each -> each.equals(catalog.get(Schema.TAKEOVER, each.shard())))
-                .forEach(each -> draft.remove(Schema.TAKEOVER, each.shard()));
+    private void finish(Draft draft, List<Outcome> outcomes) {
+        for (Outcome outcome : outcomes) {
+            Takeover over = outcome.takeover();
+            if (over.equals(catalog.get(Schema.TAKEOVER, over.shard()))) {
+                draft.remove(Schema.TAKEOVER, over.shard());
+                draft.put(
+                        Succession.KIND,
+                        over.shard(),
+                        Succession.of(catalog, over.shard())
+                                .then(outcome.term(), over.lastTerm(), over.voters(), over.missing()));
+            }
+        }
     }
 
     private void requireFinished(List<Recovered> plan) {
@@ -218,14 +243,14 @@ final class ShardRecovery {
 
     private CompletableFuture<?> catchUp(Census census) {
         return census.reports().stream()
-                .filter(report -> report.version() > catalog.version())
-                .max(Comparator.comparingLong(Report::version))
+                .filter(report -> report.edition().isAfter(catalog.edition()))
+                .max(Comparator.comparing(Report::edition))
                 .map(newest -> fetchFrom(newest.node()))
                 .orElse(completedFuture(null));
     }
 
     private CompletableFuture<Void> fetchFrom(int node) {
-        return spreader.fetch(node, new Poll(catalog.version(), false, false)).thenRun(() -> {});
+        return spreader.fetchFrom(node).thenRun(() -> {});
     }
 
     private boolean isRecorded(long ticket) {

@@ -4,16 +4,20 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
+import braid.catalog.Edition;
 import braid.control.ControlProtocol.Delta;
 import braid.control.ControlProtocol.Poll;
 import braid.link.Futures;
 import braid.link.Link;
+import braid.link.LinkProtocol;
 import braid.link.Request;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.peer.NodeContext;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -38,6 +42,11 @@ final class Spreader {
     private final CatalogCopy catalog;
     private final Editor editor;
     private final List<Runnable> heldPolls = new ArrayList<>();
+    /** The links of the polls that have been held since the last but one round of answers, by node. */
+    private Map<Integer, Link> pollers = new HashMap<>();
+
+    private Map<Integer, Link> earlierPollers = Map.of();
+    private boolean catchingUp;
     private int parent = NONE;
     private boolean current;
     private boolean leading;
@@ -50,9 +59,13 @@ final class Spreader {
     }
 
     void start() {
-        context.dispatcher().serve(Poll.class, (link, poll) -> answer(poll));
+        context.dispatcher().serve(Poll.class, this::answer);
         catalog.onChange(this::answerHeldPolls);
-        context.loop().every(HOLD_MICROS, this::answerHeldPolls);
+        context.loop().every(HOLD_MICROS, () -> {
+            earlierPollers = pollers;
+            pollers = new HashMap<>();
+            answerHeldPolls();
+        });
         context.loop().execute(this::findParent);
     }
 
@@ -61,8 +74,42 @@ final class Spreader {
         return parent == NONE || isRoot() ? OptionalInt.empty() : OptionalInt.of(parent);
     }
 
-    Delta deltaAfter(long version) {
-        return new Delta(catalog.cluster(), catalog.factsAfter(version), current);
+    Delta deltaAfter(Edition edition) {
+        return new Delta(catalog.cluster(), catalog.factsAfter(edition), current);
+    }
+
+    /** Returns whether a node hears of changes from this one. */
+    boolean isPolledBy(int node) {
+        Link link = pollers.getOrDefault(node, earlierPollers.get(node));
+        return link != null && link.isOpen();
+    }
+
+    /** Takes what another node has of the catalog and this one lacks. That node does the same, if it needs to. */
+    CompletableFuture<Delta> fetchFrom(int node) {
+        return fetch(node, new Poll(catalog.edition(), false, false));
+    }
+
+    /** Does the same for a caller that will try again. */
+    void compareWith(int node) {
+        Futures.whenDone(context.loop(), fetchFrom(node), delta -> {}, unanswered -> {});
+    }
+
+    /**
+     * Returns whether a node that asks has a later epoch, and fetches its copy if this one would not hear of that otherwise.
+     * It goes by the asker's link, since an old copy may lack its address.
+     */
+    boolean isOvertakenBy(Link asker, Edition edition) {
+        boolean overtaken = edition.epoch() > catalog.charter().epoch();
+        boolean behind = isRoot() && !current && !editor.isLeading() && edition.isAfter(catalog.edition());
+        if ((overtaken || behind) && !catchingUp && catalog.cluster() != 0 && asker.node() != LinkProtocol.CLIENT) {
+            catchingUp = true;
+            Futures.whenDone(
+                    context.loop(),
+                    asker.call(new Poll(catalog.edition(), false, false)).thenAccept(this::absorb),
+                    done -> catchingUp = false,
+                    unanswered -> catchingUp = false);
+        }
+        return overtaken;
     }
 
     /** Takes in a delta. Links that opened before either side knew its cluster have not checked that it is the same. */
@@ -80,13 +127,17 @@ final class Spreader {
         });
     }
 
-    private CompletableFuture<Delta> answer(Poll poll) {
+    private CompletableFuture<Delta> answer(Link asker, Poll poll) {
+        if (isOvertakenBy(asker, poll.edition())) {
+            return completedFuture(new Delta(catalog.cluster(), List.of(), false));
+        }
         BooleanSupplier isCurrent = () -> poll.ofLeader() ? editor.isLeading() : current || editor.isLeading();
         Supplier<Delta> delta =
-                () -> new Delta(catalog.cluster(), catalog.factsAfter(poll.version()), isCurrent.getAsBoolean());
-        if (!poll.hold() || poll.version() < catalog.version() || !isCurrent.getAsBoolean()) {
+                () -> new Delta(catalog.cluster(), catalog.factsAfter(poll.edition()), isCurrent.getAsBoolean());
+        if (!poll.hold() || catalog.edition().isAfter(poll.edition()) || !isCurrent.getAsBoolean()) {
             return completedFuture(delta.get());
         }
+        pollers.put(asker.node(), asker);
         CompletableFuture<Delta> later = new CompletableFuture<>();
         heldPolls.add(() -> later.complete(delta.get()));
         return later;
@@ -139,7 +190,7 @@ final class Spreader {
     private void poll(int node, boolean hold, Runnable onBehind, Runnable onFailed) {
         Futures.whenDone(
                 context.loop(),
-                fetch(node, new Poll(catalog.version(), hold, isRoot())),
+                fetch(node, new Poll(catalog.edition(), hold, isRoot())),
                 delta -> {
                     if (!delta.current() || (hold && hasBetterParentThan(node))) {
                         onBehind.run();

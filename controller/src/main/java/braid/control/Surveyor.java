@@ -65,7 +65,7 @@ final class Surveyor {
         return new Report(
                 context.self(),
                 context.config().advertise(),
-                catalog.version(),
+                catalog.edition(),
                 replicas.isDiskFull(),
                 replicas.shards().stream()
                         .map(replicas::status)

@@ -1,11 +1,13 @@
 package braid.control;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.CatalogCopy;
 import braid.catalog.Schema;
 import braid.catalog.Schema.Takeover;
-import braid.control.ControlProtocol.TakenOver;
+import braid.control.RecoveryProtocol.Outcome;
+import braid.control.RecoveryProtocol.TakenOver;
 import braid.link.Futures;
 import braid.peer.NodeContext;
 import braid.raft.Members;
@@ -64,7 +66,7 @@ final class Survivor {
         List<Takeover> over = own().stream().filter(this::isOver).toList();
         if (!over.isEmpty()) {
             return context.leaders()
-                    .callOnce(new TakenOver(over))
+                    .callOnce(new TakenOver(over.stream().map(this::outcomeOf).toList()))
                     .thenCompose(done -> catalog.refresh())
                     .thenRun(() -> over.forEach(each -> replicas.changeMembers(each.shard(), each.voters())));
         }
@@ -80,7 +82,14 @@ final class Survivor {
 
     private void takeOver(Takeover takeover) {
         replicas.ensure(takeover.shard(), Members.of(takeover.voters()), false);
-        replicas.forceRecover(takeover.shard(), List.of(context.self()));
+        replicas.forceRecover(
+                takeover.shard(),
+                List.of(context.self()),
+                Succession.of(catalog, takeover.shard()).term());
+    }
+
+    private Outcome outcomeOf(Takeover over) {
+        return new Outcome(over, requireNonNull(replicas.status(over.shard())).term());
     }
 
     /** A log that is not the one that the operator was shown is left for the operator to look at again. */

@@ -59,6 +59,10 @@ final class Tree {
         return startingAt(others.subList(first, first + ALTERNATIVES), parent);
     }
 
+    boolean isChild(int node, int parent) {
+        return !roots.contains(node) && parentsOf(node).indexOf(parent) == 0;
+    }
+
     /** Divides some nodes into branches: by each one whose parent is not among them, the rest that hang from it. */
     Map<Integer, List<Integer>> branchesOf(List<Integer> nodes) {
         Set<Integer> among = new HashSet<>(nodes);

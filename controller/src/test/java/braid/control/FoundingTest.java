@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import braid.catalog.Catalog;
+import braid.catalog.Edition;
 import braid.catalog.Fact;
 import braid.control.ControlProtocol.Poll;
 import braid.control.ControlProtocol.Reports;
 import braid.model.ErrorCode;
 import braid.model.Feed;
-import braid.model.Stamps;
 import braid.protocol.AdminProtocol.ClusterStatus;
 import braid.wire.Bytes;
 import braid.wire.Envelope;
@@ -146,7 +146,7 @@ class FoundingTest {
         TestCluster cluster = TestCluster.unstarted(6);
         IntStream.range(0, 6).forEach(cluster::start);
         cluster.world.runUntil(() -> cluster.copy(0).shards() > 0);
-        List<Fact> unformed = cluster.copy(0).factsAfter(Stamps.NONE);
+        List<Fact> unformed = cluster.copy(0).factsAfter(Edition.NONE);
         cluster.await(cluster.admin.createTable("orders", 100));
         cluster.write("orders", "k", 200);
 
@@ -191,7 +191,7 @@ class FoundingTest {
     void diskOfAnotherClusterIsRefused(int node) {
         TestCluster cluster = TestCluster.of(4, 1);
         cluster.wipe(node);
-        cluster.plantCopy(node, TestCluster.of(4, 2).copy(0).factsAfter(Stamps.NONE));
+        cluster.plantCopy(node, TestCluster.of(4, 2).copy(0).factsAfter(Edition.NONE));
         cluster.start(node);
         cluster.runFor(10_000);
 

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.catalog.Edition;
 import braid.catalog.Fact;
 import braid.catalog.Schema.Card;
 import braid.catalog.Schema.Duty;
@@ -13,7 +14,6 @@ import braid.client.Admin;
 import braid.client.Start;
 import braid.model.ErrorCode;
 import braid.model.Feed;
-import braid.model.Stamps;
 import braid.protocol.GroupProtocol.KafkaGroup;
 import braid.protocol.GroupProtocol.KafkaOffset;
 import braid.protocol.GroupProtocol.ReadKafkaGroup;
@@ -192,7 +192,7 @@ class LeftoversTest {
     }
 
     private List<Fact> facts(int node) {
-        return cluster.copy(node).factsAfter(Stamps.NONE);
+        return cluster.copy(node).factsAfter(Edition.NONE);
     }
 
     /** Returns the keys of the registers of every replica on node 0 to 2, the catalog's included. */

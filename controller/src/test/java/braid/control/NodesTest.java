@@ -287,6 +287,8 @@ class NodesTest {
 
         assertThat(cluster.await(admin.recover(Catalog.SHARD)).survivor()).isEqualTo(2);
 
+        assertThat(cluster.refusal(admin.createTable("prices", 10))).hasMessageContaining("which ids are in use");
+        cluster.await(admin.recoverAll());
         Feed next = cluster.await(admin.createTable("prices", 10));
         assertThat(next.id()).isEqualTo(3);
         cluster.awaitStatus(now -> now.shards().get(0).replicas().size() == 3

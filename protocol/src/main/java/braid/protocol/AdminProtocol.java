@@ -164,9 +164,13 @@ public final class AdminProtocol implements Vocabulary.Protocol {
     @Tag(134)
     public record RemoveNode(int node) implements Request<Done> {}
 
-    /** Says how these shards would be forced back to life; with none, all that cannot elect a leader. */
+    /**
+     * Says how these shards would be forced back to life; with none, all that cannot elect a leader.
+     *
+     * @param unseen whether the plan will be carried out without a look. It is then refused if it keeps less than the last preview.
+     */
     @Tag(135)
-    public record PlanRecovery(List<Integer> shards) implements Request<Recoveries> {}
+    public record PlanRecovery(List<Integer> shards, boolean unseen) implements Request<Recoveries> {}
 
     /** Carries out a plan. It is safe to repeat. */
     @Tag(142)

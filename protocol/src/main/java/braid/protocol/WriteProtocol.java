@@ -4,6 +4,7 @@ import braid.link.LinkProtocol.Failure;
 import braid.link.LinkProtocol.Time;
 import braid.link.Request;
 import braid.model.BraidException;
+import braid.model.ErrorCode;
 import braid.wire.ByteReader;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
@@ -90,6 +91,8 @@ public final class WriteProtocol implements Vocabulary.Protocol {
      * @param recoveries from {@link SessionOpened}. A batch from before a forced recovery of its shard is refused.
      * @param token the name of the writer's token, by which leaders share their time. The first node fills it in.
      * @param deadline after which the leader refuses this copy. Only what must be saved however late has none.
+     * @param tableSum the sum, over the changes, of their tables' {@linkplain braid.model.Feed#identity() identities}. A table's
+     *     id alone may stand for another after a restore. {@code FENCED} if the shard's leader comes to another sum.
      */
     public record Batch(
             int shard,
@@ -101,7 +104,11 @@ public final class WriteProtocol implements Vocabulary.Protocol {
             boolean sparse,
             int recoveries,
             String token,
-            @Nullable LeaderTime deadline) {
+            @Nullable LeaderTime deadline,
+            long tableSum) {
+        /** The sum of a sender that knows its tables by other means. */
+        public static final long ANY_TABLES = 0;
+
         private static final int TOKEN_CHARS = 64;
         private static final int OVERHEAD_BYTES = 64;
 
@@ -118,6 +125,7 @@ public final class WriteProtocol implements Vocabulary.Protocol {
                 out.writeSigned(batch.recoveries);
                 out.writeSized(Bytes.utf8(batch.token));
                 Records.writeNullable(out, LeaderTime.class, batch.deadline);
+                out.writeSigned(batch.tableSum);
             }
 
             @Override
@@ -132,7 +140,8 @@ public final class WriteProtocol implements Vocabulary.Protocol {
                         in.readByte() != 0,
                         in.hasRemaining() ? (int) in.readSigned() : 0,
                         in.hasRemaining() ? in.readSized().text() : "",
-                        in.hasRemaining() ? Records.readNullable(in, LeaderTime.class) : null);
+                        in.hasRemaining() ? Records.readNullable(in, LeaderTime.class) : null,
+                        in.hasRemaining() ? in.readSigned() : ANY_TABLES);
             }
         };
 
@@ -151,7 +160,7 @@ public final class WriteProtocol implements Vocabulary.Protocol {
                 Bytes changes,
                 boolean sparse,
                 int recoveries) {
-            this(shard, session, since, number, acknowledged, changes, sparse, recoveries, "", null);
+            this(shard, session, since, number, acknowledged, changes, sparse, recoveries, "", null, ANY_TABLES);
         }
 
         /** Makes a batch whose sender sees to forced recoveries by other means. */
@@ -161,11 +170,25 @@ public final class WriteProtocol implements Vocabulary.Protocol {
         }
 
         public Batch ofToken(String name) {
-            return new Batch(shard, session, since, number, acknowledged, changes, sparse, recoveries, name, deadline);
+            return new Batch(
+                    shard, session, since, number, acknowledged, changes, sparse, recoveries, name, deadline, tableSum);
         }
 
         public Batch until(LeaderTime last) {
-            return new Batch(shard, session, since, number, acknowledged, changes, sparse, recoveries, token, last);
+            return new Batch(
+                    shard, session, since, number, acknowledged, changes, sparse, recoveries, token, last, tableSum);
+        }
+
+        public Batch forTables(long sum) {
+            return new Batch(
+                    shard, session, since, number, acknowledged, changes, sparse, recoveries, token, deadline, sum);
+        }
+
+        /** Returns the refusal of a node that lacks a table. Only the writer can find out whether it is new or lost. */
+        public BraidException unknownTable(int id) {
+            return new BraidException(
+                    tableSum == ANY_TABLES ? ErrorCode.UNAVAILABLE : ErrorCode.FENCED,
+                    "This node has not heard of table " + id + " yet.");
         }
 
         /** Hands over batches in order, in lists that end with the batch that reaches {@code messageBytes}. */

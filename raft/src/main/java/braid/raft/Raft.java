@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * follower  -> candidate   it has no leader and won a trial, or was handed to   Election
  * candidate -> leader      a trusted majority voted for it, or every voter did  Ballot
  * any       -> follower    a higher term; or a leader cannot reach a majority
- * any       -> inquiring   a forced recovery kept all of its log
+ * any       -> inquiring   a forced recovery kept all of its log; or it is set aside, and then asks nobody
  * untrusted -> trusted     it saved the leader's whole log, or became leader    Following, Progress
  * </pre>
  */
@@ -52,6 +52,8 @@ public final class Raft {
     /** What to tell a replica of an earlier era. */
     private Body eraNotice = new Outdated();
 
+    private boolean aside;
+
     /** Starts untrusted, from what is durable. */
     public Raft(
             int shard,
@@ -70,7 +72,7 @@ public final class Raft {
     // Events
 
     /**
-     * Returns whether a message shows that a forced recovery has left this replica out, so that it must be discarded.
+     * Returns whether a message shows that a forced recovery has left this replica out, so that it can take no part.
      * One whose whole log is part of the recovered one is kept: it may be the only other copy.
      */
     public boolean isSupersededBy(RaftMessage message) {
@@ -81,10 +83,12 @@ public final class Raft {
     public void receive(int node, RaftMessage message) {
         Body body = message.body();
         boolean fromLeader = body instanceof Append || body instanceof Install;
-        if (Eras.of(message.term()) < Eras.of(term())) {
-            self.send(node, RaftMessage.ANYONE, eraNotice);
-        } else if (Eras.of(message.term()) > Eras.of(term())) {
+        if (Eras.of(message.term()) > Eras.of(term())) {
             joinEra(message);
+        } else if (aside) {
+            return;
+        } else if (Eras.of(message.term()) < Eras.of(term())) {
+            self.send(node, RaftMessage.ANYONE, eraNotice);
         } else if (message.to() != RaftMessage.ANYONE && message.to() != self.incarnation) {
             if (fromLeader && inquiry == null) {
                 following.poll(node); // It learns the new incarnation from this.
@@ -111,6 +115,9 @@ public final class Raft {
     }
 
     public void tick() {
+        if (aside) {
+            return;
+        }
         rollCall.tick(following.leader());
         if (inquiry != null) {
             inquiry.tick();
@@ -127,6 +134,9 @@ public final class Raft {
 
     /** Acts on the events since the last call, so that they share their messages. */
     public void flush() {
+        if (aside) {
+            return;
+        }
         concludeInquiry();
         leadIfElected();
         if (leadership != null) {
@@ -138,6 +148,9 @@ public final class Raft {
 
     /** A node has become reachable, or some of what it sent has been lost. */
     public void onMessagesLost(int node) {
+        if (aside) {
+            return;
+        }
         if (inquiry != null) {
             inquiry.onPeerFound(node);
         } else if (leadership != null) {
@@ -226,13 +239,28 @@ public final class Raft {
         }
     }
 
-    /** Leads alone in a new era with the log as it is, and then grows to these voters. */
-    public void forceRecover(List<Integer> voters) {
+    /** Stops taking part, and keeps the log. Afterwards it returns as a replica that has just started. */
+    public void setAside(boolean wanted) {
+        if (wanted && !aside) {
+            stepDown();
+            self.ceaseToBeTrusted();
+            inquireAgain();
+        }
+        aside = wanted;
+    }
+
+    /**
+     * Leads alone in a new era with the log as it is, and then grows to these voters.
+     *
+     * @param knownTerm of the latest era that the shard is known to have had
+     */
+    public void forceRecover(List<Integer> voters, long knownTerm, long wallMicros) {
         check(!self.fetching, "A recovery was forced during a fetch", self.shard);
         if (inquiry != null) {
             openElections(inquiry);
         }
-        enterTerm(Eras.firstTermAfter(term(), self.node));
+        aside = false;
+        enterTerm(Eras.firstTermAfter(Math.max(term(), knownTerm), self.node, wallMicros));
         eraNotice = new EraBegan(log.last());
         members().all().stream()
                 .filter(node -> node != self.node && self.reaches(node))
@@ -269,6 +297,10 @@ public final class Raft {
     /** Returns whether this replica takes proposals, and every entry of earlier terms is at or below an index. */
     public boolean leadsFrom(long index) {
         return leadership != null && leadership.proposer() == self.node && index >= leadership.firstIndex();
+    }
+
+    public boolean isAside() {
+        return aside;
     }
 
     public boolean isTrusted() {
@@ -349,6 +381,11 @@ public final class Raft {
         stepDown();
         self.becomeBlank(message.term());
         eraNotice = message.body();
+        aside = false;
+        inquireAgain();
+    }
+
+    private void inquireAgain() {
         following = new Following(self);
         election = null;
         inquiry = new TermInquiry(self);

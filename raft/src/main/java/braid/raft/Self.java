@@ -67,6 +67,10 @@ final class Self {
         ceaseToBeBlank();
     }
 
+    void ceaseToBeTrusted() {
+        trusted = false;
+    }
+
     /** Makes this like a replica that was made empty in a term, and has since copied its log. */
     void becomeBlank(long term) {
         trusted = false;

@@ -41,6 +41,11 @@ public final class Replicas {
     private static final int MOST_BUSY_SHARDS = 32;
     private static final int MIN_SEGMENT_BYTES = 16 << 10;
 
+    /** Hears of a message from a later era, in which a replica's log has no part. The message has no other effect. */
+    public interface SupersededListener {
+        void onSuperseded(int shard, int node, long term);
+    }
+
     private final Loop loop;
     private final StateMachine.Factory factory;
     private final Processes processes = new Processes();
@@ -54,6 +59,7 @@ public final class Replicas {
     /** A copy to go through, since a state machine may add or remove replicas. */
     private List<HostedReplica> all = List.of();
 
+    private SupersededListener superseded = (shard, node, term) -> {};
     private long electionsWon;
     private boolean flushDue;
     private Loop.@Nullable Timer hedge;
@@ -147,8 +153,7 @@ public final class Replicas {
         if (replica == null) {
             absences.create(shard, HardState.blank(0, neverLed, members));
         } else if (replica.hasOutlivedItsInvitation(members)) {
-            remove(shard);
-            absences.create(shard, HardState.blank(0, false, members));
+            startAnew(shard, 0, members);
         } else if (!neverLed) {
             replica.touch().onKnownToHaveBeenLed();
         }
@@ -162,6 +167,29 @@ public final class Replicas {
             all = List.copyOf(byShard.values());
             absences.bury(shard, replica.remove(), replica::onRemovalSaved);
         }
+    }
+
+    /** Deletes this node's replica of a shard, and starts an empty one in a term. */
+    public void startAnew(int shard, long term, Members members) {
+        remove(shard);
+        absences.create(shard, HardState.blank(term, false, members));
+    }
+
+    /** Keeps a replica's data but lets it take no part in its shard, or ends that. It does not outlast a restart. */
+    public void setAside(int shard, boolean wanted) {
+        HostedReplica replica = byShard.get(shard);
+        if (replica != null && replica.raft().isAside() != wanted) {
+            LOG.warn("{} the replica of shard {}", wanted ? "Setting aside" : "Taking back", shard);
+            replica.touch().setAside(wanted);
+        }
+    }
+
+    public void onSuperseded(SupersededListener listener) {
+        superseded = listener;
+    }
+
+    public List<ReplicaStatus> statuses() {
+        return all.stream().map(HostedReplica::status).toList();
     }
 
     public List<Integer> shards() {
@@ -248,9 +276,11 @@ public final class Replicas {
 
     /**
      * The operator's override for a shard without a majority. This replica becomes its only voter, commits its whole
-     * log, and grows to these voters. Whatever it lacks is lost, and other replicas are discarded on first contact.
+     * log, and grows to these voters. Whatever it lacks is lost, and other replicas are {@linkplain #onSuperseded superseded}.
+     *
+     * @param knownTerm of the latest era that the shard is known to have had, or 0
      */
-    public void forceRecover(int shard, List<Integer> voters) {
+    public void forceRecover(int shard, List<Integer> voters, long knownTerm) {
         requireVoters(voters);
         HostedReplica replica = byShard.get(shard);
         if (replica == null) {
@@ -263,7 +293,7 @@ public final class Replicas {
             throw new BraidException(ErrorCode.BUSY, "Shard " + shard + " is being copied to this node. Try again.");
         }
         LOG.warn("Forcing the recovery of shard {} from this node's log: {}", shard, replica.status());
-        replica.touch().forceRecover(voters);
+        replica.touch().forceRecover(voters, knownTerm, loop.wallMicros());
     }
 
     private static void requireVoters(List<Integer> voters) {
@@ -402,9 +432,11 @@ public final class Replicas {
             if (replica == null) {
                 absences.receive(node, raftMessage);
             } else if (replica.raft().isSupersededBy(raftMessage)) {
-                LOG.warn("Discarding shard {}: it was recovered by force without this node", raftMessage.shard());
-                remove(raftMessage.shard());
-                absences.create(raftMessage.shard(), HardState.blank(raftMessage.term(), false, replica.members()));
+                if (replica.raft().log().lastIndex() == 0) {
+                    startAnew(raftMessage.shard(), raftMessage.term(), replica.members());
+                } else {
+                    superseded.onSuperseded(raftMessage.shard(), node, raftMessage.term());
+                }
             } else {
                 if (raftMessage.body() instanceof RaftMessage.Append append
                         && !append.entries().isEmpty()) {

@@ -86,6 +86,9 @@ final class Cluster {
         };
         try {
             Replicas replicas = Replicas.open(host, node, transport(node), factory, segmentBytes, budgets);
+            // What a node's controller does, once it has made sure.
+            replicas.onSuperseded((shard, from, term) ->
+                    replicas.startAnew(shard, term, replicas.status(shard).members()));
             nodes.put(node, new Node(host, replicas, ledgers));
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -26,7 +26,7 @@ class OtherSurvivorTest {
         cluster.run(1_000);
         Ledger before = cluster.ledger(B);
 
-        cluster.replicas(A).forceRecover(0, List.of(A, B));
+        cluster.replicas(A).forceRecover(0, List.of(A, B), 0);
         cluster.await(() -> cluster.history(0).members().all().equals(List.of(A, B)));
         cluster.awaitAgreement();
 
@@ -50,7 +50,7 @@ class OtherSurvivorTest {
         Ledger before = cluster.ledger(B);
 
         cluster.history(0).forgetAfter(kept);
-        cluster.replicas(C).forceRecover(0, List.of(C, B));
+        cluster.replicas(C).forceRecover(0, List.of(C, B), 0);
         cluster.await(() -> cluster.history(0).members().all().equals(List.of(C, B)));
         cluster.awaitAgreement();
 
@@ -69,7 +69,7 @@ class OtherSurvivorTest {
         assertThat(cluster.status(C).members().absent()).containsExactly(C);
 
         List.of(A, B).forEach(node -> cluster.wires.sift(C, node, body -> !(body instanceof EraBegan)));
-        cluster.replicas(C).forceRecover(0, List.of(C));
+        cluster.replicas(C).forceRecover(0, List.of(C), 0);
         cluster.run(5_000);
 
         assertThat(List.of(A, B)).allSatisfy(node -> {

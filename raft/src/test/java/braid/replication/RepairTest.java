@@ -134,7 +134,7 @@ class RepairTest {
         cluster.run(1_000);
         cluster.history(0).forgetAfter(cluster.status(C).lastIndex());
 
-        cluster.replicas(C).forceRecover(0, List.of(C, A, B));
+        cluster.replicas(C).forceRecover(0, List.of(C, A, B), 0);
         cluster.await(cluster.ledger(C)::leads);
         cluster.write("alone");
         long term = cluster.status(C).term();
@@ -151,7 +151,7 @@ class RepairTest {
     void votersLeftOutOfAForcedRecoveryStopServingOnFirstContact() {
         cluster.isolate(C);
         cluster.run(1_000);
-        cluster.replicas(C).forceRecover(0, List.of(C));
+        cluster.replicas(C).forceRecover(0, List.of(C), 0);
         cluster.run(100);
         cluster.wires.heal();
         cluster.run(2_000);
@@ -166,7 +166,7 @@ class RepairTest {
         assertThatThrownBy(() -> cluster.replicas(A).changeMembers(0, List.of(A, A)))
                 .isInstanceOf(BraidException.class)
                 .hasMessageContaining("each named once");
-        assertThatThrownBy(() -> cluster.replicas(D).forceRecover(0, List.of(D)))
+        assertThatThrownBy(() -> cluster.replicas(D).forceRecover(0, List.of(D), 0))
                 .isInstanceOf(BraidException.class)
                 .hasMessageContaining("no replica of shard 0");
     }

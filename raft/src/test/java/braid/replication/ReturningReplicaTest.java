@@ -211,7 +211,7 @@ class ReturningReplicaTest {
 
         assertThat(ALL).allMatch(node -> cluster.status(node).role() != Role.LEADER);
         assertThat(cluster.status(A).waitingFor()).containsExactly(B, C);
-        cluster.replicas(A).forceRecover(0, ALL);
+        cluster.replicas(A).forceRecover(0, ALL, 0);
         cluster.run(1_000);
         healAndExpect("order");
     }

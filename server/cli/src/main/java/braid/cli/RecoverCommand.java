@@ -91,8 +91,8 @@ final class RecoverCommand extends ClientCommand {
     }
 
     private void recoverAll(BraidClient client) {
-        List<Recovered> plan = client.await(client.admin().previewRecovery());
-        List<Recovered> steps = force ? client.await(client.admin().recover(plan)) : plan;
+        List<Recovered> steps = client.await(
+                force ? client.admin().recoverAll() : client.admin().previewRecovery());
         output().print(new Results(steps.stream().map(this::resultOf).toList()), RecoveryReport.of(steps, force));
     }
 

@@ -1,0 +1,100 @@
+package braid.control;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import braid.catalog.Catalog;
+import braid.control.RecoveryProtocol.Shown;
+import braid.control.RecoveryProtocol.ShownLog;
+import braid.link.Futures;
+import braid.link.LinkProtocol.Done;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.model.Words;
+import braid.peer.NodeContext;
+import braid.protocol.AdminProtocol.Recovered;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Remembers what previews of a recovery have promised to keep. A command that plans and acts in one go is held to that, or
+ * a node that stalls just then would pass for lost. Every node is told, since the command may come to any.
+ */
+final class Previews {
+    /** For how long a preview of all shards also stands for those that it left out. */
+    private static final long COMPLETE_MICROS = 3_600_000_000L;
+
+    private static final Comparator<ShownLog> BY_END =
+            Comparator.comparingLong(ShownLog::lastTerm).thenComparingLong(ShownLog::lastStamp);
+
+    private final NodeContext context;
+    private final Catalog catalog;
+    private final Map<Integer, ShownLog> byShard = new HashMap<>();
+    private long completeUntil = Long.MIN_VALUE;
+    private int completeAtRecoveries;
+
+    Previews(NodeContext context, Catalog catalog) {
+        this.context = context;
+        this.catalog = catalog;
+    }
+
+    void start() {
+        context.dispatcher().serve(Shown.class, (link, shown) -> completedFuture(remember(shown)));
+    }
+
+    /** Tells the nodes that are up of a plan that an operator is about to see. */
+    CompletableFuture<?> announce(List<Recovered> plan, boolean ofAll, Census census) {
+        Shown shown = new Shown(plan.stream().map(Previews::logOf).toList(), ofAll);
+        return Futures.all(census.reports().stream()
+                .map(report -> context.peers().call(report.node(), shown).exceptionally(down -> new Done()))
+                .toList());
+    }
+
+    /** Throws if a plan that nobody has seen would give up more than the last preview said. */
+    void requireNoWorse(List<Recovered> plan, boolean ofAll) {
+        boolean complete = ofAll
+                && context.loop().nowMicros() < completeUntil
+                && catalog.recoveries().size() == completeAtRecoveries;
+        List<Recovered> worse =
+                plan.stream().filter(step -> isWorse(step, complete)).toList();
+        if (!worse.isEmpty()) {
+            throw new BraidException(
+                    ErrorCode.CONFLICT,
+                    ("Nothing was changed: recovering %s now would give up more than the preview showed, since nodes %s do not"
+                                    + " answer or have lost their logs. Wait for them, or look again without --force.")
+                            .formatted(
+                                    Words.shards(
+                                            worse.stream().map(Recovered::shard).toList()),
+                                    worse.stream()
+                                            .flatMap(step -> step.missing().stream())
+                                            .distinct()
+                                            .sorted()
+                                            .toList()));
+        }
+    }
+
+    private boolean isWorse(Recovered step, boolean complete) {
+        ShownLog shown = byShard.get(step.shard());
+        return shown == null
+                ? complete
+                : !catalog.wasRecoveredSince(shown.recoveries(), step.shard())
+                        && BY_END.compare(logOf(step), shown) < 0;
+    }
+
+    private Done remember(Shown shown) {
+        if (shown.ofAll()) {
+            byShard.clear();
+            completeUntil =
+                    shown.logs().isEmpty() ? Long.MIN_VALUE : context.loop().nowMicros() + COMPLETE_MICROS;
+            completeAtRecoveries = catalog.recoveries().size();
+        }
+        shown.logs().forEach(log -> byShard.put(log.shard(), log));
+        return new Done();
+    }
+
+    private static ShownLog logOf(Recovered step) {
+        return new ShownLog(step.shard(), step.lastTerm(), step.lastStamp(), step.recoveries());
+    }
+}

@@ -1,0 +1,49 @@
+package braid.control;
+
+import braid.catalog.Fact;
+import braid.catalog.Schema.Holding;
+import braid.catalog.Schema.Takeover;
+import braid.control.ControlProtocol.ToCatalog;
+import braid.link.LinkProtocol.Done;
+import braid.link.Request;
+import braid.peer.ToShard;
+import braid.protocol.AdminProtocol.Recovered;
+import braid.wire.Message;
+import braid.wire.Tag;
+import braid.wire.Vocabulary;
+import java.util.List;
+
+/** What nodes say to each other during and after a forced recovery. Tags 350 to 359. */
+public final class RecoveryProtocol implements Vocabulary.Protocol {
+    /** Tells the catalog's survivor to carry out its forced recovery, with the newest copy. */
+    @Tag(350)
+    record TakeOverCatalog(Recovered step, List<Fact> news) implements Request<Done> {}
+
+    @Tag(351)
+    record RecordRecoveries(List<Recovered> steps) implements ToCatalog<Done> {}
+
+    /** A survivor has saved these. */
+    @Tag(352)
+    record TakenOver(List<Outcome> outcomes) implements ToCatalog<Done> {}
+
+    /** The term that a takeover has led to. It is of the old era if the old majority came back in time. */
+    record Outcome(Takeover takeover, long term) {}
+
+    /** The leader of a term says where its shard really is. */
+    @Tag(353)
+    record Found(Holding instead, long term, List<Integer> voters) implements ToCatalog<Done> {}
+
+    /** An operator has been shown a plan that keeps these logs; {@code ofAll} if no other shard was stuck. */
+    @Tag(354)
+    record Shown(List<ShownLog> logs, boolean ofAll) implements Request<Done> {}
+
+    /** Where a survivor's log ended, when the cluster had had so many recoveries. */
+    record ShownLog(int shard, long lastTerm, long lastStamp, int recoveries) {}
+
+    /** Asks a leader that knows of this epoch of the catalog for the highest table that has had a change in its shard. */
+    @Tag(355)
+    record ReadLastTable(int shard, long epoch) implements ToShard<LastTable> {}
+
+    @Tag(356)
+    record LastTable(int id) implements Message {}
+}

@@ -1,0 +1,250 @@
+package braid.control;
+
+import static java.util.Objects.requireNonNull;
+
+import braid.catalog.Catalog;
+import braid.catalog.CatalogCopy;
+import braid.catalog.Schema;
+import braid.catalog.Schema.Holding;
+import braid.host.Disk;
+import braid.link.Futures;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.model.Words;
+import braid.peer.NodeContext;
+import braid.raft.Eras;
+import braid.raft.Members;
+import braid.replication.ReplicaStatus;
+import braid.replication.Replicas;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Deletes this node's replicas that have moved away, or that a forced recovery has left out. The catalog only says which
+ * those are, and may itself have been recovered from an old copy. So a replica goes only once the shard's own nodes show
+ * that they hold it. Until then one that was left out is <em>set aside</em>: it serves nobody, but a recovery can use it.
+ */
+final class ReplicaDisposer {
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicaDisposer.class);
+    private static final long TICK_MICROS = 250_000;
+
+    /** The file by which an operator gives up the replicas that no recovery knew of. It counts for one start. */
+    private static final String CONSENT = "accept-recovery";
+
+    private final NodeContext context;
+    private final Replicas replicas;
+    private final CatalogCopy catalog;
+    private final Surveyor surveyor;
+    private final Spreader spreader;
+
+    /** By shard, the highest term of a later era in a message that has come. */
+    private final Map<Integer, Long> heard = new HashMap<>();
+
+    private boolean consent;
+    private boolean asking;
+
+    ReplicaDisposer(NodeContext context, Replicas replicas, CatalogCopy catalog, Surveyor surveyor, Spreader spreader) {
+        this.context = context;
+        this.replicas = replicas;
+        this.catalog = catalog;
+        this.surveyor = surveyor;
+        this.spreader = spreader;
+    }
+
+    /** Blocks. */
+    void start() {
+        consent = takeConsent(context.host().disk());
+        replicas.onSuperseded(this::onLaterEra);
+        catalog.onChange(this::setAside);
+        context.loop().every(TICK_MICROS, this::look);
+        setAside();
+    }
+
+    private static boolean takeConsent(Disk disk) {
+        try {
+            boolean given = disk.list(CONSENT).contains(CONSENT);
+            if (given) {
+                disk.delete(CONSENT);
+                disk.syncFolder();
+            }
+            return given;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** The message alone proves nothing: its sender may follow a recovery that the cluster has since overruled. */
+    private void onLaterEra(int shard, int node, long term) {
+        if (Eras.of(term) > Eras.of(heard.getOrDefault(shard, 0L))) {
+            heard.put(shard, term);
+            setAside();
+            spreader.compareWith(node);
+        }
+    }
+
+    private void setAside() {
+        for (ReplicaStatus replica : replicas.statuses()) {
+            int shard = replica.shard();
+            replicas.setAside(
+                    shard,
+                    isLeftOut(replica)
+                            || (isBeingTakenOver(shard) && isBefore(replica, heard.getOrDefault(shard, 0L))));
+        }
+    }
+
+    private void look() {
+        if (asking) {
+            return;
+        }
+        List<Integer> due = replicas.statuses().stream()
+                .filter(this::isUnwanted)
+                .map(ReplicaStatus::shard)
+                .toList();
+        if (!due.isEmpty()) {
+            asking = true;
+            Futures.whenDone(context.loop(), dispose(due), done -> asking = false, refusal -> asking = false);
+        }
+    }
+
+    /** A replica goes only once the copy that says so is durable, or a restart would bring it back empty. */
+    private CompletableFuture<?> dispose(List<Integer> due) {
+        return catalog.refresh()
+                .handle((done, behind) -> behind == null)
+                .thenCompose(fresh -> catalog.save()
+                        .thenCompose(saved -> surveyor.survey(due.stream()
+                                .flatMap(shard -> catalog.replicasOf(shard).stream())
+                                .distinct()
+                                .toList()))
+                        .thenAccept(census -> dispose(due, census, fresh)));
+    }
+
+    private void dispose(List<Integer> due, Census census, boolean fresh) {
+        List<ReplicaStatus> unwanted = replicas.statuses().stream()
+                .filter(replica -> due.contains(replica.shard()) && isUnwanted(replica))
+                .toList();
+        List<ReplicaStatus> rivals =
+                unwanted.stream().filter(replica -> isRival(replica, census)).toList();
+        for (ReplicaStatus replica : rivals) {
+            if (isHeldInLaterEra(replica, census)) {
+                context.loop().fail(conflict(rivals));
+                return;
+            }
+        }
+        for (ReplicaStatus replica : unwanted) {
+            // The rivals' history is of no use without its catalog.
+            boolean kept = rivals.contains(replica) || (replica.shard() == Catalog.SHARD && !rivals.isEmpty());
+            if (isLeftOut(replica)) {
+                if (!kept && isHeldInLaterEra(replica, census)) {
+                    discard(replica);
+                }
+            } else if (fresh && isHeldWithout(replica, census)) {
+                LOG.info("Dropping the replica of shard {}, which has moved away", replica.shard());
+                replicas.remove(replica.shard());
+            }
+        }
+    }
+
+    private void discard(ReplicaStatus replica) {
+        int shard = replica.shard();
+        LOG.warn("Discarding shard {}: it was recovered by force without this node", shard);
+        Holding holding = requireNonNull(catalog.holding(shard));
+        if (holding.nodes().contains(context.self())) {
+            replicas.startAnew(shard, presentTerm(shard), Members.of(holding.replicas()));
+        } else {
+            replicas.remove(shard);
+        }
+    }
+
+    private boolean isUnwanted(ReplicaStatus replica) {
+        Holding holding = catalog.holding(replica.shard());
+        boolean stillNeeded = replica.inTouch() && replica.members().isVoter(context.self());
+        return holding != null
+                && !isBeingTakenOver(replica.shard())
+                && (isLeftOut(replica) || !(stillNeeded || holding.nodes().contains(context.self())));
+    }
+
+    private boolean isLeftOut(ReplicaStatus replica) {
+        return isBefore(replica, presentTerm(replica.shard()));
+    }
+
+    /** The catalog has no record of the eras that earlier releases began. */
+    private long presentTerm(int shard) {
+        long told = heard.getOrDefault(shard, 0L);
+        return Math.max(Succession.of(catalog, shard).term(), Eras.isDated(told) ? 0 : told);
+    }
+
+    /** An empty replica has nothing to keep, and enters an era by itself. */
+    private static boolean isBefore(ReplicaStatus replica, long term) {
+        return replica.lastIndex() > 0 && Eras.of(replica.term()) < Eras.of(term);
+    }
+
+    /** Until the {@link Survivor} is done, no other copy of the shard is given up. */
+    private boolean isBeingTakenOver(int shard) {
+        return catalog.get(Schema.TAKEOVER, shard) != null;
+    }
+
+    /**
+     * Returns whether a replica has a history that no operator chose to give up. Only clocks say that it is the older, so it
+     * yields to nothing but a shard with more voters.
+     */
+    private boolean isRival(ReplicaStatus replica, Census census) {
+        Succession succession = Succession.of(catalog, replica.shard());
+        ReplicaStatus leader = census.leaderOf(replica.shard());
+        return !consent
+                && replica.shard() != Catalog.SHARD
+                && succession.hasEnded(replica.term())
+                && replica.lastIndex() > 0
+                && !succession.hasGivenUp(replica)
+                && (leader == null
+                        || leader.members().voters().size()
+                                <= replica.members().voters().size());
+    }
+
+    /** Without a leader, most of the others will do: they may need this node's vote to elect one. */
+    private boolean isHeldInLaterEra(ReplicaStatus replica, Census census) {
+        int shard = replica.shard();
+        long era = Eras.of(presentTerm(shard));
+        ReplicaStatus leader = census.leaderOf(shard);
+        List<Integer> others = requireNonNull(catalog.holding(shard)).replicas().stream()
+                .filter(node -> node != context.self())
+                .toList();
+        long holders = others.stream()
+                .map(node -> census.replica(node, shard))
+                .filter(Objects::nonNull)
+                .filter(other -> Eras.of(other.lastTerm()) == era)
+                .count();
+        return leader != null ? Eras.of(leader.term()) == era : 2 * holders > others.size();
+    }
+
+    private boolean isHeldWithout(ReplicaStatus stray, Census census) {
+        ReplicaStatus leader = census.leaderOf(stray.shard());
+        return stray.lastIndex() == 0
+                || (leader != null
+                        && leader.term() >= stray.lastTerm()
+                        && !leader.members().isVoter(context.self()));
+    }
+
+    private BraidException conflict(List<ReplicaStatus> rivals) {
+        List<Integer> shards = rivals.stream().map(ReplicaStatus::shard).toList();
+        List<Integer> holders = shards.stream()
+                .flatMap(shard -> catalog.replicasOf(shard).stream())
+                .filter(node -> node != context.self())
+                .distinct()
+                .sorted()
+                .toList();
+        return new BraidException(
+                ErrorCode.CONFLICT,
+                ("This node has a history of %s that a forced recovery did not know of, and the cluster now has another,"
+                                + " on nodes %s. Both may have acknowledged writes, and this node's is kept. To give it up,"
+                                + " create an empty file named %s in the data folder and start the node. To go back to it,"
+                                + " see 'Two histories' in docs/nodes.md.")
+                        .formatted(Words.shards(shards), holders, CONSENT));
+    }
+}

@@ -1,0 +1,146 @@
+package braid.control;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import braid.catalog.Catalog;
+import braid.catalog.CatalogCopy;
+import braid.catalog.Schema;
+import braid.catalog.Schema.Forced;
+import braid.catalog.Schema.Holding;
+import braid.control.RecoveryProtocol.Found;
+import braid.link.Futures;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.model.Stamps;
+import braid.model.Words;
+import braid.peer.NodeContext;
+import braid.raft.Eras;
+import braid.raft.Role;
+import braid.replication.ReplicaStatus;
+import braid.shard.Shards;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Corrects a catalog that was recovered from an old copy, and so has missed a shard's move or its forced recovery. The
+ * shard's leader knows better, and says so.
+ */
+final class ShardFinder {
+    private static final Logger LOG = LoggerFactory.getLogger(ShardFinder.class);
+    private static final long TICK_MICROS = 250_000;
+
+    private final NodeContext context;
+    private final Shards shards;
+    private final CatalogCopy catalog;
+    private final Surveyor surveyor;
+    private boolean reporting;
+
+    ShardFinder(NodeContext context, Shards shards, CatalogCopy catalog, Surveyor surveyor) {
+        this.context = context;
+        this.shards = shards;
+        this.catalog = catalog;
+        this.surveyor = surveyor;
+    }
+
+    void start(Editor editor) {
+        shards.serve(Found.class, (shard, found) -> editor.edit(draft -> record(draft, found)));
+        context.loop().every(TICK_MICROS, this::look);
+    }
+
+    private void look() {
+        if (!reporting && !unknown().isEmpty()) {
+            reporting = true;
+            Futures.whenDone(
+                    context.loop(),
+                    catalog.refresh()
+                            .thenCompose(fresh -> Futures.all(
+                                    unknown().stream().map(this::report).toList())),
+                    done -> reporting = false,
+                    refusal -> reporting = false);
+        }
+    }
+
+    private List<Found> unknown() {
+        return shards.replicas().statuses().stream()
+                .filter(replica -> replica.role() == Role.LEADER && replica.inTouch())
+                .flatMap(leader -> Stream.ofNullable(catalog.holding(leader.shard()))
+                        .filter(holding -> isUnknown(leader, holding))
+                        .map(holding -> new Found(holding, leader.term(), votersOf(leader))))
+                .toList();
+    }
+
+    private boolean isUnknown(ReplicaStatus leader, Holding holding) {
+        return isOpen(leader.shard(), leader.term())
+                && (Succession.of(catalog, leader.shard()).lacks(leader.term())
+                        || (catalog.charter().epoch() != 0
+                                && !leader.members().hasMajority(holding.nodes()::contains)));
+    }
+
+    /** Returns whether the catalog may still learn something of a shard from a leader of this term. */
+    private boolean isOpen(int shard, long term) {
+        return shard != Catalog.SHARD
+                && catalog.get(Schema.TAKEOVER, shard) == null
+                && !Succession.of(catalog, shard).hasEnded(term);
+    }
+
+    /** Leaves out the nodes that the catalog has forgotten too, until they have joined again. */
+    private List<Integer> votersOf(ReplicaStatus leader) {
+        return Stream.concat(Stream.of(context.self()), leader.members().voters().stream())
+                .distinct()
+                .filter(node -> catalog.member(node) != null)
+                .limit(ReplicaSets.COPIES)
+                .toList();
+    }
+
+    private CompletableFuture<Void> report(Found found) {
+        int shard = found.instead().shard();
+        return surveyor.survey(found.instead().nodes().stream()
+                        .filter(node -> node != context.self())
+                        .toList())
+                .thenCompose(census -> {
+                    ReplicaStatus other = census.leaderOf(shard);
+                    ReplicaStatus own = shards.replicas().status(shard);
+                    if (own == null || !isOpen(shard, found.term())) {
+                        return completedFuture(null);
+                    } else if (Ids.mayClash(catalog, own)
+                            || (other != null && Eras.of(other.term()) < Eras.of(found.term()))) {
+                        context.loop().fail(conflict(found.instead()));
+                    } else if (other == null) {
+                        return context.leaders().callOnce(found).thenRun(() -> {});
+                    }
+                    return completedFuture(null);
+                });
+    }
+
+    private static BraidException conflict(Holding named) {
+        return new BraidException(
+                ErrorCode.CONFLICT,
+                ("This node has a history of %s from a forced recovery that the cluster has no record of, and nodes %s have"
+                                + " gone on with another. Both may have acknowledged writes, and this node's is kept. To give it"
+                                + " up, give the node an empty data folder.")
+                        .formatted(Words.shards(List.of(named.shard())), named.replicas()));
+    }
+
+    private void record(Draft draft, Found found) {
+        int shard = found.instead().shard();
+        if (found.voters().isEmpty()
+                || !isOpen(shard, found.term())
+                || !found.instead().equals(catalog.holding(shard))) {
+            return;
+        }
+        LOG.warn("Found shard {} on nodes {}", shard, found.voters());
+        draft.put(Holding.at(shard, found.voters()));
+        Succession succession = Succession.of(catalog, shard);
+        if (succession.lacks(found.term())) {
+            // Nobody knows any longer how much that recovery kept.
+            Catalog.Recovery recovery = new Catalog.Recovery(shard, Stamps.NONE);
+            draft.put(
+                    new Forced(0, recovery, found.voters().get(0), List.of(), 0),
+                    catalog.recoveries().size());
+            draft.put(Succession.KIND, shard, succession.then(found.term(), 0, found.voters(), List.of()));
+        }
+    }
+}

@@ -1,0 +1,68 @@
+package braid.control;
+
+import braid.catalog.Catalog;
+import braid.catalog.Kind;
+import braid.raft.Eras;
+import braid.replication.ReplicaStatus;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** The catalog's record of the {@link Eras} that forced recoveries of one shard have begun, oldest first. */
+record Succession(List<Step> steps) {
+    /** By shard. */
+    static final Kind<Succession> KIND = new Kind<>("succession/", Succession.class);
+
+    private static final Succession NONE = new Succession(List.of());
+
+    /**
+     * One recovery.
+     *
+     * @param term a term of its era
+     * @param keptTerm the last term of the log that it kept
+     * @param nodes those that it compared or gave up
+     */
+    record Step(long term, long keptTerm, List<Integer> nodes) {}
+
+    static Succession of(Catalog catalog, int shard) {
+        return Objects.requireNonNullElse(catalog.get(KIND, shard), NONE);
+    }
+
+    /** Returns a term of the present era, or 0 if none is recorded. */
+    long term() {
+        return steps.isEmpty() ? 0 : steps.get(steps.size() - 1).term;
+    }
+
+    /** Returns whether a term is of an era that has ended. */
+    boolean hasEnded(long term) {
+        return Eras.of(term) < Eras.of(term());
+    }
+
+    /** Returns whether a term is of an era that should be here, and is not. */
+    boolean lacks(long term) {
+        return Eras.isDated(term) && steps.stream().noneMatch(step -> Eras.of(step.term) == Eras.of(term));
+    }
+
+    /** Adds a recovery, unless its era is no later than the present one. */
+    Succession then(long term, long keptTerm, List<Integer> kept, List<Integer> missing) {
+        Step step = new Step(
+                term, keptTerm, Stream.concat(kept.stream(), missing.stream()).toList());
+        return Eras.of(term) <= Eras.of(Math.max(keptTerm, term()))
+                ? this
+                : new Succession(Stream.concat(steps.stream(), Stream.of(step)).toList());
+    }
+
+    /**
+     * Returns whether an operator has chosen to do without a replica's log. That is not so if the log comes of a recovery
+     * or a move that the later recoveries knew nothing of.
+     */
+    boolean hasGivenUp(ReplicaStatus replica) {
+        return steps.stream()
+                .filter(step -> Eras.of(step.term) > Eras.of(replica.lastTerm()))
+                .anyMatch(step -> replica.lastTerm() < step.keptTerm
+                        || (!lacks(replica.lastTerm())
+                                && !Collections.disjoint(
+                                        step.nodes, replica.members().all())));
+    }
+}

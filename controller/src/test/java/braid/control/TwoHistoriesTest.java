@@ -1,0 +1,315 @@
+package braid.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.catalog.Catalog;
+import braid.client.Admin;
+import braid.model.ErrorCode;
+import braid.protocol.AdminProtocol.ClusterStatus;
+import braid.wire.Bytes;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Nodes return with a history or a catalog that a forced recovery has left out, or did not know of. */
+class TwoHistoriesTest {
+    private final List<String> kept = new ArrayList<>();
+    private TestCluster cluster;
+
+    @Test
+    void theSurvivorOfAnEarlierRecoveryYieldsToALaterOneThatDidNotKnowOfIt() {
+        recoverTwice(Duration.ZERO);
+
+        cluster.start(2);
+        cluster.awaitStatus(ClusterStatus::healthy);
+
+        assertEveryNodeFollows(0, 1, 2, 3);
+    }
+
+    @Test
+    void aClockThatWasAheadMakesNoSoundReplicasDeleteTheirData() throws IOException {
+        recoverTwice(Duration.ofDays(3));
+
+        cluster.start(2);
+        cluster.world.runUntil(() -> !cluster.refusals.isEmpty());
+        cluster.runFor(10_000);
+        assertThat(cluster.refusals.values())
+                .allSatisfy(why -> assertThat(why).hasMessageContaining("this node's is kept"));
+
+        // The manual's way back.
+        cluster.kill(0, 1, 2, 3);
+        cluster.wipe(2);
+        for (int node : List.of(0, 1, 3)) {
+            cluster.host(node).restart();
+            cluster.host(node).disk().delete("catalog");
+        }
+        start(0, 1, 3, 2);
+        cluster.awaitStatus(ClusterStatus::healthy);
+        assertEveryNodeFollows(0, 1, 2, 3);
+    }
+
+    @Test
+    void aReplicaSetThatReturnsWithTheOldCatalogFollowsTheRecovery() {
+        recoverWithoutTheFounders();
+
+        start(0, 1, 2);
+        cluster.awaitStatus(ClusterStatus::healthy);
+
+        assertEveryNodeFollows(0, 1, 2, 3, 4, 5);
+    }
+
+    @Test
+    void orStopsIfItWasRemoved() {
+        recoverWithoutTheFounders();
+        IntStream.range(0, 3).forEach(node -> cluster.await(cluster.admin.remove(node)));
+
+        start(0, 1, 2);
+        cluster.runFor(5_000);
+
+        assertThat(cluster.refusals).containsOnlyKeys("db0", "db1", "db2");
+        assertEveryNodeFollows(3, 4, 5);
+    }
+
+    @Test
+    void aReplicaSetThatWasOnlyCutOffFollowsTheRecoveryOnceItIsHeard() {
+        begin(6);
+        for (int node = 0; node < 9; node++) {
+            cluster.world.network().cut("db" + node / 3, "db" + (3 + node % 3));
+        }
+        cluster.runFor(3_000);
+        cluster.await(cluster.connect(3).admin().recoverAll());
+        cluster.runFor(3_000);
+
+        cluster.world.network().heal();
+        cluster.runFor(3_000);
+        cluster.awaitStatus(ClusterStatus::healthy);
+
+        kept.retainAll(cluster.readAll("orders"));
+        assertThat(kept).hasSizeBetween(1, 99);
+        assertEveryNodeFollows(0, 1, 2, 3, 4, 5);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 8_000})
+    void aCatalogThatMissedAMoveFindsTheShardsAndDeletesNone(int millisApart) {
+        List<String> moved = recoverCatalogThatMissedAMove();
+
+        for (int node : List.of(6, 7, 8)) {
+            cluster.start(node);
+            cluster.runFor(millisApart);
+        }
+        cluster.runFor(5_000);
+        cluster.await(cluster.admin.recoverAll());
+
+        assertThat(cluster.readAll("orders")).containsAll(moved);
+    }
+
+    @Test
+    void aRecoveryTakesALogFromNodesThatTheCatalogDoesNotName() {
+        List<String> moved = recoverCatalogThatMissedAMove();
+
+        start(6, 7);
+        cluster.runFor(5_000);
+        cluster.await(cluster.admin.recoverAll());
+
+        assertThat(cluster.readAll("orders")).containsAll(moved);
+    }
+
+    @Test
+    void replicasThatNoRecoveryKnewOfAreKeptUntilAnOperatorGivesThemUp() {
+        recoverCatalogThatMissedAMove();
+        cluster.await(cluster.admin.recoverAll());
+
+        cluster.start(6);
+        cluster.world.runUntil(() -> cluster.refusals.containsKey("db6"));
+        assertThat(cluster.refusals.get("db6")).hasMessageContaining("accept-recovery");
+        assertThat(cluster.node(6).shards().replicas().statuses()).anyMatch(replica -> replica.lastIndex() > 0);
+
+        cluster.refusals.clear();
+        cluster.host(6).restart();
+        cluster.writeFile(6, "accept-recovery", Bytes.EMPTY);
+        cluster.start(6);
+        cluster.runFor(10_000);
+        assertThat(cluster.refusals).isEmpty();
+    }
+
+    @Test
+    void aLogOfTheOtherHistoryIsNotRecoveredUnderTheIdsOfNewerTables() {
+        begin(3);
+        cluster.kill(0, 1);
+        cluster.runFor(2_000);
+        cluster.await(cluster.admin.recoverAll());
+        cluster.await(cluster.admin.createTable("payroll", 48));
+        cluster.await(cluster.connect(2).writer().put("payroll", "salary", "v"));
+        cluster.kill(2);
+        cluster.start(1);
+        cluster.runFor(3_000);
+        cluster.await(cluster.admin.recoverAll());
+        cluster.await(cluster.admin.createTable("newsletter", 48));
+        cluster.start(2);
+        cluster.world.runUntil(() -> cluster.refusals.containsKey("db2"));
+
+        cluster.kill(1);
+        cluster.start(2);
+        cluster.runFor(3_000);
+
+        assertThat(cluster.refusal(cluster.admin.recoverAll())).hasMessageContaining("newer tables");
+    }
+
+    @Test
+    void aRecoveryTakesTheCatalogOfRunningNodesThatItsOwnCopyLacks() {
+        List<String> moved = moveWithoutNodeTwo();
+        cluster.kill(0, 1);
+        cluster.start(2);
+        cluster.runFor(15_000);
+
+        cluster.await(cluster.connect(2).admin().recoverAll());
+
+        assertThat(cluster.readAll("orders")).containsAll(moved);
+    }
+
+    @Test
+    void aCommandThatPlansAnewKeepsWhatThePreviewPromised() {
+        begin(3);
+        cluster.kill(2);
+        kept.addAll(cluster.write("orders", "second", 100));
+        cluster.kill(0, 1);
+        start(1, 2);
+        cluster.runFor(3_000);
+        cluster.await(cluster.connect(1).admin().previewRecovery());
+        Admin admin = cluster.connect(2).admin();
+
+        cluster.host(1).pause();
+        assertThat(cluster.refusal(admin.recoverAll()).code()).isEqualTo(ErrorCode.CONFLICT);
+        assertThat(cluster.refusal(admin.recover(0)).code()).isEqualTo(ErrorCode.CONFLICT);
+        cluster.host(1).resume();
+        cluster.runFor(2_000);
+        cluster.await(admin.recoverAll());
+
+        assertThat(cluster.readAll("orders")).containsExactlyInAnyOrderElementsOf(kept);
+    }
+
+    @Test
+    void aSecondPreviewLetsTheOperatorGiveUpMore() {
+        begin(3);
+        cluster.kill(2);
+        cluster.write("orders", "second", 100);
+        cluster.kill(0, 1);
+        start(1, 2);
+        cluster.runFor(3_000);
+        Admin admin = cluster.connect(2).admin();
+        cluster.await(admin.previewRecovery());
+        cluster.kill(1);
+
+        cluster.await(admin.previewRecovery());
+        cluster.await(admin.recoverAll());
+
+        assertThat(cluster.readAll("orders")).containsExactlyInAnyOrderElementsOf(kept);
+    }
+
+    private void begin(int nodes) {
+        cluster = TestCluster.of(nodes);
+        cluster.await(cluster.admin.createTable("orders", 48));
+        kept.addAll(cluster.write("orders", "first", 100));
+        cluster.runFor(1_000);
+    }
+
+    /** Recovers from node 2, and then from node 1, which never heard of that. Nodes 0, 1 and 3 end with sound copies. */
+    private void recoverTwice(Duration firstClockAhead) {
+        begin(3);
+        cluster.kill(0, 1);
+        cluster.host(2).setClockOffset(firstClockAhead);
+        cluster.runFor(2_000);
+        cluster.await(cluster.admin.recoverAll());
+        writeAfresh("given-up");
+        cluster.kill(2);
+        cluster.host(2).setClockOffset(Duration.ZERO);
+        cluster.start(1);
+        cluster.runFor(3_000);
+        cluster.await(cluster.admin.recoverAll());
+        cluster.wipe(0);
+        start(0, 3);
+        awaitThreeCopies();
+        kept.addAll(writeAfresh("new"));
+    }
+
+    private void recoverWithoutTheFounders() {
+        begin(6);
+        cluster.kill(0, 1, 2);
+        cluster.runFor(2_000);
+        cluster.await(cluster.admin.recoverAll());
+        awaitThreeCopies();
+        kept.retainAll(cluster.readAll("orders"));
+        kept.addAll(writeAfresh("new"));
+    }
+
+    private List<String> recoverCatalogThatMissedAMove() {
+        List<String> moved = moveWithoutNodeTwo();
+        cluster.kill(0, 1, 6, 7, 8);
+        cluster.start(2);
+        cluster.runFor(3_000);
+        cluster.await(cluster.admin.recover(Catalog.SHARD));
+        return moved;
+    }
+
+    /** Replaces nodes 3 to 5 by 6 to 8, and returns keys that only those have. */
+    private List<String> moveWithoutNodeTwo() {
+        begin(6);
+        cluster.await(cluster.admin
+                .previewSettings(null, null, Duration.ofHours(1))
+                .thenCompose(cluster.admin::changeSettings));
+        cluster.runFor(1_000);
+        cluster.kill(2);
+        cluster.runFor(12_000);
+        start(6, 7, 8);
+        cluster.awaitStatus(status -> status.nodes().size() == 9);
+        IntStream.of(3, 4, 5).forEach(node -> cluster.await(cluster.admin.drain(node)));
+        cluster.awaitStatus(status ->
+                status.shards().stream().allMatch(shard -> Collections.disjoint(shard.replicas(), List.of(3, 4, 5))));
+        cluster.runFor(1_000);
+        cluster.kill(3, 4, 5);
+        var table = cluster.copy(0).feed("orders").tables().get(0);
+        List<String> moved = writeAfresh("moved").stream()
+                .filter(key -> cluster.copy(0).replicasOf(table.shardOf(table.partitionOf(Bytes.utf8(key)))).stream()
+                        .allMatch(node -> node >= 6))
+                .toList();
+        assertThat(moved).isNotEmpty();
+        cluster.runFor(2_000);
+        return moved;
+    }
+
+    private List<String> writeAfresh(String prefix) {
+        var writer = cluster.connect(0, 1, 2, 3).writer();
+        List<String> keys = IntStream.range(0, 100).mapToObj(i -> prefix + i).toList();
+        keys.stream().map(key -> writer.put("orders", key, "v")).toList().forEach(cluster::await);
+        return keys;
+    }
+
+    private void awaitThreeCopies() {
+        cluster.awaitStatus(status -> status.shards().stream()
+                .allMatch(shard ->
+                        shard.replicas().size() == 3 && shard.movingTo().isEmpty()));
+    }
+
+    private void start(int... nodes) {
+        IntStream.of(nodes).forEach(cluster::start);
+    }
+
+    private void assertEveryNodeFollows(int... nodes) {
+        cluster.runFor(10_000); // Replicas may still be moving to nodes that have returned.
+        assertThat(cluster.readAll("orders")).containsExactlyInAnyOrderElementsOf(kept);
+        for (int node : nodes) {
+            assertThat(cluster.copy(node).edition())
+                    .isEqualTo(cluster.copy(nodes[nodes.length - 1]).edition());
+            assertThat(cluster.node(node).shards().replicas().statuses())
+                    .allMatch(replica -> replica.inTouch()
+                            && cluster.copy(node).replicasOf(replica.shard()).contains(node));
+        }
+    }
+}

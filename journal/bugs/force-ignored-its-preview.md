@@ -1,0 +1,18 @@
+# `recover all --force` planned anew, and lost what its preview had promised to keep
+
+Found by a tester.
+
+**How it showed.** The preview said that two survivors agreed and nothing would be lost. The better one paused for some seconds during
+`--force`, which recovered from the other: 100 of 200 acknowledged writes were left.
+
+**Cause.** The command fetched a new plan and carried it out unseen. A node that missed its survey counted as gone.
+
+**Fix.** A preview is announced to every node that is up (`Previews`). A plan that will be carried out unseen is refused with `CONFLICT`
+if it keeps a shorter log than was shown, or takes in a shard that a preview of all shards had left out. A second preview lets the operator
+give up more. A token to be typed again would have broken every script that runs `--force`.
+
+**Cost.** One more message to each node for a preview.
+
+**What is left.** Nodes remember a preview in memory. One that has restarted since then takes `--force` as if there had been none.
+
+**Tests.** `TwoHistoriesTest.aCommandThatPlansAnewKeepsWhatThePreviewPromised` and `aSecondPreviewLetsTheOperatorGiveUpMore`.
