@@ -11,6 +11,9 @@ import java.util.stream.IntStream;
 
 /** Runs consecutive seeds on several threads, and adds up what they did. */
 public final class Campaign {
+    /** One seed in so many also runs a {@link LossSeries}. */
+    private static final int SEEDS_PER_SERIES = 5;
+
     /** A seed that broke a promise, or crashed a node or a client. */
     public record Failure(long seed, Throwable cause) {}
 
@@ -51,7 +54,11 @@ public final class Campaign {
 
     private void runOne(long seed) {
         try {
-            passed(Simulation.run(seed, story));
+            Simulation.Result result = Simulation.run(seed, story);
+            if (seed % SEEDS_PER_SERIES == 0) {
+                LossSeries.run(seed, story);
+            }
+            passed(result);
         } catch (RuntimeException | AssertionError cause) {
             failed(new Failure(seed, cause));
         }

@@ -1,0 +1,269 @@
+package braid.simulation;
+
+import static braid.model.Invariants.check;
+
+import braid.catalog.Catalog;
+import braid.client.Batch;
+import braid.client.BraidClient;
+import braid.client.ReadOptions;
+import braid.client.Reader;
+import braid.client.Start;
+import braid.config.NodeConfig.Policy;
+import braid.config.NodeConfig.Tuning;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.model.Feed;
+import braid.simulation.SimCluster.Plan;
+import braid.testing.SimDisk;
+import braid.testing.SimHost;
+import braid.testing.World;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/**
+ * A run with several losses in a row: restores, forced recoveries, and recoveries that know nothing of the one before.
+ * Tables are made in between, one writer outlives it all, and the nodes that were left out return.
+ *
+ * <p>Only an operator's command may change what is saved. What can be read after it must stay, and nothing else come back.
+ */
+final class LossSeries {
+    private static final List<String> NAMES = List.of("orders", "payments", "letters", "stock");
+    private static final int WRITES_AT_ONCE = 24;
+
+    private final World world;
+    private final RandomGenerator random;
+    private final Consumer<String> log;
+    private final SimCluster cluster;
+    private final BraidClient veteran;
+
+    /** Each change is known by its key, which starts with its table's name. */
+    private final Set<String> saved = new TreeSet<>();
+
+    private final Set<String> inDoubt = new TreeSet<>();
+    private final List<List<SimDisk.Image>> backups = new ArrayList<>();
+    private int writes;
+
+    private LossSeries(long seed, Consumer<String> story) {
+        world = new World(seed);
+        random = world.random();
+        log = line -> story.accept("%6d ms  %s".formatted(world.nowMicros() / 1000, line));
+        Tuning tuning = Simulation.tuning(3_000, 3, 500, 20_000, 0, 0);
+        cluster = new SimCluster(world, new Plan(random.nextInt(3, 8), random.nextInt(2, 7), Policy.DEFAULT, tuning));
+        veteran = cluster.client(cluster.newHost("veteran"));
+        cluster.nodes.forEach(node -> node.host.onFailure(cause -> onStopped(node, cause)));
+    }
+
+    /** Throws an {@link AssertionError} if a promise is broken. */
+    static void run(long seed, Consumer<String> story) {
+        new LossSeries(seed, story).run();
+    }
+
+    private void run() {
+        log.accept("a series of losses, in " + cluster.plan);
+        awaitHealth();
+        backUp();
+        for (int round = random.nextInt(2, 5); round > 0; round--) {
+            work();
+            switch (random.nextInt(5)) {
+                case 0 -> backUp();
+                case 1, 2 -> restore();
+                default -> loseNodes();
+            }
+        }
+        work();
+    }
+
+    private void work() {
+        for (int tables = random.nextInt(1, 3); tables > 0; tables--) {
+            String name = cluster.pick(NAMES);
+            if (!tables().contains(name)) {
+                log.accept("creating " + name);
+                world.await(newClient().admin().createTable(name, random.nextBoolean() ? 12 : 30));
+            }
+        }
+        write(veteran);
+        write(veteran);
+        write(newClient());
+        verify();
+    }
+
+    private void write(BraidClient client) {
+        List<CompletableFuture<?>> outcomes = new ArrayList<>();
+        for (int i = 0; i < WRITES_AT_ONCE; i++) {
+            String table = cluster.pick(NAMES);
+            String key = table + "/" + writes++;
+            outcomes.add(client.writer()
+                    .put(table, key, "value")
+                    .handle((done, refusal) -> (done != null ? saved : inDoubt).add(key)));
+        }
+        cluster.await(
+                "every write to be answered",
+                () -> outcomes.stream().allMatch(CompletableFuture::isDone),
+                cluster::toString);
+    }
+
+    private void backUp() {
+        log.accept("backing up");
+        cluster.nodes.forEach(node -> node.host.kill());
+        backups.add(cluster.nodes.stream().map(node -> node.host.disk().copy()).toList());
+        cluster.nodes.forEach(SimNode::restart);
+        awaitHealth();
+    }
+
+    private void restore() {
+        List<SimDisk.Image> backup = cluster.pick(backups);
+        log.accept("restoring backup " + backups.indexOf(backup));
+        cluster.nodes.forEach(node -> node.host.crash());
+        cluster.nodes.forEach(node -> node.host.disk().restore(backup.get(node.id())));
+        cluster.nodes.forEach(SimNode::restart);
+        awaitHealth();
+        if (random.nextBoolean()) {
+            world.await(newClient().admin().recordRestore());
+        }
+        acceptLoss();
+    }
+
+    private void loseNodes() {
+        List<SimNode> shuffled = shuffled(cluster.nodes);
+        List<SimNode> lost = random.nextInt(3) == 0 && shuffled.size() > 3
+                ? cluster.votersOf(random.nextInt(-1, cluster.plan.shards()))
+                : shuffled.subList(0, random.nextInt(2, shuffled.size()));
+        lost.forEach(node -> node.host.crash());
+        recover();
+        work();
+        if (random.nextBoolean()) {
+            cluster.nodes.forEach(node -> node.host.crash());
+            cluster.pick(lost).restart();
+            recover();
+            work();
+        }
+        log.accept("starting the nodes that were left out");
+        boolean together = random.nextBoolean();
+        for (SimNode node : shuffled(cluster.nodes)) {
+            node.startIfDown();
+            world.runFor(together ? 0 : random.nextLong(2_000_000));
+        }
+        write(newClient());
+        awaitHealth();
+        verify();
+    }
+
+    private void recover() {
+        world.runFor(random.nextLong(3_000_000, 5_000_000));
+        log.accept("recovering on "
+                + cluster.nodes.stream()
+                        .filter(SimNode::isRunning)
+                        .map(SimNode::name)
+                        .toList());
+        world.await(newClient().admin().recoverAll());
+        acceptLoss();
+    }
+
+    private void acceptLoss() {
+        saved.clear();
+        inDoubt.clear();
+        saved.addAll(readAll());
+    }
+
+    /** Does what the node's message asks of an operator who stands by the last recovery. */
+    private void onStopped(SimNode node, Throwable cause) {
+        if (!(cause instanceof BraidException refusal) || refusal.code() != ErrorCode.CONFLICT) {
+            world.fail(node.name(), cause);
+            return;
+        }
+        log.accept(node.name() + " has stopped: " + refusal.getMessage());
+        world.schedule(random.nextLong(1_000_000), () -> {
+            if (refusal.getMessage().contains("accept-recovery")) {
+                consent(node.host);
+            } else {
+                node.host.disk().wipe();
+            }
+            node.restart();
+        });
+    }
+
+    private static void consent(SimHost host) {
+        host.restart();
+        try {
+            host.disk().create("accept-recovery").close();
+            host.disk().syncFolder();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void verify() {
+        Set<String> read = readAll();
+        Set<String> lost = new TreeSet<>(saved);
+        lost.removeAll(read);
+        check(lost.isEmpty(), "Saved changes are gone", lost);
+        read.removeAll(saved);
+        read.removeAll(inDoubt);
+        check(read.isEmpty(), "Changes that were given up are back", read);
+    }
+
+    private Set<String> readAll() {
+        Set<String> keys = new TreeSet<>();
+        for (String table : tables()) {
+            ReadOptions options = ReadOptions.feed(table).from(Start.earliest()).untilNow();
+            try (Reader reader = world.await(newClient().openReader(options))) {
+                cluster.await("a reader to reach the end", () -> take(reader, table, keys), cluster::toString);
+            }
+        }
+        return keys;
+    }
+
+    private static boolean take(Reader reader, String table, Set<String> keys) {
+        for (Batch batch = reader.poll(); batch != null; batch = reader.poll()) {
+            batch.forEach(change -> {
+                String key = change.keyText();
+                check(key.startsWith(table + "/"), "A change is in another table", key, table);
+                check(keys.add(key), "A change was saved twice", key);
+            });
+        }
+        return reader.isFinished();
+    }
+
+    private List<String> tables() {
+        return world.await(newClient().admin().list()).stream().map(Feed::name).toList();
+    }
+
+    /** A survivor that was still its shards' only voter would need no second recovery to go on by itself. */
+    private void awaitHealth() {
+        cluster.await("every shard to have three copies and no more", this::isSettled, cluster::toString);
+        world.await(newClient().admin().awaitReady());
+    }
+
+    private boolean isSettled() {
+        return cluster.nodes.stream().allMatch(SimNode::isRunning)
+                && cluster.isHealthy()
+                && IntStream.range(Catalog.SHARD, cluster.plan.shards())
+                        .allMatch(shard -> cluster.replicasOf(shard).size() == 3);
+    }
+
+    private BraidClient newClient() {
+        SimHost host = cluster.newHost("client");
+        return BraidClient.builder()
+                .servers(shuffled(cluster.nodes).stream().map(SimNode::address).toList())
+                .timeout(Duration.ofSeconds(50))
+                .loop(host.loop(), host.network())
+                .build();
+    }
+
+    private List<SimNode> shuffled(List<SimNode> nodes) {
+        List<SimNode> copy = new ArrayList<>(nodes);
+        Collections.shuffle(copy, new Random(random.nextLong()));
+        return copy;
+    }
+}
