@@ -115,6 +115,11 @@ public final class Shard implements StateMachine {
         return closedStamp;
     }
 
+    /** Returns the highest id of a table that has ever had a change here, or 0. */
+    public int lastTable() {
+        return logs.lastTable();
+    }
+
     /** Returns whether writes or updates have come since the last {@link Seal} or {@link Trim}, which checkpoint. */
     public boolean isWrittenSinceSeal() {
         return writtenSinceSeal;

@@ -12,13 +12,11 @@ import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Limits;
-import braid.model.PartitionIds;
 import braid.model.Stamps;
 import braid.peer.NodeContext;
 import braid.replication.ReplicaStatus;
 import braid.shard.Shard;
 import braid.shard.Shards;
-import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -122,11 +120,7 @@ final class Ids {
         if (catalog.charter().epoch() < read.epoch()) {
             throw justRecovered();
         }
-        return shard.close(Stamps.NONE)
-                .thenApply(closed -> new LastTable(
-                        Arrays.stream(shard.logs().activityAfter(Stamps.NONE).partitions())
-                                .mapToInt(PartitionIds::table)
-                                .reduce(0, Math::max)));
+        return shard.close(Stamps.NONE).thenApply(closed -> new LastTable(shard.lastTable()));
     }
 
     private Last prepared() {

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import braid.history.History;
 import braid.history.Journaled;
 import braid.history.Manifest;
+import braid.model.PartitionIds;
 import braid.model.PartitionSet;
 import braid.model.Piece;
 import braid.model.Position;
@@ -16,6 +17,7 @@ import braid.readiness.Tally;
 import braid.readiness.Visits;
 import braid.readiness.Watchers;
 import braid.wire.Bytes;
+import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -149,6 +151,13 @@ public final class PartitionLogs {
     /** Returns which partitions have changed after a stamp, and how often. Reads no file. */
     public Activity activityAfter(long stamp) {
         return live.activityAfter(stamp);
+    }
+
+    /** Returns the highest id of a table that has ever had a change, or 0. It visits every partition that has. */
+    public int lastTable() {
+        return Arrays.stream(activityAfter(0).partitions())
+                .mapToInt(PartitionIds::table)
+                .reduce(0, Math::max);
     }
 
     /** Returns the stamp of the last change, or 0. */
