@@ -27,7 +27,8 @@ final class ProducerStates {
     private static final int MAX_UNACKNOWLEDGED = 4096;
 
     /**
-     * Keeps a checkpoint small: beyond this many numbers in all receipts, the least recently used sessions lose theirs.
+     * Keeps a checkpoint small: beyond this many numbers in all receipts, the least recently used sessions lose theirs,
+     * but only those that have more than their share.
      */
     private static final long MAX_NUMBERS = 1 << 20;
 
@@ -85,7 +86,7 @@ final class ProducerStates {
             return;
         }
         for (ProducerSession session : leastUsedFirst()) {
-            if (numbers > MAX_NUMBERS) {
+            if (numbers > MAX_NUMBERS && session.receipts.numbers() > MAX_NUMBERS / MAX_SESSIONS) {
                 numbers -= session.receipts.numbers();
                 session.receipts.strip();
             }
@@ -219,8 +220,11 @@ final class ProducerStates {
     private static Ack answerRepeat(Batch batch, Receipts receipts) {
         Receipt receipt = receipts.find(batch.number());
         if (receipt != null && receipt.sequences.length > 0) {
-            return receipt.checksum == batch.changes().checksum()
-                    ? new Ack(batch.shard(), batch.session(), receipt.number, receipt.stamp, receipt.sequences, null)
+            long[] sequences = receipt.checksum == batch.changes().checksum()
+                    ? Receipts.sequencesOf(receipt, batch.changes())
+                    : null;
+            return sequences != null
+                    ? new Ack(batch.shard(), batch.session(), receipt.number, receipt.stamp, sequences, null)
                     : refusal(batch, ErrorCode.CONFLICT, "Number " + batch.number() + " was used for other changes.");
         }
         if (receipts.isStripped() && batch.number() > batch.acknowledged()) {

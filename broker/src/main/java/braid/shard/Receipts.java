@@ -1,9 +1,16 @@
 package braid.shard;
 
+import braid.model.ChangeFormat;
 import braid.shard.ProducerStates.Receipt;
+import braid.wire.ByteReader;
+import braid.wire.Bytes;
+import braid.wire.MalformedException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,8 +18,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>They are rows of numbers in one reused array. A busy shard saves a batch for nearly every change, and objects
  * would cost each a chain of cache misses, and the garbage collector a copy.
+ *
+ * <p>A batch's changes of one partition have consecutive sequence numbers, and a repeat brings the partitions again. So a
+ * receipt need keep only the first number of each.
  */
 final class Receipts {
+    /** Ends the numbers of a receipt that has only each partition's first. */
+    static final long ONLY_FIRSTS = -1;
+
     private static final int NUMBER = 0;
     private static final int STAMP = 1;
     private static final int CHECKSUM = 2;
@@ -24,6 +37,32 @@ final class Receipts {
     private int last;
     private int end;
     private int size;
+
+    /** Returns each change's sequence number, or null if these cannot be the changes of the receipt. */
+    static long @Nullable [] sequencesOf(Receipt receipt, Bytes changes) {
+        long[] kept = receipt.sequences();
+        if (kept[kept.length - 1] != ONLY_FIRSTS) {
+            return kept;
+        }
+        Map<Long, Long> last = new HashMap<>();
+        LongStream.Builder sequences = LongStream.builder();
+        ChangeFormat change = new ChangeFormat();
+        try {
+            for (ByteReader in = changes.reader(); in.hasRemaining(); change.read(in)) {
+                long partition = in.readVarint();
+                Long before = last.get(partition);
+                if (before == null && last.size() == kept.length - 1) {
+                    return null;
+                }
+                long sequence = before == null ? kept[last.size()] : before + 1;
+                last.put(partition, sequence);
+                sequences.add(sequence);
+            }
+        } catch (MalformedException other) {
+            return null;
+        }
+        return sequences.build().toArray();
+    }
 
     int size() {
         return size;

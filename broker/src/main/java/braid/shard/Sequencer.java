@@ -8,6 +8,7 @@ import braid.shard.Command.Block;
 import braid.wire.ByteReader;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -25,8 +26,9 @@ final class Sequencer {
                 stamp,
                 block,
                 logs,
-                (i, session, number, acknowledged, checksum, changes) ->
-                        sessions.save(session, number, acknowledged, stamp, checksum, changes));
+                (i, head, kept, count) -> sessions.save(
+                                head.session, head.number, head.acknowledged, stamp, head.checksum, count)
+                        .fill(head.number, kept, 0));
     }
 
     /** Applies batches from which no leader has dropped the repeats. They stay raw, so their window comes out as it did. */
@@ -53,34 +55,45 @@ final class Sequencer {
             }
         }
         Block block = BlockEncoder.encode(fresh, admitted -> true, new long[0], Integer.MAX_VALUE);
-        apply(stamp, block, logs, (i, session, number, acknowledged, checksum, changes) -> receipts.get(i));
+        apply(stamp, block, logs, (i, head, kept, count) -> receipts.get(i).fill(head.number, sequences, starts[i]));
     }
 
+    private record Head(long session, long number, long acknowledged, int checksum) {}
+
     private interface Saver {
-        Receipts save(int batch, long session, long number, long acknowledged, int checksum, int changes);
+        /** Takes a batch of the block, with the {@code count} numbers that its receipt must keep. */
+        void save(int batch, Head head, long[] kept, int count);
     }
 
     private void apply(long stamp, Block block, PartitionLogs logs, Saver saver) {
         ByteReader in = block.receipts().reader();
         starts = new int[block.batches() + 1];
-        Receipts[] receipts = new Receipts[block.batches()];
-        long[] numbers = new long[block.batches()];
-        for (int i = 0; i < receipts.length; i++) {
+        Head[] heads = new Head[block.batches()];
+        for (int i = 0; i < heads.length; i++) {
             long session = in.readFixed(Long.BYTES);
-            numbers[i] = in.readVarint();
-            long acknowledged = numbers[i] - in.readSigned();
-            int checksum = (int) in.readFixed(Integer.BYTES);
-            int changes = (int) in.readVarint();
-            starts[i + 1] = starts[i] + changes;
-            receipts[i] = saver.save(i, session, numbers[i], acknowledged, checksum, changes);
+            long number = in.readVarint();
+            heads[i] = new Head(session, number, number - in.readSigned(), (int) in.readFixed(Integer.BYTES));
+            starts[i + 1] = starts[i] + (int) in.readVarint();
         }
-        long[] byRank = number(stamp, block.pieces(), starts[receipts.length], logs);
+        BitSet beginsRun = new BitSet();
+        long[] byRank = number(stamp, block.pieces(), starts[heads.length], logs, beginsRun);
         sequences = new long[byRank.length];
-        for (int change = 0; change < starts[receipts.length]; change++) {
-            sequences[change] = byRank[(int) in.readVarint()];
-        }
-        for (int i = 0; i < receipts.length; i++) {
-            receipts[i].fill(numbers[i], sequences, starts[i]);
+        int[] batchByRank = new int[byRank.length];
+        long[] kept = new long[byRank.length];
+        for (int i = 0; i < heads.length; i++) {
+            int count = 0;
+            for (int change = starts[i]; change < starts[i + 1]; change++) {
+                int rank = (int) in.readVarint();
+                sequences[change] = byRank[rank];
+                batchByRank[rank] = i;
+                if (beginsRun.get(rank) || batchByRank[rank - 1] != i) {
+                    kept[count++] = byRank[rank];
+                }
+            }
+            if (count < starts[i + 1] - starts[i]) {
+                kept[count++] = Receipts.ONLY_FIRSTS;
+            }
+            saver.save(i, heads[i], kept, count);
         }
     }
 
@@ -89,11 +102,12 @@ final class Sequencer {
         return Arrays.copyOfRange(sequences, starts[batch], starts[batch + 1]);
     }
 
-    private static long[] number(long stamp, List<Piece> pieces, int changes, PartitionLogs logs) {
+    private static long[] number(long stamp, List<Piece> pieces, int changes, PartitionLogs logs, BitSet beginsRun) {
         long[] byRank = new long[changes];
         int rank = 0;
         for (Piece piece : pieces) {
             for (RunIndex run = logs.append(stamp, piece).runIndex(); run.next(); ) {
+                beginsRun.set(rank);
                 for (int i = 0; i < run.count(); i++) {
                     byRank[rank++] = run.firstSequence() + i;
                 }

@@ -106,6 +106,17 @@ class ProducerStatesTest {
         assertThat(offer(batch(100, 0, 1), 202).stamp()).isEqualTo(100);
     }
 
+    @Test
+    void aSmallReceiptOutlastsLargeOnesOfOtherWriters() {
+        save(batch(1, 0, 1), 1, new long[] {7});
+        for (int session = 2; session <= 30; session++) {
+            save(batch(session, 0, 1), session, new long[100_000]);
+        }
+        sessions.limitReceipts();
+
+        assertThat(offer(batch(1, 0, 1), 200).sequences()).containsExactly(7);
+    }
+
     private Ack offer(Batch batch, long stamp) {
         sessions.touch(batch.session());
         Ack answer = sessions.answerWithoutSaving(batch);

@@ -15,6 +15,7 @@ import braid.wire.ByteWriter;
 import braid.wire.Bytes;
 import braid.wire.Records;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class SequencerTest {
@@ -32,6 +33,25 @@ class SequencerTest {
         assertThat(sequencer.sequencesOf(0)).containsExactly(1, 1, 2);
         assertThat(sequencer.sequencesOf(1)).containsExactly(2, 3);
         assertThat(sessions.answerWithoutSaving(batch(2, 1, 5, 7)).sequences()).containsExactly(2, 3);
+    }
+
+    @Test
+    void aRepeatOfALargeBatchGetsTheSameAnswerAfterManyOthersAndACheckpoint() {
+        long[] partitions = new SplittableRandom(1).longs(50_000, 0, 80).toArray();
+        List<Batch> first = List.of(batch(1, 1, 7, 5, 7), batch(2, 1, partitions));
+        sequencer.apply(1, BlockEncoder.encode(first, batch -> true, new long[0], 1), sessions, logs);
+        long[] answer = sequencer.sequencesOf(1);
+        for (int other = 3; other < 30; other++) {
+            Block block = BlockEncoder.encode(List.of(batch(other, 1, partitions)), batch -> true, new long[0], 1);
+            new Sequencer().apply(other, block, sessions, logs);
+            sessions.limitReceipts();
+        }
+
+        ProducerStates restored = new ProducerStates(Records.decode(
+                ProducerStates.Saved.class, Records.encode(ProducerStates.Saved.class, sessions.toCheckpoint())));
+
+        assertThat(restored.answerWithoutSaving(first.get(0)).sequences()).containsExactly(1, 1, 2);
+        assertThat(restored.answerWithoutSaving(first.get(1)).sequences()).isEqualTo(answer);
     }
 
     @Test
