@@ -46,6 +46,7 @@ public final class Reach {
     private final NodeContext context;
     private final IntFunction<ToShard<?>> question;
     private final List<Runnable> listeners = new ArrayList<>();
+    private final PlainProducers producers;
     private int looksInTrouble;
     private int witnessLooksLeft;
     private boolean asking;
@@ -58,6 +59,7 @@ public final class Reach {
     public Reach(NodeContext context, IntFunction<ToShard<?>> question) {
         this.context = context;
         this.question = question;
+        this.producers = new PlainProducers(context.loop());
         context.loop().every(LOOK_MICROS, this::look);
     }
 
@@ -69,6 +71,11 @@ public final class Reach {
     /** Returns whether this node has stood still since its last look but one. Safe on any thread. */
     public boolean isWaking() {
         return sinceLastLook() > STALL_MICROS || stalled;
+    }
+
+    /** Returns the clients that are best served here, whatever has changed since they came. */
+    public PlainProducers producers() {
+        return producers;
     }
 
     /** Calls back, on the node's loop, when the trouble begins and when it ends. */

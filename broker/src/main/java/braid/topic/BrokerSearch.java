@@ -17,12 +17,16 @@ import braid.topic.TopicProtocol.GetBroker;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * Says where Kafka clients are sent. Each client and each section has its own order of nodes, and gets the first that
  * can serve. So nodes agree with no help from the catalog's leader, and a failure moves only its own node's clients.
+ *
+ * <p>A {@linkplain braid.peer.PlainProducers plain producer} stays where it is. Its new records would overtake those that
+ * its last node has yet to save.
  */
 final class BrokerSearch {
     private final NodeContext context;
@@ -50,18 +54,38 @@ final class BrokerSearch {
         }
         return Futures.all(sections)
                 .thenCombine(
-                        firstOf(request.client() == 0 ? List.of() : orderFor(request.client())),
+                        request.client() == 0 ? completedFuture(self) : leaderFor(request.client()),
                         (found, own) -> new Brokers(catalog.cluster(), found, catalog.retentionMillis(), own));
     }
 
     /** Returns a node's frontend, with no address if it cannot serve, or refuses if the node is not heard. */
     CompletableFuture<Broker> ask(GetBroker request) {
         if (request.node() == self.node()) {
-            return completedFuture(reach.trouble().isEmpty() ? self : new Broker(self.node(), ""));
+            return completedFuture(describeSelf(request.producer()));
         }
         return context.peers().isReachable(request.node())
                 ? context.peers().call(request.node(), request)
                 : Futures.refused(ErrorCode.UNAVAILABLE, "Node " + request.node() + " is unreachable.");
+    }
+
+    private Broker describeSelf(long producer) {
+        OptionalLong quiet =
+                producer == 0 ? OptionalLong.of(0) : reach.producers().quietMicrosOf(producer);
+        return quiet.isPresent() && reach.trouble().isEmpty()
+                ? new Broker(self.node(), self.address(), quiet.getAsLong())
+                : new Broker(self.node(), "");
+    }
+
+    private CompletableFuture<Broker> leaderFor(long client) {
+        List<Integer> nodes = orderFor(client);
+        return Futures.all(nodes.stream()
+                        .map(node -> askAnyWay(new GetBroker(node, client), nodes))
+                        .toList())
+                .thenCompose(answers -> answers.stream()
+                        .filter(home -> !home.address().isEmpty())
+                        .min(Comparator.comparingLong(Broker::quietMicros))
+                        .map(home -> completedFuture(new Broker(home.node(), home.address())))
+                        .orElseGet(() -> firstOf(nodes)));
     }
 
     /** Rendezvous hashing. A node that is leaving comes last. */
@@ -81,11 +105,14 @@ final class BrokerSearch {
         if (place == nodes.size()) {
             return completedFuture(self);
         }
-        GetBroker request = new GetBroker(nodes.get(place));
+        return askAnyWay(new GetBroker(nodes.get(place)), nodes)
+                .thenCompose(found -> found.address().isEmpty() ? firstOf(nodes, place + 1) : completedFuture(found));
+    }
+
+    private CompletableFuture<Broker> askAnyWay(GetBroker request, List<Integer> nodes) {
         return ask(request)
                 .exceptionallyCompose(silent -> askThroughAnother(request, nodes))
-                .exceptionally(silent -> new Broker(request.node(), ""))
-                .thenCompose(found -> found.address().isEmpty() ? firstOf(nodes, place + 1) : completedFuture(found));
+                .exceptionally(silent -> new Broker(request.node(), ""));
     }
 
     /** Two nodes that are cut only from each other must not name different coordinators for as long as that lasts. */

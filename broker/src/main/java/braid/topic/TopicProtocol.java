@@ -17,9 +17,13 @@ import org.jspecify.annotations.Nullable;
 
 /** What nodes ask of each other for their Kafka frontends. Tags 225 to 229. */
 public final class TopicProtocol implements Vocabulary.Protocol {
-    /** Asks a node for its own frontend, or to ask another. */
+    /** Asks a node for its own frontend, or to ask another. With a {@code producer}, only if that client writes through it. */
     @Tag(225)
-    public record GetBroker(int node) implements Request<Broker> {}
+    public record GetBroker(int node, long producer) implements Request<Broker> {
+        public GetBroker(int node) {
+            this(node, 0);
+        }
+    }
 
     /** Hands batches to the intake in a shard. */
     @Tag(226)

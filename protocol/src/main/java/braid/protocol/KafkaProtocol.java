@@ -51,9 +51,17 @@ public final class KafkaProtocol implements Vocabulary.Protocol {
     public record Brokers(long cluster, List<Broker> bySection, long retentionMillis, Broker leader)
             implements Message {}
 
-    /** A node, and the address of its Kafka frontend, or empty if it has none. */
+    /**
+     * A node, and the address of its Kafka frontend, or empty if it has none.
+     *
+     * @param quietMicros if it was asked about a producer, how long ago that last wrote through it
+     */
     @Tag(212)
-    public record Broker(int node, String address) implements Message {}
+    public record Broker(int node, String address, long quietMicros) implements Message {
+        public Broker(int node, String address) {
+            this(node, address, 0);
+        }
+    }
 
     public enum Goal {
         /** The first change from which nothing has been trimmed, or will be in the next few seconds. */

@@ -11,6 +11,7 @@ import braid.model.Limits;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 final class WritingTest extends FrontendFixture {
@@ -93,6 +94,8 @@ final class WritingTest extends FrontendFixture {
             cluster.resume(1);
             cluster.resume(2);
             cluster.awaitReady();
+            awaitServing(1);
+            awaitServing(2);
         }
     }
 
@@ -110,6 +113,14 @@ final class WritingTest extends FrontendFixture {
         curl.post(newWriter().replace(table, "other") + 1, lines(0, 1))
                 .isRefusal(400, INVALID_ARGUMENT, "another table");
         assertThat(saved()).isEmpty();
+    }
+
+    /** A node sends its clients away for a moment after a long pause. */
+    private void awaitServing(int id) {
+        long deadline = System.nanoTime() + TimeUnit.MINUTES.toNanos(1);
+        while (node(id).get("/ready").status() != 200) {
+            assertThat(System.nanoTime() - deadline).isNegative();
+        }
     }
 
     /** Returns a path that lacks only the request's number. */

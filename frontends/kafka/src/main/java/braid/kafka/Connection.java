@@ -102,6 +102,9 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     private volatile boolean hasWritten;
     private boolean awaitsAnswersToWrites;
 
+    /** The client that has written here without idempotence, or 0. */
+    private long plainProducer;
+
     // Only the socket's thread uses these.
     private final FrameReader frames;
     private boolean recheckScheduled;
@@ -159,6 +162,15 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     void onWrite(boolean wantsReply) {
         started.getLast().wantsReply = wantsReply;
         awaitsAnswersToWrites = wantsReply;
+    }
+
+    /** Keeps a client on this node for as long as the connection lasts. */
+    void onPlainWrite(long client) {
+        if (isOpen()) {
+            boolean first = plainProducer == 0;
+            plainProducer = first ? client : plainProducer;
+            broker.context.producers().onWrite(plainProducer, first);
+        }
     }
 
     /** Calls back if the connection closes before the next request starts, so that the present one can stop waiting. */
@@ -270,6 +282,9 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         if (awaitsAnswersToWrites) {
             errand.withdraw(
                     new BraidException(ErrorCode.UNAVAILABLE, "The producer has gone, and will send this again."));
+        }
+        if (plainProducer != 0) {
+            broker.context.producers().onClosed(plainProducer);
         }
         broker.forget(this);
         login.end();

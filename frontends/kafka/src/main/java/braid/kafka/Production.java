@@ -171,6 +171,7 @@ final class Production {
     private CompletableFuture<Void> save(Feed table, int partition, Decoded decoded) {
         RecordBatch batch = decoded.batch();
         if (!batch.hasProducerId()) {
+            call.connection().onPlainWrite(call.client());
             return call.connection()
                     .writes
                     .write(call.caller().sessions, table.tables().get(0), decoded.changes());

@@ -7,6 +7,7 @@ import braid.host.real.Address;
 import braid.host.real.MemoryBudget;
 import braid.model.BraidException;
 import braid.node.Node;
+import braid.peer.PlainProducers;
 import braid.peer.Tenants;
 import braid.protocol.MonitorProtocol.Metrics;
 import braid.protocol.MonitorProtocol.Readiness;
@@ -90,6 +91,10 @@ public final class FrontendContext {
     /** Returns why clients would be better served by another node just now, if they would. */
     public Optional<BraidException> trouble() {
         return shared.node.reach().trouble();
+    }
+
+    public PlainProducers producers() {
+        return shared.node.reach().producers();
     }
 
     /** Returns whether the node has just stood still, so that its clients may have left unnoticed. */

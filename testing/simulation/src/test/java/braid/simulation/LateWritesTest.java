@@ -173,6 +173,29 @@ final class LateWritesTest extends Story {
         assertAllEndShipped();
     }
 
+    @Test
+    void aDrainMovesAPlainProducerOnlyOnceItsConnectionHasClosed() {
+        cluster.addNode();
+        awaitHealth();
+        Producer producer = new Producer(0, false);
+        String home = producer.findLeader();
+        int node = IntStream.range(0, 4)
+                .filter(id -> SimNode.kafkaAddressOf(id).equals(home))
+                .findAny()
+                .orElseThrow();
+        assertThat(world.await(producer.put("placed"))).isTrue();
+
+        world.await(cluster.operator.admin().drain(node));
+        pass(1);
+        for (int i = 0; i < 10; i++) {
+            assertThat(producer.findLeader()).isEqualTo(home);
+        }
+
+        producer.hangUp();
+        pass(1);
+        assertThat(producer.findLeader()).isNotEqualTo(home);
+    }
+
     private void assertAllEndShipped() {
         awaitHealth();
         pass(3);
@@ -250,7 +273,7 @@ final class LateWritesTest extends Story {
 
     private final class Producer implements Client {
         private final SimKafkaClient client = new SimKafkaClient(cluster, cluster.newHost("producer"));
-        private final String address;
+        private String address;
         private final long id;
         private int sequence;
 
@@ -287,6 +310,11 @@ final class LateWritesTest extends Story {
                                             .get(0)
                                             .errorCode()
                                     == 0);
+        }
+
+        String findLeader() {
+            address = world.await(client.askForLeader("notes", 0));
+            return address;
         }
 
         @Override
