@@ -89,6 +89,7 @@ final class SimConnection implements Connection {
     void reset() {
         while (!inFlight.isEmpty() && world.random().nextBoolean()) {
             inFlight.removeLast();
+            process.packetsOnTheirWay--;
             sending = true; // The hang-up may have been among what was lost.
         }
         hangUp("connection reset");
@@ -97,6 +98,7 @@ final class SimConnection implements Connection {
 
     void blackHole() {
         swallowing = true;
+        process.packetsOnTheirWay -= inFlight.size();
         inFlight.clear();
         retireIfDone();
     }
@@ -172,6 +174,7 @@ final class SimConnection implements Connection {
         if (inFlight.isEmpty() || inFlight.getLast().sentAt != now || extraMicros > 0) {
             long latency = network.latencyMicros(process.host, other().process.host);
             inFlight.add(new Packet(now, now + latency + extraMicros, new ArrayList<>(2)));
+            process.packetsOnTheirWay++;
         }
         inFlight.getLast().arrivals.add(arrival);
         transmit();
@@ -183,6 +186,7 @@ final class SimConnection implements Connection {
         if (inFlight.isEmpty() || network.isCut(process.host, receiver.host)) {
             return;
         }
+        process.packetsOnTheirWay--;
         inFlight.remove().arrivals.forEach(receiver::run);
         transmit();
         retireIfDone();

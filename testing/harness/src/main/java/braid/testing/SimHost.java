@@ -71,6 +71,11 @@ public final class SimHost implements Host {
         return process.isPaused();
     }
 
+    /** Returns whether this machine has been paused for longer than this, and nothing that another has sent is still on its way. */
+    public boolean holdsAllSentBy(SimHost sender, long pausedMicros) {
+        return process.pausedForMicros() > pausedMicros && sender.process.packetsOnTheirWay == 0;
+    }
+
     /** Cuts the power: unsynced writes are dropped or torn, and connections fall silent until the restart. */
     public void crash() {
         powered = false;

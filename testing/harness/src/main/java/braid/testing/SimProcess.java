@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** One life of the program on a machine, from its start to its crash. */
 final class SimProcess implements Loop, Network {
     final SimHost host;
+    int packetsOnTheirWay;
     private final World world;
     private final SplittableRandom random;
     private final long originMicros;
@@ -26,6 +27,7 @@ final class SimProcess implements Loop, Network {
     private final ArrayDeque<Runnable> overdue = new ArrayDeque<>();
     private boolean alive = true;
     private boolean paused;
+    private long pausedAt;
 
     SimProcess(SimHost host, SplittableRandom random) {
         this.host = host;
@@ -110,7 +112,12 @@ final class SimProcess implements Loop, Network {
     }
 
     void pause() {
+        pausedAt = paused ? pausedAt : world.nowMicros();
         paused = alive;
+    }
+
+    long pausedForMicros() {
+        return paused ? world.nowMicros() - pausedAt : 0;
     }
 
     void resume() {

@@ -41,6 +41,9 @@ import org.jspecify.annotations.Nullable;
  * until it is back, as a load balancer would. It does return to a running node that kept it waiting.
  */
 final class SimHttp {
+    /** The bound that Braid states for a client that gives up by itself. */
+    static final long LONG_PAUSE_MICROS = 2_000_000;
+
     private static final long RETRY_MICROS = 150_000;
 
     /** Hears of one answer. */
@@ -64,6 +67,7 @@ final class SimHttp {
     private @Nullable SimNode dialled;
     private @Nullable SimSocket socket;
     private @Nullable Listener listener;
+    private boolean leftInLongPause;
     private Loop.Timer silence = () -> {};
 
     SimHttp(SimCluster cluster, String name) {
@@ -87,6 +91,7 @@ final class SimHttp {
             dial();
         }
         listener = next;
+        leftInLongPause = false;
         onHeard();
         String head = "%s HTTP/1.1\r\n%sContent-Length: %d\r\n\r\n".formatted(request, headers, body.length());
         if (socket != null) {
@@ -120,6 +125,11 @@ final class SimHttp {
                 onAnswer.accept(answer);
             }
         });
+    }
+
+    /** Returns whether the last request lies in a node that has been paused for too long to serve it. */
+    boolean gaveUpOnLongPause() {
+        return leftInLongPause;
     }
 
     void later(Runnable next) {
@@ -235,6 +245,7 @@ final class SimHttp {
     }
 
     private void onSilence() {
+        leftInLongPause = dialled != null && dialled.host.holdsAllSentBy(host, LONG_PAUSE_MICROS);
         if (dialled != null && !dialled.host.isUp()) {
             foundOff.add(dialled);
         }

@@ -32,10 +32,6 @@ final class SimHttpWriter {
     private final Map<Table, String> writers = new HashMap<>();
     private final Map<Write, JsonNode> receipts = new LinkedHashMap<>();
     private int number;
-
-    /** Plain requests keep their order, also after a refusal. Only one that got no answer may yet be overtaken. */
-    private int series;
-
     private boolean busy;
 
     SimHttpWriter(SimCluster cluster, boolean numbered) {
@@ -85,7 +81,7 @@ final class SimHttpWriter {
         }
         Table table = wishes.get(0).table;
         String path = "POST /v1/tables/" + table.name();
-        String writer = numbered ? writers.get(table) : "series " + series;
+        String writer = numbered ? writers.get(table) : "request " + number;
         if (writer == null) {
             http.call(path + "/writers", "", made -> {
                 writers.put(table, made.required("writer").asText());
@@ -104,20 +100,23 @@ final class SimHttpWriter {
             http.call(
                     path + "/changes?writer=" + writer + "&number=" + number, body, answer -> onAnswer(writes, answer));
         } else {
-            http.attempt(path + "/changes", body, answer -> onAnswer(writes, answer));
+            http.attempt(path + "/changes", body, answer -> {
+                if (answer == null ? http.gaveUpOnLongPause() : SimHttp.errorIn(answer) != null) {
+                    writes.forEach(cluster.history::lapsed);
+                }
+                onAnswer(writes, answer);
+            });
         }
     }
 
     private void onAnswer(List<Write> writes, @Nullable JsonNode answer) {
-        if (answer == null) {
-            series++;
-        } else if (SimHttp.errorIn(answer) == null) {
+        if (answer != null && SimHttp.errorIn(answer) == null) {
             check(answer.required("saved").asInt() == writes.size(), "Not all of a request was saved", answer);
             for (int i = 0; i < writes.size(); i++) {
                 cluster.history.acknowledged(writes.get(i));
                 receipts.put(writes.get(i), answer.required("changes").required(i));
             }
-        } else if (!SimHttp.isRetryable(answer)) {
+        } else if (answer != null && !SimHttp.isRetryable(answer)) {
             Loss loss = cluster.history.loss();
             check(
                     numbered && loss != null && SimHttp.errorIn(answer) == ErrorCode.WRITER_FORGOTTEN,

@@ -37,6 +37,9 @@ final class SimKafkaClient {
     private static final long REQUEST_TIMEOUT_MICROS = 5_000_000;
     private static final long SHUN_MICROS = 30_000_000;
 
+    private static final String HUNG_UP = "closed by the other side";
+    private static final String LEFT_IN_LONG_PAUSE = "no answer from a paused node";
+
     private record Call(RequestHeader header, CompletableFuture<ApiMessage> answer, Loop.Timer timeout) {}
 
     final SimHost host;
@@ -49,6 +52,11 @@ final class SimKafkaClient {
     SimKafkaClient(SimCluster cluster, SimHost host) {
         this.cluster = cluster;
         this.host = host;
+    }
+
+    /** Returns whether the node has hung up on a request, or was left with it in a pause too long to serve it after. */
+    static boolean hasLapsed(BraidException refusal) {
+        return refusal.getMessage().equals(HUNG_UP) || refusal.getMessage().equals(LEFT_IN_LONG_PAUSE);
     }
 
     /** Throws a refusal for an error on which clients try again, and returns any other. */
@@ -141,7 +149,10 @@ final class SimKafkaClient {
         private void onTimeout() {
             silent.add(address);
             host.loop().schedule(SHUN_MICROS, () -> silent.remove(address));
-            close("no answer in time");
+            boolean paused = cluster.nodes.stream()
+                    .anyMatch(node -> SimNode.kafkaAddressOf(node.id()).equals(address)
+                            && node.host.holdsAllSentBy(host, SimHttp.LONG_PAUSE_MICROS));
+            close(paused ? LEFT_IN_LONG_PAUSE : "no answer in time");
         }
 
         private void close(String why) {

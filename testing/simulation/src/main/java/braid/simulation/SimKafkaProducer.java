@@ -190,6 +190,9 @@ final class SimKafkaProducer {
                         send();
                     });
                 } else {
+                    if (SimKafkaClient.hasLapsed(refusal)) {
+                        batch.writes.forEach(cluster.history::lapsed);
+                    }
                     giveUp(batch);
                 }
             });
@@ -229,7 +232,7 @@ final class SimKafkaProducer {
                     });
         }
 
-        /** The batch may be saved at any later time, so nothing that was to follow it is sent. */
+        /** The batch may be saved or not, so nothing that was to follow it is sent. */
         private void giveUp(Batch batch) {
             inFlight.remove(batch);
             unanswered -= batch.writes.size() + unsent.size();

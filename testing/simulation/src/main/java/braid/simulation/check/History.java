@@ -64,6 +64,11 @@ public final class History {
         write.firstKnownAt = Math.min(write.firstKnownAt, write.acknowledgedAt);
     }
 
+    /** Notes that Braid has refused a write or hung up on it, or that its client gave up on a node that is long paused. */
+    public void lapsed(Write write) {
+        write.lapsedAt = now();
+    }
+
     /** Says that all disks are being copied, and will later be put back. */
     public Loss expectRestore() {
         loss = new Loss(this, now());
@@ -265,6 +270,7 @@ public final class History {
                     "A write went before one already acknowledged",
                     lastSent,
                     write);
+            require(lastSent.sentAt < write.lapsedAt, "A write outlived its sender", write, lastSent);
             lastSent = write.sentAt > lastSent.sentAt ? write : lastSent;
         }
     }

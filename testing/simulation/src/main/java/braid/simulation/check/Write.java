@@ -20,6 +20,9 @@ public final class Write {
     final long sentAt;
     long acknowledgedAt = NEVER;
 
+    /** Since when it has been ruled out that it is saved after a newer write, though it has no acknowledgement. */
+    long lapsedAt = NEVER;
+
     /** When it was first acknowledged or read. */
     long firstKnownAt = NEVER;
 
