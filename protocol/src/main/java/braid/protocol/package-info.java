@@ -1,7 +1,7 @@
 /**
  * The messages between clients and nodes. A client may send any of them to any node.
  *
- * <p>May use: wire, model, link.
+ * <p>May use: wire, host, model, link.
  */
 @NullMarked
 package braid.protocol;
