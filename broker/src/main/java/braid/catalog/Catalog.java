@@ -23,14 +23,15 @@ public interface Catalog {
      * An operator forced a shard back to life, and what readers had of it above {@code stamp} may be gone.
      *
      * @param restored if the operator restored the whole cluster instead, that stamp for every shard
+     * @param recordedAt with that, a stamp that each shard closed just before the restore was recorded
      */
-    record Recovery(int shard, long stamp, List<Long> restored) {
+    record Recovery(int shard, long stamp, List<Long> restored, List<Long> recordedAt) {
         public Recovery(int shard, long stamp) {
-            this(shard, stamp, List.of());
+            this(shard, stamp, List.of(), List.of());
         }
 
-        public static Recovery ofAll(List<Long> stamps) {
-            return new Recovery(SHARD, Collections.min(stamps), stamps);
+        public static Recovery ofAll(List<Long> stamps, List<Long> recordedAt) {
+            return new Recovery(SHARD, Collections.min(stamps), stamps, recordedAt);
         }
 
         public boolean isRestore() {
@@ -101,6 +102,16 @@ public interface Catalog {
         List<Recovery> all = recoveries();
         for (int i = Math.max(0, known); i < all.size(); i++) {
             if (all.get(i).concerns(shard)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns whether a restore was recorded after a shard had closed a stamp. Unlike a count, that cannot be of a lost history. */
+    default boolean wasRestoredAfter(long stamp, int shard) {
+        for (Recovery recovery : recoveries()) {
+            if (shard >= 0 && shard < recovery.recordedAt.size() && stamp < recovery.recordedAt.get(shard)) {
                 return true;
             }
         }

@@ -83,6 +83,10 @@ final class CursorCheck {
                         if (Lineage.conflict(view.epochAt(feed, position, sum), lineage.leaderEpoch())) {
                             throw Lineages.unsafe(stamp);
                         }
+                        if (sum == Lineage.UNKNOWN_EPOCH) { // A shard has forgotten it, so the cursor's vouches for
+                            // nothing.
+                            requireOutsideRecoveries(feed, view, position, lineage.withEpoch(sum));
+                        }
                     });
         });
     }

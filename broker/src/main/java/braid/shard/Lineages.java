@@ -61,8 +61,11 @@ public final class Lineages {
     static void requireCurrent(Batch batch, Catalog catalog) {
         boolean ofShard = Batch.isPermanent(batch.session());
         int sender = ofShard ? (int) (batch.session() - Batch.permanentSession(0)) : batch.shard();
+        // An HTTP writer keeps its count for good, and may have counted recoveries that a restore has taken back.
+        boolean countsFromBefore = batch.sparse() && !ofShard && batch.recoveries() != Integer.MAX_VALUE;
         if (catalog.wasRecoveredSince(batch.recoveries(), batch.shard())
-                || catalog.wasRecoveredSince(batch.recoveries(), sender)) {
+                || catalog.wasRecoveredSince(batch.recoveries(), sender)
+                || (countsFromBefore && catalog.wasRestoredAfter(batch.since(), batch.shard()))) {
             throw new BraidException(
                     batch.sparse() && !ofShard ? ErrorCode.WRITER_FORGOTTEN : ErrorCode.FENCED,
                     "Shard %d was recovered by force since this writer began, and may have lost some of its writes."

@@ -141,7 +141,9 @@ final class RecoveryPlanner {
                         .distinct()
                         .limit(ReplicaSets.COPIES)
                         .toList(),
-                best == null ? null : otherSurvivor(best, ranked.subList(1, ranked.size()), found),
+                best == null || couldCommitAlone(missing, best.members())
+                        ? null
+                        : otherSurvivor(best, ranked.subList(1, ranked.size()), found),
                 catalog.recoveries().size());
     }
 
@@ -194,6 +196,13 @@ final class RecoveryPlanner {
     private boolean is(int node, int shard, Predicate<ReplicaStatus> test) {
         ReplicaStatus replica = census.replica(node, shard);
         return replica != null && test.test(replica);
+    }
+
+    /** Of four voters or more, as during a move, a leader may also have taken out one that survives. */
+    private static boolean couldCommitAlone(Set<Integer> missing, Members members) {
+        int present = members.present().size();
+        long gone = members.present().stream().filter(missing::contains).count();
+        return members.hasMajority(missing::contains) || (present > ReplicaSets.COPIES && 2 * gone >= present);
     }
 
     private static @Nullable OtherSurvivor otherSurvivor(

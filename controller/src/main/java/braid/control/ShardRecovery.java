@@ -19,14 +19,17 @@ import braid.link.Futures;
 import braid.link.LinkProtocol.Done;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.model.Stamps;
 import braid.model.Words;
 import braid.peer.NodeContext;
+import braid.peer.ToShard;
 import braid.protocol.AdminProtocol.PlanRecovery;
 import braid.protocol.AdminProtocol.RecordRestore;
 import braid.protocol.AdminProtocol.Recover;
 import braid.protocol.AdminProtocol.Recovered;
 import braid.protocol.AdminProtocol.Recoveries;
 import braid.protocol.AdminProtocol.Restored;
+import braid.shard.ShardProtocol.Close;
 import braid.shard.ShardProtocol.ReadColdStart;
 import braid.shard.ShardProtocol.Stamped;
 import braid.shard.Shards;
@@ -34,6 +37,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -226,19 +230,23 @@ final class ShardRecovery {
     /** A Kafka offset has no room for an epoch, so only an operator's word can tell its holder of a restore. */
     private CompletableFuture<Restored> recordRestore(RecordRestore request) {
         require(catalog.charter().formed(), "The cluster has not formed yet, so nothing was restored.");
+        return askAll(ReadColdStart::new)
+                .thenCompose(stamps -> askAll(shard -> new Close(shard, Stamps.NONE))
+                        .thenCompose(now -> editor.decide(draft -> {
+                            if (!request.preview() && !isRecorded(request.ticket())) {
+                                Catalog.Recovery all = Catalog.Recovery.ofAll(stamps, now);
+                                draft.put(
+                                        new Forced(0, all, context.self(), List.of(), request.ticket()),
+                                        catalog.recoveries().size());
+                            }
+                            return new Restored(Collections.max(stamps));
+                        })));
+    }
+
+    private CompletableFuture<List<Long>> askAll(IntFunction<ToShard<Stamped>> question) {
         return Futures.all(IntStream.range(0, catalog.shards())
-                        .mapToObj(shard ->
-                                context.leaders().call(new ReadColdStart(shard)).thenApply(Stamped::stamp))
-                        .toList())
-                .thenCompose(stamps -> editor.decide(draft -> {
-                    if (!request.preview() && !isRecorded(request.ticket())) {
-                        Catalog.Recovery all = Catalog.Recovery.ofAll(stamps);
-                        draft.put(
-                                new Forced(0, all, context.self(), List.of(), request.ticket()),
-                                catalog.recoveries().size());
-                    }
-                    return new Restored(Collections.max(stamps));
-                }));
+                .mapToObj(shard -> context.leaders().call(question.apply(shard)).thenApply(Stamped::stamp))
+                .toList());
     }
 
     private CompletableFuture<?> catchUp(Census census) {

@@ -3,6 +3,7 @@ package braid.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.catalog.Catalog;
+import braid.catalog.Schema.Holding;
 import braid.client.Admin;
 import braid.model.ErrorCode;
 import braid.protocol.AdminProtocol.ClusterStatus;
@@ -211,6 +212,29 @@ class TwoHistoriesTest {
         cluster.await(admin.recoverAll());
 
         assertThat(cluster.readAll("orders")).containsExactlyInAnyOrderElementsOf(kept);
+    }
+
+    @Test
+    void twoSurvivorsOfFiveVotersGiveNoAssurance() {
+        begin(3);
+        start(3, 4, 5);
+        cluster.world.runUntil(() -> cluster.copy(0).holdings().stream().anyMatch(Holding::isMoving));
+        cluster.kill(5);
+        cluster.runFor(5_000);
+        int shard = cluster.node(3).shards().replicas().statuses().stream()
+                .filter(replica -> replica.members().voters().size() == 5)
+                .findFirst()
+                .orElseThrow()
+                .shard();
+        cluster.kill(3, 4);
+        cluster.write("orders", "only on 0 to 2", 400);
+        cluster.kill(0, 1, 2);
+        start(3, 4);
+        cluster.runFor(3_000);
+
+        assertThat(cluster.await(cluster.connect(3).admin().previewRecovery(shard))
+                        .other())
+                .isNull();
     }
 
     private void begin(int nodes) {

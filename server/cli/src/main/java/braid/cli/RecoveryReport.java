@@ -52,6 +52,16 @@ final class RecoveryReport {
                     .append(StatusCommand.streams(streams))
                     .append('\n');
         }
+        List<Integer> empty = steps.stream()
+                .filter(step -> step.shard() >= 0 && step.lastTerm() == 0)
+                .map(Recovered::shard)
+                .toList();
+        if (!empty.isEmpty()) {
+            text.append("No log is left of ")
+                    .append(Words.shards(empty))
+                    .append(", so the groups that were kept there are lost, whichever feeds they read.")
+                    .append(" Before their consumers start again, seek the groups that 'braid group list' lacks.\n");
+        }
         if (!applied) {
             text.append("Nothing was changed. If a missing node can come back with its disk, start it instead.")
                     .append(" Otherwise add --force.");
@@ -76,7 +86,7 @@ final class RecoveryReport {
         String missing = (story.missing.size() == 1 ? "node " : "nodes ") + Words.ranges(story.missing);
         String lost = applied ? "is lost" : "would be lost";
         if (story.other == NOBODY) {
-            return "There is no second log to compare. Whatever was saved later, only on %s, %s."
+            return "There is no second log that rules out a loss. Whatever was saved later, only on %s, %s."
                     .formatted(missing, lost);
         }
         long behind = steps.stream()

@@ -10,9 +10,11 @@ import braid.client.GroupWorker;
 import braid.client.ReadOptions;
 import braid.client.Reader;
 import braid.client.Start;
+import braid.model.ChangeFormat;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
 import braid.model.Lineage;
+import braid.model.PartitionIds;
 import braid.model.Stamps;
 import braid.protocol.KafkaProtocol.FindOffset;
 import braid.protocol.KafkaProtocol.Goal;
@@ -22,6 +24,8 @@ import braid.shard.Fences;
 import braid.shard.Shard;
 import braid.testing.SimDisk;
 import braid.testing.SimHost;
+import braid.wire.ByteWriter;
+import braid.wire.Bytes;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -245,6 +249,22 @@ class LostHistoryTest extends Story {
     }
 
     @Test
+    void anHttpWriterThatCountedRecoveriesOfTheLostHistoryIsToldOfTheRestore() {
+        put(client, "kept");
+        List<SimDisk.Image> backup = backUp();
+        put(client, "lost");
+        long inLostHistory = SimCluster.shardOn(leaderOf(1), 1).closedStamp();
+        restore(backup, Duration.ZERO);
+        world.await(cluster.operator.admin().recordRestore());
+        pass(1);
+
+        sendAsHttpWriter(inLostHistory, 13, "on top of a lost write");
+        sendAsHttpWriter(SimCluster.shardOn(leaderOf(1), 1).closedStamp(), 1, "of a new writer");
+
+        assertThat(values()).containsExactly("kept", "of a new writer");
+    }
+
+    @Test
     void aWriterThatLostNothingGoesOnThroughARecovery() {
         put(client, "kept");
         pass(1);
@@ -267,6 +287,19 @@ class LostHistoryTest extends Story {
         recoverWithout(othersThan(survivor));
         pass(20);
         assertThat(values()).hasSize(200);
+    }
+
+    private void sendAsHttpWriter(long since, int recoveries, String value) {
+        ByteWriter change = new ByteWriter();
+        change.writeVarint(PartitionIds.of(orders.id(), orders.partitionOf(Bytes.utf8(key))));
+        ChangeFormat.write(change, Bytes.utf8(key), Bytes.utf8(value), List.of());
+        var batch = new WriteProtocol.Batch(1, since, since, 2, 1, change.view(), true, recoveries);
+        SimNode leader = leaderOf(1);
+        leader.host
+                .loop()
+                .execute(() ->
+                        leader.node().context().peers().send(leader.id(), new WriteProtocol.Write(List.of(batch))));
+        pass(1);
     }
 
     private List<SimDisk.Image> backUp() {

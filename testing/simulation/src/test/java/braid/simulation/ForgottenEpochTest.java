@@ -1,0 +1,59 @@
+package braid.simulation;
+
+import braid.client.BraidClient;
+import braid.client.Change;
+import braid.client.ReadOptions;
+import braid.client.Start;
+import braid.model.Cursor;
+import braid.model.ErrorCode;
+import braid.simulation.SimCluster.Plan;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A shard keeps only so many epochs below its last trim, and the cursor of a quiet table may be older. */
+class ForgottenEpochTest extends Story {
+    @Test
+    void aCursorThatSawLostChangesIsRefusedAfterHundredsOfTermsAndATrim() {
+        start(new Plan(3, 1, keeping(Duration.ofSeconds(30)), SMALL), 5, 1);
+        world.await(cluster.operator.admin().createTable("prices", 1));
+        SimNode survivor = followerOf(0);
+        List<SimNode> others =
+                cluster.nodes.stream().filter(node -> node != survivor).toList();
+        network.isolate(survivor.name());
+        put("prices", 1);
+        List<Change> lost = read(prices());
+        Cursor cursor = lost.get(0).cursor();
+        others.forEach(node -> node.host.crash());
+        network.heal();
+        pass(3);
+        world.await(cluster.operator.admin().recoverAll());
+        others.forEach(SimNode::restart);
+        awaitHealth();
+
+        for (int terms = 0; terms < 270; terms++) {
+            SimNode leader = leaderOf(0);
+            SimNode next = followerOf(0);
+            await(() -> {
+                leader.node().shards().replicas().transferLeadership(0, next.id());
+                return leaderOf(0) != leader;
+            });
+        }
+        put("orders", 200);
+        pass(45);
+        put("prices", 1);
+
+        assertRefused(ErrorCode.CURSOR_UNSAFE, () -> read(prices().from(Start.after(cursor))));
+    }
+
+    private static ReadOptions prices() {
+        return ReadOptions.feed("prices").untilNow();
+    }
+
+    private void put(String table, int count) {
+        BraidClient client = cluster.client(cluster.newHost("application"));
+        for (int i = 0; i < count; i++) {
+            world.await(client.writer().put(table, "key", world.noise(200)));
+        }
+    }
+}
