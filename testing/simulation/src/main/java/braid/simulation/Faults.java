@@ -46,6 +46,7 @@ final class Faults {
         BLACK_HOLE,
         MANGLED_REPLICATION,
         CLOCK_STEP,
+        BAD_TIME_SOURCE,
         STALLED_DISK,
         FULL_DISK,
         FAILED_SYNC,
@@ -71,6 +72,8 @@ final class Faults {
     private static final Set<Kind> DATA_LOSSES =
             EnumSet.of(Kind.EMPTY_DISK, Kind.OLD_DISK, Kind.FLIPPED_BIT, Kind.DESTROYED_NODE);
 
+    private static final long LONGEST_LEAP_MILLIS = Duration.ofDays(9).toMillis();
+
     private final SimCluster cluster;
     private final World world;
     private final SimNetwork network;
@@ -85,9 +88,6 @@ final class Faults {
     /** A flipped bit may lie unnoticed for long, so after one no other disk may lose data. */
     private boolean damageMayBeHidden;
 
-    /** Only this node's clock leaps by days. Retention rightly believes two that do. */
-    private final SimNode timeTraveller;
-
     private boolean suspended;
     private int count;
 
@@ -100,7 +100,6 @@ final class Faults {
         this.clients = clients;
         this.log = log;
         this.unlucky = cluster.pick(cluster.nodes);
-        this.timeTraveller = cluster.pick(cluster.nodes);
         // A run with a few kinds, each many times, reaches states that an even mix of all hardly ever does.
         for (int i = random.nextInt(2, 10); i > 0; i--) {
             kinds.add(cluster.pick(List.of(Kind.values())));
@@ -259,6 +258,7 @@ final class Faults {
                         () -> network.mangle(PeerMessage.class::isInstance, random.nextDouble(0.01, 0.25)),
                         () -> network.intercept(null));
             case CLOCK_STEP -> until(() -> stepClock(node), () -> stepClock(node));
+            case BAD_TIME_SOURCE -> misleadClocks();
             case STALLED_DISK -> until(() -> disk.setStalled(true), () -> disk.setStalled(false));
             case FULL_DISK -> until(() -> disk.fill(random.nextInt(1, 4096)), disk::makeRoom);
             case FAILED_SYNC -> until(disk::failNextSync, node::restart);
@@ -322,9 +322,17 @@ final class Faults {
     }
 
     private void stepClock(SimNode node) {
-        long reach = cluster.pick(
-                List.of(1L, 2_000L, node == timeTraveller ? Duration.ofDays(9).toMillis() : 600_000L));
+        long reach = cluster.pick(List.of(1L, 2_000L, 600_000L, LONGEST_LEAP_MILLIS));
         node.setClockOffset(Duration.ofMillis(random.nextLong(-reach, reach)));
+    }
+
+    /** Puts most clocks ahead by the same time, far beyond the retention. */
+    private Runnable misleadClocks() {
+        List<SimNode> misled =
+                cluster.nodes.stream().filter(node -> random.nextInt(5) > 0).toList();
+        Duration offset = Duration.ofMillis(random.nextLong(LONGEST_LEAP_MILLIS));
+        misled.forEach(node -> node.setClockOffset(offset));
+        return () -> misled.forEach(node -> node.setClockOffset(Duration.ZERO));
     }
 
     private void replaceDisk(SimDisk.@Nullable Image backup) {

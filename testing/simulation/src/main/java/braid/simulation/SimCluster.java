@@ -192,19 +192,13 @@ final class SimCluster {
         return history.send(writer, table, key, filler);
     }
 
-    /** Returns how many of the first writes may look older than the retention to two nodes, given their clocks' steps. */
+    /** Returns how many of the first writes are older than the retention, whatever any clock says. */
     int trimmableWrites() {
         if (plan.policy.retentionBytes() > 0) {
             return sentAtMillis.size();
         }
-        long steps = nodes.stream()
-                .map(SimNode::clockRangeMillis)
-                .sorted(Comparator.reverseOrder())
-                .skip(1)
-                .findFirst()
-                .orElse(0L);
         long oldThrough =
-                world.nowMicros() / 1000 + steps - plan.policy.retention().toMillis() + 1;
+                world.nowMicros() / 1000 - plan.policy.retention().toMillis() + 1;
         return (int) sentAtMillis.stream().takeWhile(sent -> sent <= oldThrough).count();
     }
 

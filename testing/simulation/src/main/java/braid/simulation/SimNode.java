@@ -27,7 +27,6 @@ final class SimNode {
     private final World world;
     private final Consumer<Node> onStarted;
     private @Nullable Node node;
-    private final LongSummaryStatistics clockOffsetsMillis = new LongSummaryStatistics(1, 0, 0, 0);
     private long highestClockMillis;
     private boolean keptDown;
 
@@ -152,13 +151,7 @@ final class SimNode {
 
     void setClockOffset(Duration offset) {
         highestClockMillis = highestClockMillis();
-        clockOffsetsMillis.accept(offset.toMillis());
         host.setClockOffset(offset);
-    }
-
-    /** Returns the most by which steps of its clock can have stretched any span of time. */
-    long clockRangeMillis() {
-        return clockOffsetsMillis.getMax() - clockOffsetsMillis.getMin();
     }
 
     /** Returns the latest time that this node's clock has ever shown. */
