@@ -2,6 +2,7 @@ package braid.catalog;
 
 import braid.host.Disk;
 import braid.host.Host;
+import braid.host.Salvage;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -53,7 +54,7 @@ final class CopyFile {
         Bytes bytes;
         try (Disk.File file = host.disk().open(NAME)) {
             bytes = Bytes.of(new byte[Math.toIntExact(file.size())]);
-            file.read(0, bytes.array(), 0, bytes.length());
+            Salvage.read(file, 0, bytes.array());
         } catch (NoSuchFileException neverSaved) {
             return List.of();
         }

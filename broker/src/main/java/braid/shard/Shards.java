@@ -142,6 +142,14 @@ public final class Shards {
         return List.copyOf(byId.values());
     }
 
+    /** Returns the shards whose history here is damaged, or has not been checked since the start. */
+    public List<Integer> lackingHistory() {
+        return byId.values().stream()
+                .filter(shard -> !shard.logs().history().isWhole())
+                .map(Shard::id)
+                .toList();
+    }
+
     public void observe(Observer observer) {
         observers.add(observer);
     }

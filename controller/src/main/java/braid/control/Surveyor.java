@@ -8,7 +8,6 @@ import braid.control.ControlProtocol.Survey;
 import braid.link.Futures;
 import braid.peer.NodeContext;
 import braid.replication.Replicas;
-import braid.shard.Shard;
 import braid.shard.Shards;
 import java.util.ArrayList;
 import java.util.List;
@@ -72,9 +71,6 @@ final class Surveyor {
                         .filter(Objects::nonNull)
                         .toList(),
                 historyBytes.getAsLong(),
-                shards.all().stream()
-                        .filter(shard -> !shard.logs().history().isWhole())
-                        .map(Shard::id)
-                        .toList());
+                shards.lackingHistory());
     }
 }

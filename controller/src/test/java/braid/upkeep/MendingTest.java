@@ -67,7 +67,7 @@ class MendingTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"journal-", "history.", "clock"})
+    @ValueSource(strings = {"journal-", "history.", "catalog", "clock"})
     void aNodeWithUnreadablePagesStartsAndIsRepaired(String prefix) throws IOException {
         writeAndStop();
         List<String> names = disk(1).list(prefix);

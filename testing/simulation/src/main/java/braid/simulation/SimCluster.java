@@ -197,8 +197,7 @@ final class SimCluster {
         if (plan.policy.retentionBytes() > 0) {
             return sentAtMillis.size();
         }
-        long oldThrough =
-                world.nowMicros() / 1000 - plan.policy.retention().toMillis() + 1;
+        long oldThrough = world.nowMicros() / 1000 - plan.policy.retention().toMillis() + 1;
         return (int) sentAtMillis.stream().takeWhile(sent -> sent <= oldThrough).count();
     }
 
