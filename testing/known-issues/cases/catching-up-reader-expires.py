@@ -7,7 +7,7 @@ from rig import *
 c = Cluster(heap='768m -XX:ActiveProcessorCount=4', retention='25s', testing_fault_switch='true').up(flood=1024)
 slower = java('SlowDisks.java', c.servers(), 20, 200, stdin=subprocess.PIPE)
 reader = java('CatchUp.java', c.servers(), heap='1g')
-assert until(lambda: reader.lines('has begun'), 90, .02)
+need('the reader', lambda: reader.lines('has begun'), pause=.02)
 if not CONTROL:
     slower.stdin.close()
 seen = reader.result(200)[-1]

@@ -6,7 +6,7 @@ from rig import *
 c = Cluster().up(orders=48)
 c.put('orders', keys('a', 400))
 c.start(3, 4, 5)
-assert until(lambda: any(c.nodes[n].lines('Moving shard') for n in range(3)), 60, .002)
+need('the first move', lambda: any(c.nodes[n].lines('Moving shard') for n in range(3)), pause=.002)
 c.kill(5)  # One of the new hosts dies during the copy.
 sleep(5)
 if not any(shard['moving_to'] == [3, 4, 5] for shard in c.status(0)['shards']):

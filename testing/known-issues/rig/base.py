@@ -32,8 +32,8 @@ def until(test, seconds, pause=.3):
     return result
 
 
-def need(what, test, seconds=90):
-    assert (result := until(test, seconds)), f'waited {seconds} s in vain for {what}'
+def need(what, test, seconds=90, pause=.3):
+    assert (result := until(test, seconds, pause)), f'waited {seconds} s in vain for {what}'
     return result
 
 
