@@ -29,7 +29,8 @@ def longest_wait(seconds):
 
 
 background(work)
-need('the worker to keep up', lambda: longest_wait(4) < .5)
+if not until(lambda: say(wait := longest_wait(4)) or wait < .5, 40):
+    verdict(False, 'the worker waited long even before the resize, as on a busy machine')
 if not CONTROL:
     c.must('/v1/feeds/orders/resize', {'streams': 600})
 verdict((longest := longest_wait(8)) > 2, f'the longest wait was {longest:.1f} s')

@@ -11,6 +11,7 @@ if CONTROL:
     resize()
 c.cli('tail', 'orders', '--group', 'billing', '--join', '--from', 'earliest', '--until-now')
 need('the group to be measured', lambda: 'braid_group_lag_changes{' in c.must('/metrics'))
+sleep(10)  # The group's coordinator has gone.
 if not CONTROL:
     resize()
 c.put('orders', far)

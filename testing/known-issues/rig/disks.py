@@ -1,5 +1,5 @@
 """Small disks for nodes. Make them before the node starts."""
-import contextlib, mmap
+import contextlib
 
 from .base import *
 
@@ -27,16 +27,4 @@ def device(n, megabytes, file_system):
     os.mkdir(f'disk{n}')
     sh('truncate', '-s', f'{megabytes}M', f'disk{n}.img')
     sh(f'mkfs.{file_system}', '-q', f'disk{n}.img')
-    sh('mount', '-o', 'loop', f'disk{n}.img', f'disk{n}')
-
-
-def rot(n, path, offset):
-    """Flips one bit of a file on the device beneath a stopped node's file system."""
-    page = Path(path).read_bytes()[offset & ~4095:][:4096]
-    sh('umount', f'disk{n}')
-    with open(f'disk{n}.img', 'r+b') as file, mmap.mmap(file.fileno(), 0) as image:
-        assert (at := image.find(page)) >= 0, 'the page is not on the device'
-        while at >= 0:  # A copying file system may have stale copies too.
-            image[at + offset % 4096] ^= 1
-            at = image.find(page, at + 1)
     sh('mount', '-o', 'loop', f'disk{n}.img', f'disk{n}')

@@ -9,7 +9,6 @@ import braid.client.BraidClient;
 import braid.client.ReadOptions;
 import braid.client.Reader;
 import braid.client.Start;
-import braid.host.Disk;
 import braid.model.BraidException;
 import braid.model.ChangeFormat;
 import braid.model.ErrorCode;
@@ -17,43 +16,14 @@ import braid.protocol.KafkaProtocol.NewProducer;
 import braid.protocol.KafkaProtocol.Produce;
 import braid.protocol.KafkaProtocol.ProducerBatch;
 import braid.simulation.SimCluster.Plan;
-import braid.testing.SimDisk;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The README's known issues that need simulated time, disks or messages. The others are in testing/known-issues. */
+/** The README's known issues that need simulated time or messages. The others are in testing/known-issues. */
 class KnownIssuesTest extends Story {
-    @ExpectedToFail
-    void aRepairWhoseSyncFailedIsDoneAgain() throws IOException {
-        start(3, 1, 20, 1);
-        for (int i = 0; i < 400; i++) {
-            writer.write(orders, "key" + i, world.noise(200));
-            world.runUntil(writer::isDone);
-        }
-        pass(5);
-        SimNode node = followerOf(0);
-        SimDisk disk = node.host.disk();
-        String file = disk.list("history.").get(0);
-        byte[] sound = contents(disk, file);
-        disk.flipBit(file, sound.length / 2);
-        await(() -> node.counter("history_damaged_shards") > 0);
-        node.host.onFailure(cause -> {});
-        disk.failNextSync();
-        await(() -> !node.host.isUp());
-        assertThat(contents(disk, file)).as("the repair, in the page cache").isEqualTo(sound);
-
-        node.restart();
-        awaitHealth();
-        pass(120);
-        node.host.crash();
-
-        assertThat(contents(disk, file)).as(SYMPTOM).isEqualTo(sound);
-    }
-
     @ExpectedToFail
     void aQuietKafkaProducerIsToldOfItsLoss() {
         start(6, 2, 20, 1);
@@ -173,13 +143,5 @@ class KnownIssuesTest extends Story {
             seen.add(failure.code().name());
         }
         return seen;
-    }
-
-    private static byte[] contents(SimDisk disk, String name) throws IOException {
-        try (Disk.File file = disk.open(name)) {
-            byte[] bytes = new byte[(int) file.size()];
-            file.read(0, bytes, 0, bytes.length);
-            return bytes;
-        }
     }
 }

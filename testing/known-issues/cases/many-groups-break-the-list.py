@@ -1,0 +1,14 @@
+"""23,000 groups with long names, all within the limits, outgrow one frame.
+
+Control: 2,000."""
+from urllib.parse import quote
+from rig import *
+
+COUNT, THREADS = 2000 if CONTROL else 23_000, 48
+c = Cluster(1, heap='1g').up()
+c.table('orders', 10, streams=1)
+make = lambda i: c.settle('/v1/feeds/orders/changes?wait=0s&group=' + quote(f'{i:05}' + '\u8a9e' * 250))
+together(lambda first: [make(i) for i in range(first, COUNT, THREADS)], range(THREADS))
+assert c.wait().running()
+errors = [code(c.call('/v1/groups')[1]) for _ in range(3)]
+verdict(all(errors), f'with {COUNT} groups on a healthy node, their list gets the errors {errors}')
