@@ -96,12 +96,15 @@ public final class Batch implements Iterable<Change> {
         return holdsStream() ? page.from() : page.to();
     }
 
-    /** Decompresses the page only if the position lies inside it. */
+    /** Decompresses the page only if the position may lie inside it. */
     boolean hasChangeAfter(Position position) {
         if (page.changes() == 0 || !position.isBefore(page.to())) {
             return false;
         }
-        return !page.from().isBefore(position)
+        // A run that crosses the page's start comes whole, and a prefix feed may keep only its part before there.
+        boolean startsInRun = !scan.feed().prefixes().isEmpty()
+                && page.from().completeStamp() < page.from().stamp();
+        return (!startsInRun && !page.from().isBefore(position))
                 || scan.with(new PageReader()).open(stream, page, position).next();
     }
 
