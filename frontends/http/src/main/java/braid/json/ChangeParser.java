@@ -6,14 +6,18 @@ import braid.model.ErrorCode;
 import braid.model.Header;
 import braid.model.Limits;
 import braid.wire.Bytes;
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadFeature;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +32,12 @@ public final class ChangeParser {
     /** What a reader is told besides, and a write ignores. */
     private static final List<String> PRINTED_FIELDS =
             List.of("table", "partition", "sequence", "stream", "time", "timestamp", "cursor");
+
+    /** A value is saved as it is written, also if a name repeats in it. */
+    private static final JsonFactory FACTORY = Json.FACTORY
+            .rebuild()
+            .disable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+            .build();
 
     private final String text;
     private final JsonParser parser;
@@ -45,7 +55,7 @@ public final class ChangeParser {
 
     /** Returns the change, or throws a {@link BraidException} that says what is wrong with it. */
     public static ChangeInput parse(String text) {
-        try (JsonParser parser = Json.FACTORY.createParser(text)) {
+        try (JsonParser parser = FACTORY.createParser(text)) {
             return new ChangeParser(text, parser).read();
         } catch (JsonProcessingException e) {
             throw Json.refusalOf(e, "Write one object a line, like " + EXAMPLE + ".");
@@ -60,7 +70,8 @@ public final class ChangeParser {
         } else if (!parser.isExpectedStartObjectToken()) {
             throw invalid("Expected one object a line, like " + EXAMPLE + ".");
         }
-        for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+        Set<String> seen = new HashSet<>();
+        for (String name = nextName(seen); name != null; name = nextName(seen)) {
             if (!FIELDS.contains(name) && !PRINTED_FIELDS.contains(name)) {
                 throw invalid("There is no field \"" + name + "\". The fields are " + String.join(", ", FIELDS) + ".");
             }
@@ -83,6 +94,14 @@ public final class ChangeParser {
         return new ChangeInput(key, value, headers);
     }
 
+    private @Nullable String nextName(Set<String> seen) throws IOException {
+        String name = parser.nextFieldName();
+        if (name != null && !seen.add(name)) {
+            throw invalid("Duplicate field \"" + name + "\". Give each once, and a header's values as a list.");
+        }
+        return name;
+    }
+
     private void readField(String name) throws IOException {
         switch (name) {
             case "key" -> key = once("key", key, content());
@@ -99,10 +118,11 @@ public final class ChangeParser {
         if (!parser.isExpectedStartObjectToken()) {
             throw invalid("\"headers\" must be an object, like {\"trace\": \"a1\"}.");
         }
-        for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+        Set<String> seen = new HashSet<>();
+        for (String name = nextName(seen); name != null; name = nextName(seen)) {
             if (parser.nextToken() == JsonToken.START_ARRAY) {
                 if (parser.nextToken() == JsonToken.END_ARRAY) {
-                    countHeader(name, Bytes.EMPTY); // It has no values, but the parser remembers its name.
+                    countHeader(name, Bytes.EMPTY); // It has no values, but its name is remembered.
                 }
                 for (; parser.currentToken() != JsonToken.END_ARRAY; parser.nextToken()) {
                     readHeader(name);
@@ -142,7 +162,7 @@ public final class ChangeParser {
         }
     }
 
-    /** Moves to the end of an object or a list. The parser remembers names on the way, so it stops at a value's limit. */
+    /** Moves to the end of an object or a list. It stops early in an object that is over a value's limit. */
     private void skipChildren() throws IOException {
         long start = parser.currentTokenLocation().getCharOffset();
         int depth = parser.currentToken().isStructStart() ? 1 : 0;

@@ -23,6 +23,15 @@ final class ChangeLinesTest {
     private static final String GOOD = "{\"key\":\"a\",\"value\":\"b\"}\n";
 
     @Test
+    void aValueInWhichANameRepeatsIsSavedAsWritten() {
+        String value = "{\"tag\": \"a\", \"tag\": \"b\"}";
+        assertThat(ChangeParser.parse("{\"key\": \"k\", \"value\": " + value + "}")
+                        .value()
+                        .text())
+                .isEqualTo(value);
+    }
+
+    @Test
     void aFileAsPeopleSaveItMeansTheSame() throws IOException {
         String clean = "{\"key\":\"café\",\"value\":\"crème 🥐\"}\n{\"key\":\"b\",\"op\":\"delete\"}\n";
         assertThat(read(clean))
