@@ -5,6 +5,7 @@ import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.peer.NodeContext;
+import braid.protocol.GroupProtocol.GroupTicket;
 import braid.protocol.GroupProtocol.Join;
 import braid.protocol.GroupProtocol.Kind;
 import braid.protocol.GroupProtocol.Purpose;
@@ -32,21 +33,46 @@ final class Coordinator {
     final Reports reports = new Reports();
     final Shard shard;
     private final NodeContext context;
+    private final Passes passes;
     private final Sessions sessions = new Sessions(member -> answer(member, true));
     private int ticksSinceWrite;
     private boolean refreshing;
     private boolean stopped;
 
-    Coordinator(NodeContext context, Shard shard, String name) {
+    Coordinator(NodeContext context, Shard shard, String name, Passes passes) {
         this.context = context;
+        this.passes = passes;
         this.shard = shard;
         this.name = name;
         this.register = new GroupRegister(context.loop(), shard, name, this::tidy, this::onWritten);
         sessions.match(register.stored(), this::expelled);
     }
 
+    GroupTicket ticket() {
+        return new GroupTicket(register.revision(), passes.of(shard, name));
+    }
+
+    /** Returns an edited group, unless the edit changes it and its ticket is void. */
+    GroupRecord ifInTime(GroupTicket ticket, @Nullable GroupRecord before, GroupRecord after) {
+        if (!after.equals(before)) {
+            passes.check(shard, name, ticket);
+        }
+        return after;
+    }
+
+    /** Admits a seek or a drop if nothing has happened since its ticket, and shuts out all that was sent before it. */
+    void admitOnce(GroupTicket ticket) {
+        if (ticket.revision() != register.revision()) {
+            throw new BraidException(
+                    ErrorCode.CONFLICT,
+                    "Group '" + name + "' changed while this request was under way. Look at it, and try again.");
+        }
+        passes.check(shard, name, ticket);
+        passes.revoke(name);
+    }
+
     CompletableFuture<Synced> join(Join join, Feed feed, String caller) {
-        return register.edit(group -> Edits.join(group, join, feed, caller))
+        return register.edit(group -> ifInTime(join.ticket(), group, Edits.join(group, join, feed, caller)))
                 .thenApply(written -> answer(join.member().id(), true));
     }
 
@@ -109,8 +135,7 @@ final class Coordinator {
     /** Answers once the reports are durable. A write also shows whether a member is truly unknown. */
     private CompletableFuture<Synced> syncAfterWrite(Sync sync, List<Report> taken) {
         boolean leaving = sync.purpose() == Purpose.LEAVE;
-        return register.edit(
-                        group -> leaving && group != null ? Edits.remove(reports.applyTo(group), sync.member()) : group)
+        return register.edit(group -> leaving && group != null ? without(sync.member(), group) : group)
                 .thenApply(written -> {
                     GroupRecord group = register.stored();
                     // Only a forced recovery can put a worker ahead of the register.
@@ -123,6 +148,12 @@ final class Coordinator {
                             sync.reports().stream()
                                     .allMatch(report -> Replies.isSaved(group, report, taken.contains(report))));
                 });
+    }
+
+    /** A late copy of its join must not bring the member back. */
+    private GroupRecord without(long member, GroupRecord group) {
+        passes.revoke(name);
+        return Edits.remove(reports.applyTo(group), member);
     }
 
     /** Brings a draft up to date with the reports, the silent members and the feed. */

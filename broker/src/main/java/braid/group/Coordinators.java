@@ -14,6 +14,7 @@ final class Coordinators implements Shards.Observer {
     private final NodeContext context;
     private final Shards shards;
     private final Map<String, Coordinator> byGroup = new TreeMap<>();
+    private final Passes passes = new Passes();
     private Loop.@Nullable Timer ticker;
 
     Coordinators(NodeContext context, Shards shards) {
@@ -45,7 +46,7 @@ final class Coordinators implements Shards.Observer {
         if (ticker == null) {
             ticker = context.loop().every(Sessions.TICK_MILLIS * 1000L, this::tick);
         }
-        return byGroup.computeIfAbsent(group, name -> new Coordinator(context, shard, name));
+        return byGroup.computeIfAbsent(group, name -> new Coordinator(context, shard, name, passes));
     }
 
     private void tick() {

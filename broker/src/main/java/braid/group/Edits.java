@@ -104,17 +104,22 @@ final class Edits {
                         .toList());
     }
 
-    static GroupRecord writeKafka(@Nullable GroupRecord present, String name, KafkaGroup value, String caller) {
+    /** A new group's revisions begin above {@code stamp}, which no revision of an earlier group has passed. */
+    static GroupRecord writeKafka(
+            @Nullable GroupRecord present, String name, KafkaGroup value, String caller, long stamp) {
         checkOwner(present, name, caller);
         if (present != null) {
             checkKind(present, name, Kind.KAFKA);
         }
         KafkaGroup now = present == null ? KafkaGroup.NONE : present.kafka();
-        KafkaGroup next = value.at(value.revision() + 1);
-        if (now.revision() != value.revision() && !now.equals(next)) {
+        if (present != null && now.equals(value.at(value.revision() == 0 ? now.revision() : value.revision() + 1))) {
+            return present; // A repeat.
+        }
+        if (now.revision() != value.revision()) {
             throw new BraidException(ErrorCode.FENCED, "Group '" + name + "' has changed since it was read.");
         }
-        return GroupRecord.ofKafka(present == null ? caller : present.owner(), next);
+        return GroupRecord.ofKafka(
+                present == null ? caller : present.owner(), value.at((present == null ? stamp : now.revision()) + 1));
     }
 
     static GroupRecord existing(@Nullable GroupRecord group, String name) {

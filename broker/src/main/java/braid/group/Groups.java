@@ -10,6 +10,7 @@ import braid.model.ErrorCode;
 import braid.peer.NodeContext;
 import braid.protocol.GroupProtocol.Advance;
 import braid.protocol.GroupProtocol.DropGroup;
+import braid.protocol.GroupProtocol.GetGroupTicket;
 import braid.protocol.GroupProtocol.GroupList;
 import braid.protocol.GroupProtocol.GroupStatus;
 import braid.protocol.GroupProtocol.GroupSummary;
@@ -47,6 +48,7 @@ public final class Groups {
         new Requests(context, shards, coordinators).start();
         DropSweeper.start(context, shards, new Orphans(context.catalog(), shards, coordinators)::sweep);
         Groups groups = new Groups(context, owners);
+        groups.pass(GetGroupTicket.class);
         groups.pass(Join.class);
         groups.pass(Sync.class);
         groups.pass(Advance.class);

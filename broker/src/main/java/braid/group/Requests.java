@@ -9,6 +9,7 @@ import braid.peer.NodeContext;
 import braid.protocol.GroupProtocol.Advance;
 import braid.protocol.GroupProtocol.Checkpoints;
 import braid.protocol.GroupProtocol.DropGroup;
+import braid.protocol.GroupProtocol.GetGroupTicket;
 import braid.protocol.GroupProtocol.GroupList;
 import braid.protocol.GroupProtocol.GroupStatus;
 import braid.protocol.GroupProtocol.Join;
@@ -69,30 +70,24 @@ final class Requests {
             CompletableFuture<?> current = seek.cursors().isEmpty()
                     ? CompletableFuture.completedFuture(null)
                     : context.catalog().refresh();
-            return current.thenCompose(fresh -> manage(
-                    coordinators.of(shards.led(shard.id()), name),
-                    forward.caller(),
-                    group -> Seek.apply(group, seek, context.catalog()),
-                    (before, after) -> seek.preview() ? before : after));
+            return current.thenCompose(
+                    fresh -> seek(coordinators.of(shards.led(shard.id()), name), seek, forward.caller()));
         }
         Coordinator coordinator = coordinators.of(shard, name);
         String caller = forward.caller();
-        Edits.checkOwner(coordinator.register.stored(), name, caller);
+        if (!(request instanceof GetGroupTicket)) {
+            Edits.checkOwner(coordinator.register.stored(), name, caller);
+        }
         if (request instanceof Sync sync) {
             return coordinator.sync(sync);
         } else if (request instanceof DropGroup drop) {
-            return manage(
-                    coordinator,
-                    caller,
-                    group -> Edits.inactive(group, name),
-                    (before, after) -> drop.preview() ? before : null);
+            return drop(coordinator, drop, caller);
+        } else if (request instanceof GetGroupTicket) {
+            return coordinator.register.edit(group -> group).thenApply(current -> coordinator.ticket());
         } else if (request instanceof ReadKafkaGroup) {
             return read(coordinator, caller, group -> kafkaOf(group, name));
         } else if (request instanceof WriteKafkaGroup write) {
-            return coordinator
-                    .register
-                    .edit(group -> Edits.writeKafka(group, name, write.value(), caller))
-                    .thenApply(written -> write.value().at(write.value().revision() + 1));
+            return writeKafka(coordinator, write, caller);
         }
         return show(coordinator, caller, forward.fromMemory());
     }
@@ -111,7 +106,12 @@ final class Requests {
             Coordinator coordinator, Advance advance, Feed feed, String caller) {
         return coordinator
                 .register
-                .edit(group -> Edits.advance(group, advance, feed, caller))
+                .edit(group -> {
+                    GroupRecord advanced = Edits.advance(group, advance, feed, caller);
+                    return group != null && advance.done().isEmpty()
+                            ? advanced
+                            : coordinator.ifInTime(advance.ticket(), group, advanced);
+                })
                 .thenApply(written -> {
                     GroupRecord group = Edits.existing(coordinator.register.stored(), advance.group());
                     return new Checkpoints(IntStream.range(0, group.seats().size())
@@ -120,9 +120,45 @@ final class Requests {
                 });
     }
 
+    private static CompletableFuture<KafkaGroup> writeKafka(
+            Coordinator coordinator, WriteKafkaGroup write, String caller) {
+        List<KafkaGroup> written = new ArrayList<>();
+        return coordinator
+                .register
+                .edit(group -> {
+                    GroupRecord next = Edits.writeKafka(
+                            group, write.group(), write.value(), caller, coordinator.shard.closedStamp());
+                    written.add(next.kafka());
+                    return group == null ? coordinator.ifInTime(write.ticket(), null, next) : next;
+                })
+                .thenApply(done -> written.get(0));
+    }
+
+    private CompletableFuture<GroupStatus> seek(Coordinator coordinator, SeekGroup seek, String caller) {
+        return manage(coordinator, caller, group -> Seek.apply(group, seek, context.catalog()), (before, after) -> {
+            boolean repeat =
+                    seek.ticket().revision() != coordinator.register.revision() && Seek.isNoMove(before, after);
+            if (seek.preview()) {
+                return before;
+            }
+            coordinator.admitOnce(repeat ? coordinator.ticket() : seek.ticket());
+            return repeat ? before : after;
+        });
+    }
+
+    private CompletableFuture<GroupStatus> drop(Coordinator coordinator, DropGroup drop, String caller) {
+        return manage(coordinator, caller, group -> Edits.inactive(group, drop.group()), (before, after) -> {
+            if (drop.preview()) {
+                return before;
+            }
+            coordinator.admitOnce(drop.ticket());
+            return null;
+        });
+    }
+
     private interface Outcome {
         @Nullable
-        GroupRecord keep(@Nullable GroupRecord before, GroupRecord shown);
+        GroupRecord keep(GroupRecord before, GroupRecord shown);
     }
 
     /** Answers with the group as {@code shown} gives it, and stores what {@code outcome} picks. */
@@ -138,7 +174,7 @@ final class Requests {
                     Edits.checkManager(group, coordinator.name, caller);
                     GroupRecord result = shown.apply(group);
                     status.add(statusOf(coordinator, result));
-                    return outcome.keep(group, result);
+                    return outcome.keep(Edits.existing(group, coordinator.name), result);
                 })
                 .thenApply(written -> status.get(0));
     }

@@ -53,6 +53,13 @@ final class Seek {
         return moved.withSeats(seats);
     }
 
+    /** Returns whether a seek has left every stream where it was. */
+    static boolean isNoMove(GroupRecord before, GroupRecord after) {
+        return before.kind() == Kind.KAFKA
+                ? before.kafka().offsets().equals(after.kafka().offsets())
+                : before.equals(after);
+    }
+
     /** The new revision makes a frontend that remembers the group read it again. */
     private static KafkaGroup withOffsets(KafkaGroup group, List<KafkaOffset> moved) {
         Map<KafkaPartition, KafkaOffset> offsets = new LinkedHashMap<>();

@@ -4,6 +4,7 @@ import static braid.protocol.Arguments.require;
 import static java.util.Objects.requireNonNull;
 
 import braid.link.Futures;
+import braid.link.Request;
 import braid.model.BraidException;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
@@ -12,9 +13,11 @@ import braid.model.View;
 import braid.protocol.GroupProtocol.Advance;
 import braid.protocol.GroupProtocol.Checkpoints;
 import braid.protocol.GroupProtocol.DropGroup;
+import braid.protocol.GroupProtocol.GetGroupTicket;
 import braid.protocol.GroupProtocol.GroupList;
 import braid.protocol.GroupProtocol.GroupStatus;
 import braid.protocol.GroupProtocol.GroupSummary;
+import braid.protocol.GroupProtocol.GroupTicket;
 import braid.protocol.GroupProtocol.Kind;
 import braid.protocol.GroupProtocol.ListGroups;
 import braid.protocol.GroupProtocol.ShowGroup;
@@ -22,6 +25,7 @@ import braid.protocol.ReadProtocol.Describe;
 import braid.protocol.ReadProtocol.Described;
 import braid.protocol.ReadProtocol.Locate;
 import braid.protocol.ReadProtocol.Located;
+import braid.wire.Message;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -32,9 +36,29 @@ import org.jspecify.annotations.Nullable;
 /** Looks at groups and manages them. A seek or a drop, and its preview, is refused while the group has workers. */
 public final class Groups {
     private final BraidClient client;
+    private final Supplier<CompletableFuture<Void>> stillWanted;
 
     Groups(BraidClient client) {
+        this(client, () -> CompletableFuture.completedFuture(null));
+    }
+
+    private Groups(BraidClient client, Supplier<CompletableFuture<Void>> stillWanted) {
         this.client = client;
+        this.stillWanted = stillWanted;
+    }
+
+    /** For a frontend, whose own client may have gone on: makes a change only once {@code check} has succeeded. */
+    public Groups onlyIf(Supplier<CompletableFuture<Void>> check) {
+        return new Groups(client, check);
+    }
+
+    /** Sends a request that changes a group, so that no late copy of it can undo a later change. */
+    public <R extends Message> CompletableFuture<R> change(String group, Function<GroupTicket, Request<R>> request) {
+        return new Ticketing<>(
+                        () -> client.call(new GetGroupTicket(group))
+                                .thenCompose(ticket -> stillWanted.get().thenApply(wanted -> ticket)),
+                        ticket -> client.call(request.apply(ticket)))
+                .send();
     }
 
     public CompletableFuture<List<GroupSummary>> list() {
@@ -66,11 +90,11 @@ public final class Groups {
 
     /** Forgets a group, and returns it as it was. */
     public CompletableFuture<GroupStatus> drop(String group) {
-        return client.call(new DropGroup(group, false));
+        return change(group, ticket -> new DropGroup(group, false, ticket));
     }
 
     public CompletableFuture<GroupStatus> previewDrop(String group) {
-        return client.call(new DropGroup(group, true));
+        return client.call(new DropGroup(group, true, GroupTicket.NONE));
     }
 
     /** Returns a group's checkpoint on every stream, retired ones too. With a start, makes the group if it is new. */
@@ -133,7 +157,7 @@ public final class Groups {
     private CompletableFuture<GroupStatus> seek(String group, SeekOptions options, boolean preview) {
         return show(group)
                 .thenCompose(status -> new SeekPlanner(client, status.group(), options, preview).plan())
-                .thenCompose(client::call);
+                .thenCompose(seek -> preview ? client.call(seek) : change(group, seek::with));
     }
 
     private CompletableFuture<Located> locate(Start start, Described described) {
@@ -150,7 +174,13 @@ public final class Groups {
         Start origin = ifNew == null ? null : ifNew.forAllStreams();
         return client.call(new Describe(feed))
                 .thenCompose(described -> makingIfNew(
-                        start -> client.call(new Advance(group, described.feed().id(), kind, start, done)),
+                        start -> {
+                            Function<GroupTicket, Request<Checkpoints>> advance = ticket ->
+                                    new Advance(group, described.feed().id(), kind, start, done, ticket);
+                            return start == null && done.isEmpty()
+                                    ? client.call(advance.apply(GroupTicket.NONE))
+                                    : change(group, advance);
+                        },
                         origin == null ? null : () -> locate(origin, described)))
                 .thenApply(Checkpoints::cursors);
     }

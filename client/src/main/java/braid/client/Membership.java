@@ -4,6 +4,7 @@ import braid.host.Loop;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.protocol.GroupProtocol.GetGroupTicket;
 import braid.protocol.GroupProtocol.Join;
 import braid.protocol.GroupProtocol.Kind;
 import braid.protocol.GroupProtocol.Member;
@@ -55,9 +56,13 @@ final class Membership {
 
     CompletableFuture<Void> join(@Nullable Located start) {
         Kind kind = options.store == null ? Kind.CHECKPOINTS : Kind.OWN_CURSORS;
-        Join join = new Join(options.group, intake.scan.feed().id(), kind, member, start);
+        Ticketing<Synced> join = new Ticketing<>(
+                () -> nodes.call(new GetGroupTicket(options.group), options.reading.via),
+                ticket -> nodes.call(
+                        new Join(options.group, intake.scan.feed().id(), kind, member, start, ticket),
+                        options.reading.via));
         long sentAt = loop.nowMicros();
-        return nodes.call(join, options.reading.via).thenAccept(synced -> {
+        return join.send().thenAccept(synced -> {
             joined = true;
             onSynced(synced, sentAt);
             syncSoon();

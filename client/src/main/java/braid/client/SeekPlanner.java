@@ -12,6 +12,7 @@ import braid.model.Lineage;
 import braid.model.Stamps;
 import braid.model.View;
 import braid.protocol.GroupProtocol.GroupSummary;
+import braid.protocol.GroupProtocol.GroupTicket;
 import braid.protocol.GroupProtocol.KafkaOffset;
 import braid.protocol.GroupProtocol.Kind;
 import braid.protocol.GroupProtocol.SeekGroup;
@@ -101,7 +102,7 @@ final class SeekPlanner {
     }
 
     private SeekGroup request(Feed feed, @Nullable Located all, List<Cursor> moved) {
-        return new SeekGroup(group.name(), feed.identity(), all, moved, List.of(), preview);
+        return new SeekGroup(group.name(), feed.identity(), all, moved, List.of(), preview, GroupTicket.NONE);
     }
 
     private CompletableFuture<SeekGroup> planOffsets() {
@@ -122,7 +123,8 @@ final class SeekPlanner {
                         null,
                         List.of(),
                         byTopic.stream().flatMap(List::stream).toList(),
-                        preview));
+                        preview,
+                        GroupTicket.NONE));
     }
 
     private CompletableFuture<List<KafkaOffset>> offsetsIn(Described described) {

@@ -47,7 +47,7 @@ final class Rights {
         forAnyToken(AdminProtocol.ListFeeds.class, GroupProtocol.ListGroups.class);
 
         // Only a group's coordinator knows its owner, and refuses everyone else.
-        forAnyToken(GroupProtocol.Sync.class, GroupProtocol.ShowGroup.class);
+        forAnyToken(GroupProtocol.Sync.class, GroupProtocol.ShowGroup.class, GroupProtocol.GetGroupTicket.class);
         forAnyToken(GroupProtocol.SeekGroup.class, GroupProtocol.DropGroup.class);
         forAnyToken(GroupProtocol.ReadKafkaGroup.class, GroupProtocol.WriteKafkaGroup.class);
 

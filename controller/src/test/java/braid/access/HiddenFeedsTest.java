@@ -13,6 +13,7 @@ import braid.model.Right.Level;
 import braid.model.Token;
 import braid.node.Node;
 import braid.protocol.AdminProtocol.Stalled;
+import braid.protocol.GroupProtocol.GroupTicket;
 import braid.protocol.GroupProtocol.KafkaGroup;
 import braid.protocol.GroupProtocol.KafkaOffset;
 import braid.protocol.GroupProtocol.ReadKafkaGroup;
@@ -45,8 +46,11 @@ final class HiddenFeedsTest {
         world.await(anyone.admin().createTable("orders", 100));
         Feed wages = world.await(anyone.admin().createTable("wages", 100));
         List<KafkaOffset> offsets = List.of(new KafkaOffset("wages", 0, 0, "", wages.identity()));
-        stored = world.await(
-                anyone.call(new WriteKafkaGroup("payroll", new KafkaGroup(0, List.of(), offsets, Bytes.EMPTY))));
+        stored = world.await(anyone.groups()
+                .change(
+                        "payroll",
+                        ticket -> new WriteKafkaGroup(
+                                "payroll", new KafkaGroup(0, List.of(), offsets, Bytes.EMPTY), ticket)));
         anyone.abort();
 
         for (int node = 0; node < NODES; node++) {
@@ -60,7 +64,8 @@ final class HiddenFeedsTest {
     @Test
     void aKafkaGroupWithNoOwnerIsOnlyForReadersOfItsTopics() {
         BraidClient stranger = readerOf("orders");
-        assertThat(isForbidden(stranger.call(new WriteKafkaGroup("payroll", KafkaGroup.NONE.at(stored.revision())))))
+        assertThat(isForbidden(stranger.call(
+                        new WriteKafkaGroup("payroll", KafkaGroup.NONE.at(stored.revision()), GroupTicket.NONE))))
                 .isTrue();
         assertThat(isForbidden(stranger.call(new ReadKafkaGroup("payroll")))).isTrue();
         assertThat(world.await(readerOf("wages").call(new ReadKafkaGroup("payroll"))))

@@ -102,8 +102,12 @@ class LeftoversTest {
     void aKafkaGroupKeepsItsOffsetsSinceItsConsumersWouldSkipANewFeedOfTheName() {
         Feed feed = createFeed("changes");
         List<KafkaOffset> offsets = List.of(new KafkaOffset(feed.name(), 0, 0, "", feed.identity()));
-        cluster.await(
-                cluster.client.call(new WriteKafkaGroup("search", new KafkaGroup(0, List.of(), offsets, Bytes.EMPTY))));
+        cluster.await(cluster.client
+                .groups()
+                .change(
+                        "search",
+                        ticket -> new WriteKafkaGroup(
+                                "search", new KafkaGroup(0, List.of(), offsets, Bytes.EMPTY), ticket)));
 
         cluster.await(admin.dropFeed("changes"));
         cluster.runFor(SHEDDING_MILLIS);

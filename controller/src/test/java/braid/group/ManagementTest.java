@@ -121,14 +121,17 @@ class ManagementTest {
         long identity = rig.feed().identity();
         List<KafkaOffset> offsets =
                 List.of(new KafkaOffset(Rig.FEED, 0, 10, "", identity), new KafkaOffset(Rig.FEED, 1, 20, "", identity));
-        WriteKafkaGroup write =
-                new WriteKafkaGroup("search", new KafkaGroup(0, List.of(), offsets, Bytes.utf8("state")));
+        WriteKafkaGroup write = new WriteKafkaGroup(
+                "search", new KafkaGroup(0, List.of(), offsets, Bytes.utf8("state")), rig.ticket("search"));
 
         KafkaGroup stored = rig.world.await(rig.client.call(write));
         assertThat(rig.world.await(rig.client.call(write))).isEqualTo(stored);
         assertThat(rig.world.await(rig.client.call(new ReadKafkaGroup("search"))))
                 .isEqualTo(stored);
-        rig.assertRefused(ErrorCode.FENCED, "changed", rig.client.call(new WriteKafkaGroup("search", KafkaGroup.NONE)));
+        rig.assertRefused(
+                ErrorCode.FENCED,
+                "changed",
+                rig.client.call(new WriteKafkaGroup("search", KafkaGroup.NONE, rig.ticket("search"))));
         rig.assertRefused(ErrorCode.CONFLICT, "Kafka", rig.client.joinAsync(GroupOptions.of("search", Rig.FEED)));
         assertThat(rig.lagOf(rig.show(team))).isEqualTo(170);
         assertThat(ageOf(rig.show(team))).isBetween(3000L, 3700L);
@@ -145,7 +148,7 @@ class ManagementTest {
         assertThat(rig.world.await(innocent)).isEqualTo(KafkaGroup.NONE);
 
         rig.world.await(groups.drop(neighbours.get(0)));
-        assertThat(rig.world.await(rig.client.call(oneTooMany)).revision()).isEqualTo(1);
+        assertThat(rig.world.await(rig.client.call(oneTooMany)).at(0)).isEqualTo(oneTooMany.value());
     }
 
     @Test
@@ -201,13 +204,14 @@ class ManagementTest {
             var write = rig.client.call(padding(group, revision, bytes + step));
             if (rig.world.await(write.handle((written, full) -> full == null))) {
                 bytes += step;
-                revision++;
+                revision = rig.world.await(write).revision();
             }
         }
     }
 
-    private static WriteKafkaGroup padding(String group, long revision, int bytes) {
-        return new WriteKafkaGroup(group, new KafkaGroup(revision, List.of(), List.of(), Bytes.of(new byte[bytes])));
+    private WriteKafkaGroup padding(String group, long revision, int bytes) {
+        return new WriteKafkaGroup(
+                group, new KafkaGroup(revision, List.of(), List.of(), Bytes.of(new byte[bytes])), rig.ticket(group));
     }
 
     private static long ageOf(GroupStatus status) {

@@ -11,7 +11,9 @@ import braid.model.Feed;
 import braid.node.Node;
 import braid.protocol.AdminProtocol.Shape;
 import braid.protocol.AdminProtocol.Span;
+import braid.protocol.GroupProtocol.GetGroupTicket;
 import braid.protocol.GroupProtocol.GroupStatus;
+import braid.protocol.GroupProtocol.GroupTicket;
 import braid.testing.SimHost;
 import braid.testing.World;
 import java.io.IOException;
@@ -130,6 +132,10 @@ final class Rig {
                 .mapToObj(partition -> new Span(partition, partition))
                 .toList();
         world.await(client.admin().reshape(FEED, new Shape.Move("orders", partitions, to)));
+    }
+
+    GroupTicket ticket(String group) {
+        return world.await(client.call(new GetGroupTicket(group)));
     }
 
     GroupStatus show(Team team) {

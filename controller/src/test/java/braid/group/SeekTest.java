@@ -199,8 +199,12 @@ class SeekTest {
             long identity = rig.world.await(rig.client.describe(topic)).identity();
             IntStream.range(0, 2).forEach(stream -> offsets.add(new KafkaOffset(topic, stream, 5, "", identity)));
         }
-        rig.world.await(rig.client.call(
-                new WriteKafkaGroup("billing", new KafkaGroup(0, members, offsets, Bytes.utf8("state")))));
+        rig.world.await(rig.client
+                .groups()
+                .change(
+                        "billing",
+                        ticket -> new WriteKafkaGroup(
+                                "billing", new KafkaGroup(0, members, offsets, Bytes.utf8("state")), ticket)));
     }
 
     private GroupStatus seek(String group, SeekOptions options) {

@@ -2,6 +2,7 @@ package braid.monitor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.protocol.GroupProtocol.GetGroupTicket;
 import braid.protocol.GroupProtocol.KafkaGroup;
 import braid.protocol.GroupProtocol.KafkaMember;
 import braid.protocol.GroupProtocol.KafkaOffset;
@@ -74,6 +75,7 @@ final class KafkaGroupDoctorTest {
                         ward.ask(new ReadKafkaGroup("billing")).revision(),
                         List.of(new KafkaMember("till", List.of(new KafkaPartition("topic", 0)))),
                         List.of(new KafkaOffset("topic", 0, offset, "", identity)),
-                        Bytes.EMPTY)));
+                        Bytes.EMPTY),
+                ward.ask(new GetGroupTicket("billing"))));
     }
 }

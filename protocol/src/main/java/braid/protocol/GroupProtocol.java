@@ -26,6 +26,23 @@ public final class GroupProtocol implements Vocabulary.Protocol {
         String group();
     }
 
+    @Tag(194)
+    public record GetGroupTicket(String group) implements Request<GroupTicket>, ToGroup {}
+
+    /**
+     * What a sender saw before it asked for a change. The coordinator checks it, so that a copy of the request that is
+     * held up somewhere cannot undo what was done since.
+     *
+     * @param revision a seek or a drop is a {@code CONFLICT} once the group has another
+     * @param pass void once the group is moved or dropped, or a worker leaves, and now and then for no reason. The
+     *     request is then {@code FENCED}, and a sender that still waits gets another.
+     */
+    @Tag(195)
+    public record GroupTicket(long revision, long pass) implements Message {
+        /** Enough for a request that changes nothing. */
+        public static final GroupTicket NONE = new GroupTicket(0, 0);
+    }
+
     /** Where a group's progress is kept. */
     public enum Kind {
         CHECKPOINTS,
@@ -64,7 +81,8 @@ public final class GroupProtocol implements Vocabulary.Protocol {
             int feed,
             Kind kind,
             Member member,
-            @Nullable Located start) implements Request<Synced>, ToGroup {}
+            @Nullable Located start,
+            GroupTicket ticket) implements Request<Synced>, ToGroup {}
 
     public enum Purpose {
         /** Answer when there is news for the worker, or after a few seconds. */
@@ -158,12 +176,18 @@ public final class GroupProtocol implements Vocabulary.Protocol {
             @Nullable Located all,
             List<Cursor> cursors,
             List<KafkaOffset> offsets,
-            boolean preview)
-            implements Request<GroupStatus>, ToGroup {}
+            boolean preview,
+            GroupTicket ticket)
+            implements Request<GroupStatus>, ToGroup {
+        public SeekGroup with(GroupTicket other) {
+            return new SeekGroup(group, feedIdentity, all, cursors, offsets, preview, other);
+        }
+    }
 
     /** Forgets a group without workers. Answers with the group as it was. */
     @Tag(187)
-    public record DropGroup(String group, boolean preview) implements Request<GroupStatus>, ToGroup {}
+    public record DropGroup(String group, boolean preview, GroupTicket ticket)
+            implements Request<GroupStatus>, ToGroup {}
 
     @Tag(188)
     public record GroupStatus(GroupSummary group, List<StreamStatus> streams) implements Message {}
@@ -207,7 +231,7 @@ public final class GroupProtocol implements Vocabulary.Protocol {
      */
     @Tag(192)
     public record Advance(
-            String group, int feed, Kind kind, @Nullable Located start, List<Cursor> done)
+            String group, int feed, Kind kind, @Nullable Located start, List<Cursor> done, GroupTicket ticket)
             implements Request<Checkpoints>, ToGroup {}
 
     /** A group's durable checkpoint on every stream that its feed has ever had, or its one on the whole feed. */
@@ -217,14 +241,15 @@ public final class GroupProtocol implements Vocabulary.Protocol {
     @Tag(189)
     public record ReadKafkaGroup(String group) implements Request<KafkaGroup>, ToGroup {}
 
-    /** Replaces a Kafka group if its revision is still the one given; otherwise {@code FENCED}. */
+    /** Replaces a Kafka group if its revision is still the one given; otherwise {@code FENCED}. Only a new group needs a ticket. */
     @Tag(190)
-    public record WriteKafkaGroup(String group, KafkaGroup value) implements Request<KafkaGroup>, ToGroup {}
+    public record WriteKafkaGroup(String group, KafkaGroup value, GroupTicket ticket)
+            implements Request<KafkaGroup>, ToGroup {}
 
     /**
      * A group of Kafka clients, as the Kafka frontend keeps it.
      *
-     * @param revision 0 if there is no such group
+     * @param revision 0 if there is no such group. None comes twice, also after a drop.
      * @param state whatever else the frontend needs
      */
     @Tag(191)

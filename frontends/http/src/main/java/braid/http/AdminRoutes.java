@@ -137,7 +137,7 @@ final class AdminRoutes {
                 body.optionalLong("offset").orElse(null),
                 body.optionalNumber("stream").orElse(null),
                 body.optionalText("feed").orElse(null));
-        exchange.reply(OK, SeekView.run(exchange.client().groups(), exchange.name(), options, !body.flag("preview")));
+        exchange.reply(OK, SeekView.run(exchange.groups(), exchange.name(), options, !body.flag("preview")));
     }
 
     private static int streams(Body body) {

@@ -3,10 +3,12 @@ package braid.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import braid.client.BraidClient;
+import braid.client.Groups;
 import braid.json.Json;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.server.Attendance;
 import braid.wire.Bytes;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -84,6 +86,13 @@ final class Exchange {
 
     static BraidException invalid(String message) {
         return new BraidException(ErrorCode.INVALID_ARGUMENT, message);
+    }
+
+    /** Returns the groups, which change only while the client waits for this answer. */
+    Groups groups() {
+        return client().groups()
+                .onlyIf(() -> CompletableFuture.completedFuture(this)
+                        .thenComposeAsync(asked -> Attendance.confirm(site.context, () -> !hasEnded()), site.loop));
     }
 
     BraidClient client() {

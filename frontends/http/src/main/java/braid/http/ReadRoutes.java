@@ -87,7 +87,7 @@ final class ReadRoutes {
                     ErrorCode.CURSOR_FOREIGN,
                     "The cursor is of a stream of the first layout, and a group follows moves.");
         }
-        Groups groups = exchange.client().groups();
+        Groups groups = exchange.groups();
         Function<@Nullable Start, CompletableFuture<Cursor>> checkpoint =
                 start -> groups.checkpoint(group, query.feed(), stream, start);
         CompletableFuture<Reader> opened = checkpoint
@@ -117,7 +117,7 @@ final class ReadRoutes {
         if (session.toMillis() < MIN_SESSION_MILLIS || session.toMillis() > MAX_SESSION_MILLIS) {
             throw Exchange.invalid("A session lasts from 2s to 1h.");
         }
-        Groups groups = exchange.client().groups();
+        Groups groups = exchange.groups();
         exchange.reply(CREATED, exchange.client().describe(feed).thenCompose(described -> {
             Supplier<CompletableFuture<Map<String, String>>> join =
                     () -> worker.join(described, name, (int) session.toMillis());
@@ -175,8 +175,7 @@ final class ReadRoutes {
         Cursor cursor = Cursor.parse(body.allow("feed", "cursor").text("cursor"));
         exchange.reply(
                 OK,
-                exchange.client()
-                        .groups()
+                exchange.groups()
                         .commit(exchange.name(), body.text("feed"), List.of(cursor))
                         .thenApply(checkpoints -> Map.of(
                                 "checkpoint",

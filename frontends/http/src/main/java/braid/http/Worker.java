@@ -68,8 +68,8 @@ final class Worker {
 
     CompletableFuture<Map<String, String>> join(Feed feed, Optional<String> name, int sessionMillis) {
         Member member = new Member(id, name.orElse("http-" + this), Choice.AUTOMATIC, sessionMillis);
-        return exchange.client()
-                .call(new Join(group, feed.id(), Kind.CHECKPOINTS, member, null))
+        return exchange.groups()
+                .change(group, ticket -> new Join(group, feed.id(), Kind.CHECKPOINTS, member, null, ticket))
                 .thenApply(joined -> Map.of("worker", toString()));
     }
 

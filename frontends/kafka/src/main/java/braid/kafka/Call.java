@@ -3,6 +3,7 @@ package braid.kafka;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Limits;
+import braid.server.Attendance;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -53,6 +54,17 @@ record Call<Q>(Broker broker, Connection connection, Head head, Q request) {
             }
             return refuse.apply(Refusals.ofGroup(why));
         });
+    }
+
+    /** Completes if the client still waits for the answer, so that a change cannot land behind its later ones. */
+    CompletableFuture<Void> awaited() {
+        return Attendance.confirm(broker.context, connection::isOpen);
+    }
+
+    /** Does as {@link #withGroup}, for a change of offsets. */
+    <R> CompletableFuture<R> changingGroup(
+            String name, Function<StoredGroup, CompletableFuture<R>> answer, Function<Errors, R> refuse) {
+        return withGroup(name, stored -> awaited().thenCompose(waits -> answer.apply(stored)), refuse);
     }
 
     short version() {

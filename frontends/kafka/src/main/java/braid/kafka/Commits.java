@@ -93,7 +93,7 @@ final class Commits {
         }
         Function<Errors, OffsetDeleteResponseData> refuse =
                 error -> new OffsetDeleteResponseData().setErrorCode(error.code());
-        return call.withGroup(
+        return call.changingGroup(
                 call.request().groupId(),
                 stored -> {
                     if (!stored.exists()) {
@@ -139,7 +139,7 @@ final class Commits {
 
     private static CompletableFuture<Errors> store(Call<OffsetCommitRequestData> call, List<KafkaOffset> offsets) {
         OffsetCommitRequestData request = call.request();
-        return call.withGroup(
+        return call.changingGroup(
                 request.groupId(),
                 stored -> {
                     Errors error = stored.group.mayCommit(

@@ -3,6 +3,9 @@ package braid.kafka;
 import braid.host.Loop;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.protocol.GroupProtocol.GetGroupTicket;
+import braid.protocol.GroupProtocol.GroupTicket;
+import braid.protocol.GroupProtocol.KafkaGroup;
 import braid.protocol.GroupProtocol.ReadKafkaGroup;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -46,15 +49,23 @@ final class Coordinator {
                 .thenCompose(brokers -> directory.coordinates(name)
                         ? caller.client.call(new ReadKafkaGroup(name))
                         : CompletableFuture.failedFuture(elsewhere()))
-                .thenApply(record -> groups.compute(key, (same, present) -> {
-                    if (present != null && !present.hasFailed() && !present.isOlderThan(record)) {
-                        return present;
-                    }
-                    if (present != null) {
-                        present.close();
-                    }
-                    return new StoredGroup(loop, broker.context::newShare, caller.client, name, record);
-                }));
+                .thenCompose(record -> ticketFor(caller, name, record)
+                        .thenApply(ticket -> groups.compute(key, (same, present) -> {
+                            if (present != null && !present.hasFailed() && !present.isOlderThan(record)) {
+                                return present;
+                            }
+                            if (present != null) {
+                                present.close();
+                            }
+                            return new StoredGroup(loop, broker.context::newShare, caller.client, name, record, ticket);
+                        })));
+    }
+
+    /** A group that exists is guarded by its revision. */
+    private static CompletableFuture<GroupTicket> ticketFor(Caller caller, String name, KafkaGroup record) {
+        return record.revision() == 0
+                ? caller.client.call(new GetGroupTicket(name))
+                : CompletableFuture.completedFuture(GroupTicket.NONE);
     }
 
     static BraidException elsewhere() {

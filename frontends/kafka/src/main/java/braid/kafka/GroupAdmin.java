@@ -65,7 +65,7 @@ final class GroupAdmin {
         call.requireFew(call.request().groupsNames());
         return Futures.all(call.request().groupsNames().stream()
                         .distinct()
-                        .map(name -> call.withGroup(name, stored -> delete(call.caller(), name, stored), error -> error)
+                        .map(name -> call.withGroup(name, stored -> delete(call, name, stored), error -> error)
                                 .thenApply(error -> new DeletableGroupResult()
                                         .setGroupId(name)
                                         .setErrorCode(error.code())))
@@ -77,12 +77,12 @@ final class GroupAdmin {
                 });
     }
 
-    private static CompletableFuture<Errors> delete(Caller caller, String name, StoredGroup stored) {
+    private static CompletableFuture<Errors> delete(Call<?> call, String name, StoredGroup stored) {
         if (stored.group.phase() != Group.Phase.EMPTY) {
             return completedFuture(Errors.NON_EMPTY_GROUP);
         }
         return Refusals.orElse(
-                caller.client.groups().drop(name).thenApply(dropped -> Errors.NONE),
+                call.caller().client.groups().onlyIf(call::awaited).drop(name).thenApply(dropped -> Errors.NONE),
                 why -> why.code() == ErrorCode.CONFLICT ? Errors.NON_EMPTY_GROUP : Refusals.ofGroup(why));
     }
 

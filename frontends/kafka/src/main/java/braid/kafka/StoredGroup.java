@@ -5,6 +5,7 @@ import braid.host.Loop;
 import braid.host.real.MemoryBudget;
 import braid.link.Futures;
 import braid.model.BraidException;
+import braid.protocol.GroupProtocol.GroupTicket;
 import braid.protocol.GroupProtocol.KafkaGroup;
 import braid.protocol.GroupProtocol.KafkaMember;
 import braid.protocol.GroupProtocol.KafkaOffset;
@@ -36,6 +37,7 @@ final class StoredGroup {
     private final Loop loop;
     private final BraidClient client;
     private final String name;
+    private final GroupTicket ticket;
     private final MemoryBudget.Share memory;
     private final Queue<Map.Entry<String, Integer>> unwatched = new ArrayDeque<>();
     private final Map<TopicPartition, KafkaOffset> offsets = new LinkedHashMap<>();
@@ -56,7 +58,9 @@ final class StoredGroup {
             Function<Runnable, MemoryBudget.Share> newShare,
             BraidClient client,
             String name,
-            KafkaGroup stored) {
+            KafkaGroup stored,
+            GroupTicket ticket) {
+        this.ticket = ticket;
         this.loop = loop;
         this.client = client;
         this.name = name;
@@ -132,9 +136,9 @@ final class StoredGroup {
         return !writing && group.phase() == Group.Phase.EMPTY;
     }
 
-    /** An empty group can be changed from outside, as by {@code group drop}. */
+    /** An empty group can be changed from outside, as by {@code group drop}, which also voids the ticket of one that is yet to be made. */
     boolean isOlderThan(KafkaGroup record) {
-        return isIdle() && revision != record.revision();
+        return isIdle() && (revision != record.revision() || !exists());
     }
 
     /** Lets the group go. Its members look for their coordinator again, which reads the record anew. */
@@ -190,7 +194,7 @@ final class StoredGroup {
         KafkaGroup record = new KafkaGroup(revision, members, List.copyOf(offsets.values()), state);
         Futures.whenDone(
                 loop,
-                client.call(new WriteKafkaGroup(name, record)),
+                client.call(new WriteKafkaGroup(name, record, ticket)),
                 stored -> {
                     revision = stored.revision();
                     writing = false;

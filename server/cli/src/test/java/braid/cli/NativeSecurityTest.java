@@ -242,7 +242,11 @@ final class NativeSecurityTest extends SecuredFixture {
                 .map(name -> new KafkaOffset(
                         name, 0, 0, "", cluster.admin.describe(name).join().identity()))
                 .toList();
-        team.call(new WriteKafkaGroup("mixed", new KafkaGroup(0, List.of(), offsets, Bytes.EMPTY)))
+        team.groups()
+                .change(
+                        "mixed",
+                        ticket -> new WriteKafkaGroup(
+                                "mixed", new KafkaGroup(0, List.of(), offsets, Bytes.EMPTY), ticket))
                 .join();
 
         assertThat(cluster.admin.groups().show("mixed").join().streams())
