@@ -6,11 +6,13 @@ import braid.protocol.AdminProtocol.ClusterStatus;
 import braid.shard.Shards;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** The catalog's services on one node. Every node runs all of them; some act only while it leads the catalog. */
 public final class Control {
     private final Editor editor;
     private final Health health;
+    private final Founders founders;
     private final Handover handover;
 
     private Control(NodeContext context, Shards shards, CatalogCopy catalog, LongSupplier historyBytes) {
@@ -20,12 +22,14 @@ public final class Control {
         handover = new Handover(context, shards.replicas(), catalog);
         Spreader spreader = new Spreader(context, catalog, editor);
         Greeter greeter = new Greeter(context, shards.replicas(), catalog, spreader);
-        Joiner joiner = new Joiner(context, shards, catalog, spreader, greeter);
+        founders = new Founders(context, shards.replicas(), catalog, greeter);
+        Joiner joiner = new Joiner(context, catalog, spreader, founders);
         ReplicaReconciler reconciler = new ReplicaReconciler(context, shards, catalog, joiner, handover);
 
         spreader.start();
         new Refresher(context, shards, catalog, spreader).start();
         greeter.start();
+        founders.start();
         new Twins(context, shards.replicas(), catalog).start();
         joiner.start(reconciler::startReplicas);
         reconciler.start();
@@ -61,6 +65,11 @@ public final class Control {
     /** Asks every node how it is. While the catalog is down, it goes by this node's copy. */
     public CompletableFuture<ClusterStatus> status() {
         return health.status();
+    }
+
+    /** Returns why this node turns clients away, or null if it does not. */
+    public @Nullable String doubt() {
+        return founders.doubt();
     }
 
     /** Hands every leadership away, for good. When it completes, within a few seconds, the process can end unnoticed. */

@@ -1,5 +1,6 @@
 package braid.control;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
@@ -9,6 +10,7 @@ import braid.control.ControlProtocol.Greet;
 import braid.control.ControlProtocol.Greeted;
 import braid.host.Loop;
 import braid.link.Futures;
+import braid.link.Link;
 import braid.peer.NodeContext;
 import braid.replication.ReplicaStatus;
 import braid.replication.Replicas;
@@ -34,13 +36,16 @@ final class Greeter {
     /** A node greets for as long as it needs to be found, so one that has stopped can be forgotten. */
     private static final long REMEMBER_MICROS = 10_000_000;
 
+    private record Caller(Card card, long incarnation) {}
+
     private final NodeContext context;
     private final Replicas replicas;
     private final CatalogCopy catalog;
     private final Spreader spreader;
     private final Card card;
-    private final Map<Integer, Card> greeters = new HashMap<>();
-    private final Map<Integer, Loop.Timer> expiries = new HashMap<>();
+    private final Map<Integer, Caller> greeters = new HashMap<>();
+    private final Map<Integer, Loop.Timer> greeterExpiries = new HashMap<>();
+    private final Map<Integer, Loop.Timer> beliefExpiries = new HashMap<>();
 
     Greeter(NodeContext context, Replicas replicas, CatalogCopy catalog, Spreader spreader) {
         this.context = context;
@@ -51,13 +56,19 @@ final class Greeter {
     }
 
     void start() {
-        context.dispatcher().serve(Greet.class, (link, greet) -> completedFuture(answer(greet)));
+        context.dispatcher().serve(Greet.class, (link, greet) -> completedFuture(answer(link, greet)));
+        replicas.onProcessesChanged(this::forgetReplaced);
         context.loop().every(ROUND_MICROS, this::greetAllIfAdrift);
     }
 
     /** Greets the node with this place in the list of founders, and returns its card. */
     CompletableFuture<Card> greetFounder(int founder) {
         return greet(CatalogCopy.FIRST_SEED + founder);
+    }
+
+    /** Greets a node over the link that it has dialled, for want of its address. */
+    CompletableFuture<Card> greetCaller(Link link) {
+        return link.call(greeting()).thenApply(this::onAnswer);
     }
 
     private void greetAllIfAdrift() {
@@ -73,24 +84,31 @@ final class Greeter {
     }
 
     private CompletableFuture<Card> greet(int node) {
-        return context.peers()
-                .call(node, new Greet(card, catalog.edition(), List.copyOf(catalogMembers())))
-                .thenApply(reply -> {
-                    spreader.absorb(reply.delta());
-                    believe(reply.card());
-                    reply.others().forEach(this::believe);
-                    return reply.card();
-                });
+        return context.peers().call(node, greeting()).thenApply(this::onAnswer);
     }
 
-    private Greeted answer(Greet greet) {
-        greeters.put(greet.card().node(), greet.card());
-        forgetLater(greet.card().node());
+    private Greet greeting() {
+        return new Greet(card, catalog.edition(), List.copyOf(catalogMembers()));
+    }
+
+    private Card onAnswer(Greeted reply) {
+        spreader.absorb(reply.delta());
+        believe(reply.card());
+        reply.others().forEach(this::believe);
+        return reply.card();
+    }
+
+    private Greeted answer(Link link, Greet greet) {
+        int node = greet.card().node();
+        Caller caller = new Caller(greet.card(), requireNonNull(link.remote()).incarnation());
+        greeters.put(node, caller);
+        rearm(greeterExpiries, node, () -> greeters.remove(node));
         believe(greet.card());
         List<Card> others = greet.sought().stream()
                 .distinct()
                 .map(greeters::get)
                 .filter(Objects::nonNull)
+                .map(Caller::card)
                 .toList();
         return new Greeted(card, spreader.deltaAfter(greet.edition()), others);
     }
@@ -104,18 +122,30 @@ final class Greeter {
                         || known.equals(other.address())
                         || !context.peers().isReachable(node))) {
             catalog.hear(node, other.address());
-            forgetLater(node);
+            rearm(beliefExpiries, node, () -> catalog.forgetHeard(node));
         }
     }
 
-    private void forgetLater(int node) {
+    /** A card that is passed on renews only the belief in it, or the nodes would keep an old one alive between them. */
+    private void rearm(Map<Integer, Loop.Timer> expiries, int node, Runnable forget) {
         Loop.Timer earlier = expiries.put(node, context.loop().schedule(REMEMBER_MICROS, () -> {
             expiries.remove(node);
-            greeters.remove(node);
-            catalog.forgetHeard(node);
+            forget.run();
         }));
         if (earlier != null) {
             earlier.cancel();
+        }
+    }
+
+    private void forgetReplaced() {
+        for (Caller caller : List.copyOf(greeters.values())) {
+            int node = caller.card.node();
+            if (replicas.isReplaced(node, caller.incarnation)) {
+                greeters.remove(node);
+                if (caller.card.address().equals(catalog.addressOf(node))) {
+                    catalog.forgetHeard(node);
+                }
+            }
         }
     }
 

@@ -2,20 +2,13 @@ package braid.control;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.catalog.Schema.Card;
 import braid.catalog.Schema.Member;
 import braid.control.ControlProtocol.Join;
 import braid.link.Futures;
-import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.peer.NodeContext;
-import braid.raft.Members;
-import braid.shard.Shards;
-import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -24,8 +17,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Makes this node a member of its cluster, and again whenever the catalog says of it what is not so.
  *
- * <p>A node with no copy asks the founders for one. The founders start a catalog only when each has heard from all the
- * others that they have none, so founders with new disks rejoin a living cluster rather than found a second.
+ * <p>A node with no copy asks the {@link Founders} for one.
  */
 final class Joiner {
     private static final Logger LOG = LoggerFactory.getLogger(Joiner.class);
@@ -36,28 +28,22 @@ final class Joiner {
     private static final long SCATTER_MICROS_A_NODE = 2_000;
 
     private final NodeContext context;
-    private final Shards shards;
     private final CatalogCopy catalog;
     private final Spreader spreader;
-    private final Greeter greeter;
     private final Card card;
-    private final int founders;
-    private final Set<Integer> unfounded = new TreeSet<>();
-    private final Set<Integer> foreign = new TreeSet<>();
+    private final Founders founders;
     private Runnable onJoined = () -> {};
     private long pauseMicros = FIRST_PAUSE_MICROS;
     private int attempts;
     private long joinedEpoch;
     private boolean trying;
 
-    Joiner(NodeContext context, Shards shards, CatalogCopy catalog, Spreader spreader, Greeter greeter) {
+    Joiner(NodeContext context, CatalogCopy catalog, Spreader spreader, Founders founders) {
         this.context = context;
-        this.shards = shards;
         this.catalog = catalog;
         this.spreader = spreader;
-        this.greeter = greeter;
         this.card = Card.of(context.config());
-        this.founders = context.config().founders().size();
+        this.founders = founders;
     }
 
     void start(Runnable whenJoined) {
@@ -99,7 +85,7 @@ final class Joiner {
     private void attempt() {
         joinedEpoch = catalog.charter().epoch();
         CompletableFuture<?> attempt = catalog.cluster() == 0 || attempts > 0
-                ? greet(Math.floorMod(card.node() + attempts + 1, founders))
+                ? founders.greet(Math.floorMod(card.node() + attempts + 1, founders.count()))
                 : completedFuture(null);
         attempts++;
         Futures.whenDone(context.loop(), attempt.thenCompose(met -> join()), done -> onRecorded(), refusal -> {
@@ -107,13 +93,15 @@ final class Joiner {
                 context.loop().fail(refusal);
             } else {
                 context.loop().schedule(pauseMicros + scatterMicros(), this::attempt);
-                pauseMicros = Math.min(pauseMicros + pauseMicros / 8, LAST_PAUSE_MICROS);
+                if (!founders.isListening()) {
+                    pauseMicros = Math.min(pauseMicros + pauseMicros / 8, LAST_PAUSE_MICROS);
+                }
             }
         });
     }
 
     private long scatterMicros() {
-        long most = card.node() < founders
+        long most = card.node() < founders.count()
                 ? 0
                 : SCATTER_MICROS_A_NODE * context.config().clusterSize();
         return context.loop().random().nextLong(most + 1);
@@ -145,52 +133,5 @@ final class Joiner {
         return isRecorded()
                 ? catalog.refresh().thenCompose(fresh -> isRecorded() ? completedFuture(null) : apply.get())
                 : apply.get();
-    }
-
-    /** Greets a founder. Fails only for good. */
-    private CompletableFuture<?> greet(int founder) {
-        return greeter.greetFounder(founder)
-                .thenAccept(other -> onGreeted(founder, other))
-                .exceptionally(error -> {
-                    if (!(Futures.cause(error) instanceof BraidException refusal)) {
-                        context.loop().fail(error);
-                    } else if (refusal.code() == ErrorCode.WRONG_CLUSTER) {
-                        onForeign(founder);
-                    }
-                    return null;
-                });
-    }
-
-    private void onGreeted(int founder, Card other) {
-        foreign.remove(founder);
-        if (catalog.cluster() != 0 || card.node() >= founders) {
-            return;
-        }
-        if (other.node() != founder) {
-            context.loop()
-                    .fail(new BraidException(
-                            ErrorCode.INVALID_ARGUMENT,
-                            "The founders must be listed by id from 0, but number %d in the list, %s, is node %d."
-                                    .formatted(
-                                            founder, context.config().founders().get(founder), other.node())));
-            return;
-        }
-        unfounded.add(founder);
-        if (unfounded.size() == founders) {
-            shards.replicas().ensure(Catalog.SHARD, new Members(List.copyOf(unfounded), List.of()), true);
-        }
-    }
-
-    /** One founder with a foreign disk must not stop the nodes that meet it, so it takes most of them. */
-    private void onForeign(int founder) {
-        foreign.add(founder);
-        if (foreign.size() > founders / 2) {
-            context.loop()
-                    .fail(new BraidException(
-                            ErrorCode.WRONG_CLUSTER,
-                            "This data folder is from cluster %x, and the founders %s are of another. Give an empty folder."
-                                    .formatted(
-                                            catalog.cluster(), context.config().founders())));
-        }
     }
 }

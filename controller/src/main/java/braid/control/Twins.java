@@ -36,7 +36,7 @@ final class Twins {
     }
 
     void start() {
-        links.checkNodes(this::check);
+        links.checkGreetings(this::check);
         replicas.onProcessesChanged(() -> context.loop().execute(links::review));
         context.loop().execute(() -> dialOwnAddress(DIALS));
     }

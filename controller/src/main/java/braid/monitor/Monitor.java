@@ -20,6 +20,7 @@ import braid.protocol.MonitorProtocol.Readiness;
 import braid.protocol.MonitorProtocol.Summary;
 import braid.shard.Shards;
 import braid.wire.Message;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -35,6 +36,7 @@ public final class Monitor {
     private final Probe probe;
     private final RemoteQueries remoteQueries;
     private final Reporter reporter;
+    private final Control control;
     private final Recent<Readiness> readiness;
     private final Recent<Summary> summary;
     private final Recent<Overview> overview;
@@ -44,6 +46,7 @@ public final class Monitor {
         this.probe = new Probe(context, shards, catalog);
         this.remoteQueries = new RemoteQueries(context, catalog);
         this.reporter = new Reporter(context, catalog, control, remoteQueries);
+        this.control = control;
         this.readiness = new Recent<>(context.loop(), new ReadinessCheck(context, shards, catalog)::run);
         this.summary = new Recent<>(context.loop(), () -> askReporter(new GetSummary(), reporter::summary));
         this.overview = new Recent<>(context.loop(), () -> askReporter(new GetOverview(), reporter::overview));
@@ -56,7 +59,10 @@ public final class Monitor {
     }
 
     public CompletableFuture<Readiness> readiness() {
-        return readiness.within(REUSE_MICROS);
+        String doubt = control.doubt();
+        return doubt != null
+                ? CompletableFuture.completedFuture(new Readiness(List.of(doubt)))
+                : readiness.within(REUSE_MICROS);
     }
 
     /** Only the catalog's three nodes repeat the cluster's figures. On all, they would be most of a scrape's cost. */

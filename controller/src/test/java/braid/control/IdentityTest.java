@@ -70,8 +70,12 @@ class IdentityTest {
         List<String> founders = IntStream.range(0, 3)
                 .mapToObj(node -> TestCluster.address(node == stays ? node : one + other - node))
                 .toList();
+        // Until their greetings arrive, the third goes by the old addresses.
+        List.of(one, other).forEach(node -> cluster.world.network().cutOneWay("db" + node, "db" + stays));
         cluster.start(cluster.config(one, founders.get(one), founders));
         cluster.start(cluster.config(other, founders.get(other), founders));
+        cluster.runFor(2000);
+        cluster.world.network().heal();
         cluster.runFor(5000);
 
         assertThat(cluster.refusals).isEmpty();

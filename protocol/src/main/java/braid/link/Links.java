@@ -26,7 +26,7 @@ public final class Links {
     private final Network network;
     private final Supplier<Hello> self;
     private final Set<Link> open = new LinkedHashSet<>();
-    private final List<BiConsumer<Link, Hello>> nodeChecks = new ArrayList<>();
+    private final List<BiConsumer<Link, Hello>> greetingChecks = new ArrayList<>();
     private Loop.Timer sweeper = () -> {};
     private long sweeps;
     private long sweptAt;
@@ -63,9 +63,9 @@ public final class Links {
         network.listen(address, connection -> accept(connection, link -> new Responder(link, loop)));
     }
 
-    /** Adds a check of other nodes' greetings, before their messages and at each {@link #review}. It refuses by throwing. */
-    public void checkNodes(BiConsumer<Link, Hello> check) {
-        nodeChecks.add(check);
+    /** Adds a check of the other side's greeting, before its messages and at each {@link #review}. It refuses by throwing. */
+    public void checkGreetings(BiConsumer<Link, Hello> check) {
+        greetingChecks.add(check);
     }
 
     /** Judges every link's greeting anew, since this side knows more than it did. */
@@ -106,9 +106,7 @@ public final class Links {
     }
 
     void onGreeted(Link link, Hello hello) {
-        if (hello.node() != LinkProtocol.CLIENT) {
-            nodeChecks.forEach(check -> check.accept(link, hello));
-        }
+        greetingChecks.forEach(check -> check.accept(link, hello));
     }
 
     void forget(Link link) {

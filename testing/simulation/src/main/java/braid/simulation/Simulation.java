@@ -23,6 +23,9 @@ import java.util.stream.IntStream;
 public final class Simulation {
     private static final int WRITES = 1_000;
     private static final int MIN_FAULTS = 3;
+    /** For this long, founders only listen for a living cluster. */
+    private static final long LISTENING_MICROS = 2_000_000;
+
     private static final long FOUNDING_MICROS = 400_000;
     private static final long AFTERMATH_MICROS = 3_000_000;
 
@@ -61,6 +64,7 @@ public final class Simulation {
         boolean lengthy = random.nextInt(25) == 0;
         Faults faults = new Faults(cluster, lengthy, clients, log);
         if (random.nextInt(6) == 0) {
+            world.runFor(LISTENING_MICROS);
             scatter(pick(1, 4), FOUNDING_MICROS, faults::strikeAtTheFounding);
             world.runFor(FOUNDING_MICROS);
             faults.heal();
@@ -117,6 +121,8 @@ public final class Simulation {
 
         if (!disastrous && random.nextInt(6) == 0) {
             new Outage(cluster, faults, traffic, log).run();
+        } else if (!disastrous && random.nextInt(6) == 0) {
+            new Relocation(cluster, faults, traffic, log).run();
         }
 
         log.accept("healing");

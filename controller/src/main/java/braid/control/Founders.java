@@ -1,0 +1,182 @@
+package braid.control;
+
+import braid.catalog.Catalog;
+import braid.catalog.CatalogCopy;
+import braid.catalog.Schema.Card;
+import braid.link.Futures;
+import braid.link.Link;
+import braid.link.LinkProtocol;
+import braid.link.LinkProtocol.Hello;
+import braid.link.Links;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.peer.NodeContext;
+import braid.raft.Members;
+import braid.replication.Replicas;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Settles which cluster this node is of, with the founders that its file lists.
+ *
+ * <p>A founder starts a catalog only when it has heard from all the others that they have none, and no node of a living
+ * cluster has called it. So founders with new disks rejoin their cluster rather than found a second. A node that has a
+ * catalog stops if most founders are of another cluster.
+ */
+final class Founders {
+    /** A node that misses this one dials it within this time, even if an attempt from before the start must fail first. */
+    static final long LISTENING_MICROS = 2_000_000;
+
+    private static final long RETRY_MICROS = 250_000;
+
+    private final NodeContext context;
+    private final Replicas replicas;
+    private final CatalogCopy catalog;
+    private final Greeter greeter;
+    private final Links links;
+    private final List<String> addresses;
+    private final Set<Integer> unfounded = new TreeSet<>();
+    private final Set<Integer> friendly = new TreeSet<>();
+    private final Set<Integer> foreign = new TreeSet<>();
+    private boolean listened;
+    private boolean called;
+    private boolean founding;
+    private boolean folderInDoubt;
+    private long cluster;
+
+    Founders(NodeContext context, Replicas replicas, CatalogCopy catalog, Greeter greeter) {
+        this.context = context;
+        this.replicas = replicas;
+        this.catalog = catalog;
+        this.greeter = greeter;
+        this.links = context.peers().links();
+        this.addresses = context.config().founders();
+    }
+
+    void start() {
+        cluster = catalog.cluster();
+        // Such a cluster is its own majority, so nothing else would keep it from serving.
+        folderInDoubt = catalog.charter().formed()
+                && !isMost(catalog.nodes() + catalog.retired().size());
+        links.checkGreetings(this::onGreeting);
+        catalog.onChange(this::reviewLinksIfClusterIsNew);
+        context.loop().schedule(LISTENING_MICROS, () -> {
+            listened = true;
+            foundIfAgreed();
+        });
+        if (cluster != 0) {
+            context.loop().execute(this::greetAll);
+        }
+    }
+
+    int count() {
+        return addresses.size();
+    }
+
+    /** Returns whether a new cluster would still be waiting for callers, so that there is no need to ask less often. */
+    boolean isListening() {
+        return !listened && catalog.cluster() == 0;
+    }
+
+    /** Returns why this node must not serve yet, or null. */
+    @Nullable
+    String doubt() {
+        return folderInDoubt
+                ? "This data folder is from a cluster with fewer nodes than the founders %s. Start those, or correct 'cluster.founders'."
+                        .formatted(addresses)
+                : null;
+    }
+
+    /** Greets a founder. Fails only for good. */
+    CompletableFuture<?> greet(int founder) {
+        return greeter.greetFounder(founder)
+                .thenAccept(other -> onGreeted(founder, other))
+                .exceptionally(error -> {
+                    if (!(Futures.cause(error) instanceof BraidException refusal)) {
+                        context.loop().fail(error);
+                    } else if (refusal.code() == ErrorCode.WRONG_CLUSTER) {
+                        onForeign(founder);
+                    }
+                    return null;
+                });
+    }
+
+    private void greetAll() {
+        IntStream.range(0, count()).forEach(founder -> {
+            var unused = greet(founder);
+        });
+        if (folderInDoubt) {
+            context.loop().schedule(RETRY_MICROS, this::greetAll);
+        }
+    }
+
+    private void onGreeting(Link link, Hello other) {
+        String doubt = doubt();
+        if (other.node() == LinkProtocol.CLIENT && doubt != null) {
+            throw new BraidException(ErrorCode.UNAVAILABLE, doubt);
+        }
+        boolean fromACluster = other.node() != LinkProtocol.CLIENT && other.cluster() != 0 && !link.isDialled();
+        if (fromACluster && catalog.cluster() == 0 && isFounder() && !founding) {
+            called = true;
+            // If the caller does not answer, the link closes, and it calls again.
+            Futures.whenDone(context.loop(), greeter.greetCaller(link), card -> {}, unanswered -> link.close());
+        }
+    }
+
+    private void reviewLinksIfClusterIsNew() {
+        if (cluster != catalog.cluster()) {
+            cluster = catalog.cluster();
+            links.review();
+        }
+    }
+
+    private void onGreeted(int founder, Card other) {
+        foreign.remove(founder);
+        friendly.add(founder);
+        folderInDoubt &= !isMost(friendly.size());
+        if (catalog.cluster() != 0 || !isFounder()) {
+            return;
+        }
+        if (other.node() != founder) {
+            context.loop()
+                    .fail(new BraidException(
+                            ErrorCode.INVALID_ARGUMENT,
+                            "The founders must be listed by id from 0, but number %d in the list, %s, is node %d."
+                                    .formatted(founder, addresses.get(founder), other.node())));
+            return;
+        }
+        unfounded.add(founder);
+        foundIfAgreed();
+    }
+
+    private void foundIfAgreed() {
+        if (listened && !called && catalog.cluster() == 0 && unfounded.size() == count()) {
+            founding = true;
+            replicas.ensure(Catalog.SHARD, new Members(List.copyOf(unfounded), List.of()), true);
+        }
+    }
+
+    /** One founder with a foreign disk must not stop the nodes that meet it, so it takes most of them. */
+    private void onForeign(int founder) {
+        foreign.add(founder);
+        if (isMost(foreign.size())) {
+            context.loop()
+                    .fail(new BraidException(
+                            ErrorCode.WRONG_CLUSTER,
+                            "This data folder is from cluster %x, and the founders %s are of another. Stop the nodes of the cluster that you do not want, and give them empty folders."
+                                    .formatted(catalog.cluster(), addresses)));
+        }
+    }
+
+    private boolean isFounder() {
+        return context.self() < count();
+    }
+
+    private boolean isMost(int founders) {
+        return founders > count() / 2;
+    }
+}
