@@ -1,6 +1,8 @@
 package braid.client;
 
+import braid.link.Futures;
 import braid.link.Request;
+import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.protocol.AdminProtocol.ChangeSettings;
 import braid.protocol.AdminProtocol.CheckReady;
@@ -36,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Manages tables, feeds and nodes. Each call is retried through passing failures until the client's timeout, and takes
- * effect at most once.
+ * effect at most once. One that has timed out never takes effect after a later call about the same feed, node or settings.
  */
 public final class Admin {
     /** Asks for the default number of streams: a third of the cluster's shards, and at most one a partition. */
@@ -87,7 +89,7 @@ public final class Admin {
 
     /** Moves partitions between a feed's streams, changes their number, or evens out their load. */
     public CompletableFuture<Reshaped> reshape(String feed, Shape shape) {
-        return once(ticket -> new Reshape(ticket, feed, shape, false));
+        return reshape(feed, shape, client.deadlineMicros());
     }
 
     /** Says what {@link #reshape} would do now. */
@@ -121,23 +123,23 @@ public final class Admin {
 
     /** Makes a previewed change, also one that removes history. Fails with {@code CONFLICT} if another came between. */
     public CompletableFuture<Void> changeSettings(SettingsChange previewed) {
-        return client.call(new ChangeSettings(previewed.before(), previewed.after()))
+        return once(ticket -> new ChangeSettings(ticket, previewed.before(), previewed.after()))
                 .thenAccept(done -> {});
     }
 
     /** Starts to move every replica off a node, which may be dead. {@link #status()} shows the progress. */
     public CompletableFuture<Void> drain(int node) {
-        return client.call(new DrainNode(node, true)).thenAccept(done -> {});
+        return once(ticket -> new DrainNode(ticket, node, true)).thenAccept(done -> {});
     }
 
     /** Lets a drained node take its share of the replicas again. */
     public CompletableFuture<Void> cancelDrain(int node) {
-        return client.call(new DrainNode(node, false)).thenAccept(done -> {});
+        return once(ticket -> new DrainNode(ticket, node, false)).thenAccept(done -> {});
     }
 
     /** Drains a node and retires its id. If the copying outlasts the timeout, fails with {@code BUSY}: call again. */
     public CompletableFuture<Void> remove(int node) {
-        return client.call(new RemoveNode(node)).thenAccept(done -> {});
+        return once(ticket -> new RemoveNode(ticket, node)).thenAccept(done -> {});
     }
 
     /** Says what {@link #recover(int)} would keep and put at risk. */
@@ -187,7 +189,21 @@ public final class Admin {
         return once(ticket -> new RecordRestore(ticket, false));
     }
 
-    private <R extends Message> CompletableFuture<R> once(LongFunction<Request<R>> request) {
+    /** One that another has overtaken was not made and never will be, so it takes a new turn. */
+    private CompletableFuture<Reshaped> reshape(String feed, Shape shape, long deadline) {
+        return this.<Reshaped>once(ticket -> new Reshape(ticket, feed, shape, false))
+                .exceptionallyCompose(error -> {
+                    if (!Futures.isRefusal(error, ErrorCode.CONFLICT)) {
+                        return CompletableFuture.failedFuture(error);
+                    }
+                    return client.hasPassed(deadline)
+                            ? Futures.refused(
+                                    ErrorCode.BUSY, "Other moves of feed '" + feed + "' have kept this one waiting.")
+                            : reshape(feed, shape, deadline);
+                });
+    }
+
+    <R extends Message> CompletableFuture<R> once(LongFunction<Request<R>> request) {
         return client.call(new GetTicket()).thenCompose(ticket -> client.call(request.apply(ticket.number())));
     }
 

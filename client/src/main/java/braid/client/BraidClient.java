@@ -127,6 +127,15 @@ public final class BraidClient implements AutoCloseable {
         return gate.submit(() -> nodes.call(request));
     }
 
+    /** Returns when a call that begins now times out, by the loop's clock. */
+    long deadlineMicros() {
+        return nodes.loop.nowMicros() + nodes.timeoutMicros;
+    }
+
+    boolean hasPassed(long deadlineMicros) {
+        return nodes.loop.nowMicros() >= deadlineMicros;
+    }
+
     /** Waits for a result of this client, and throws a failure as the {@link BraidException} that it is. */
     public <T> T await(CompletableFuture<T> result) {
         return gate.await(result);

@@ -29,7 +29,8 @@ public final class Tokens {
     /** Makes a token of a secret from {@link Secrets#newToken()}, for a caller who stores that first. */
     public CompletableFuture<Void> register(String secret, String name, String owner, List<Right> rights) {
         require(Secrets.isToken(secret), "A token's secret must come from Secrets.newToken().");
-        return client.call(new CreateToken(new Token(name, owner, Token.hashOf(secret), rights, false)))
+        return client.admin()
+                .once(ticket -> new CreateToken(ticket, new Token(name, owner, Token.hashOf(secret), rights, false)))
                 .thenAccept(done -> {});
     }
 
@@ -39,6 +40,6 @@ public final class Tokens {
 
     /** Ends a token for good. Each node closes its connections as soon as it hears. */
     public CompletableFuture<Void> revoke(String name) {
-        return client.call(new RevokeToken(name)).thenAccept(done -> {});
+        return client.admin().once(ticket -> new RevokeToken(ticket, name)).thenAccept(done -> {});
     }
 }

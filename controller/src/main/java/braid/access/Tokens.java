@@ -25,8 +25,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The tokens in the catalog. A revoked one stays for some minutes, far longer than a client repeats a request, so that no
- * late repeat brings it back or hits another of its name.
+ * The tokens in the catalog. A revoked one stays for some minutes, so that its holder is told why it is refused.
  */
 final class Tokens {
     /** By hash. */
@@ -51,8 +50,14 @@ final class Tokens {
     }
 
     void serve(Editor editor) {
-        editor.serve(CreateToken.class, request -> editor.edit(draft -> create(draft, request.token())));
-        editor.serve(RevokeToken.class, request -> editor.edit(draft -> revoke(draft, request.name())));
+        editor.serve(
+                CreateToken.class,
+                request -> editor.order(
+                        subject(request.token().name()), request.ticket(), draft -> create(draft, request.token())));
+        editor.serve(
+                RevokeToken.class,
+                request -> editor.order(
+                        subject(request.name()), request.ticket(), draft -> revoke(draft, request.name())));
         editor.serve(ListTokens.class, request -> editor.decide(draft -> new TokenList(all())));
         editor.whileLeading(FORGETTING_MICROS, () -> forgetRevoked(editor));
     }
@@ -137,7 +142,13 @@ final class Tokens {
                     ErrorCode.CONFLICT,
                     "'" + name + "' is the last token that can make others. First create one with --admin '*'.");
         }
-        named.forEach(token -> draft.put(TOKEN, token.hash(), token.asRevoked()));
+        named.stream()
+                .filter(token -> !token.revoked())
+                .forEach(token -> draft.put(TOKEN, token.hash(), token.asRevoked()));
+    }
+
+    private static String subject(String name) {
+        return "token '" + name + "'";
     }
 
     private static void validate(Token token) {

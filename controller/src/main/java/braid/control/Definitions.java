@@ -19,9 +19,7 @@ import braid.protocol.AdminProtocol.CreateTable;
 import braid.protocol.AdminProtocol.Created;
 import braid.protocol.AdminProtocol.DropFeed;
 import braid.protocol.AdminProtocol.Feeds;
-import braid.protocol.AdminProtocol.GetTicket;
 import braid.protocol.AdminProtocol.ListFeeds;
-import braid.protocol.AdminProtocol.Ticket;
 import braid.reshape.Layouts;
 import braid.shard.Shards;
 import braid.wire.Bytes;
@@ -58,11 +56,6 @@ final class Definitions {
 
     void start(Shards shards) {
         ids.start(shards);
-        context.dispatcher()
-                .serve(
-                        GetTicket.class,
-                        (link, get) -> completedFuture(
-                                new Ticket(context.loop().random().nextLong(1, Long.MAX_VALUE))));
         context.dispatcher()
                 .serve(
                         ListFeeds.class,
@@ -108,6 +101,7 @@ final class Definitions {
             Feed feed = maker.apply(draft);
             draft.put(Schema.FEED, feed.id(), Definition.of(feed, ticket));
             draft.put(Schema.LAYOUT, Committed.name(feed.id(), 0), new Committed(feed.layout(), 0));
+            editor.orders().check(draft, Orders.feed(name), ticket);
             return new Created(feed);
         });
     }
@@ -212,6 +206,7 @@ final class Definitions {
         if (feed != null) {
             require(!feed.isTable(), "'%s' is a table. Its own feed lasts as long as it does.", feed.name());
             draft.remove(Schema.FEED, id);
+            editor.orders().close(draft, Orders.feed(feed.name()));
             feed.layouts().forEach(layout -> draft.remove(Schema.LAYOUT, Committed.name(id, layout.version())));
         }
     }

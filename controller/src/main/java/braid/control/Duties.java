@@ -35,10 +35,18 @@ final class Duties {
 
     void start(Shards shards) {
         editor.serve(
-                DrainNode.class, drain -> editor.edit(draft -> setDraining(draft, drain.node(), drain.draining())));
+                DrainNode.class,
+                drain -> editor.order(
+                        Orders.node(drain.node()),
+                        drain.ticket(),
+                        draft -> setDraining(draft, drain.node(), drain.draining())));
         editor.serve(
                 RemoveNode.class,
-                remove -> editor.decide(draft -> remove(draft, remove.node()))
+                remove -> editor.decide(draft -> {
+                            long held = remove(draft, remove.node());
+                            editor.orders().confirm(draft, Orders.node(remove.node()), remove.ticket());
+                            return held;
+                        })
                         .thenApply(held -> requireEmpty(remove.node(), held)));
         shards.serve(
                 Missing.class,

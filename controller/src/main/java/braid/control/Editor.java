@@ -15,6 +15,8 @@ import braid.model.ErrorCode;
 import braid.model.Stamps;
 import braid.peer.Leaders;
 import braid.peer.NodeContext;
+import braid.protocol.AdminProtocol.GetTicket;
+import braid.protocol.AdminProtocol.Ticket;
 import braid.shard.Registers;
 import braid.shard.Shard;
 import braid.shard.Shards;
@@ -39,6 +41,7 @@ public final class Editor {
     private final NodeContext context;
     private final Shards shards;
     private final CatalogCopy catalog;
+    private final Orders orders;
     private final ArrayDeque<Runnable> waiting = new ArrayDeque<>();
     private final List<Supplier<CompletableFuture<?>>> leadingJobs = new ArrayList<>();
     private boolean busy;
@@ -47,6 +50,9 @@ public final class Editor {
         this.context = context;
         this.shards = shards;
         this.catalog = catalog;
+        this.orders =
+                new Orders(catalog, () -> shards.led(Catalog.SHARD).replica().lastStamp());
+        serve(GetTicket.class, get -> inTurn(shard -> shard.close(Stamps.NONE)).thenApply(Ticket::new));
         shards.observe(new Shards.Observer() {
             @Override
             public void onLeadership(Shard shard, boolean leading) {
@@ -94,6 +100,18 @@ public final class Editor {
             change.accept(draft);
             return new Done();
         });
+    }
+
+    /** Makes an operator's change, unless one with a later ticket has been made about the same subject. */
+    public CompletableFuture<Done> order(String subject, long ticket, Consumer<Draft> change) {
+        return edit(draft -> {
+            change.accept(draft);
+            orders.confirm(draft, subject, ticket);
+        });
+    }
+
+    Orders orders() {
+        return orders;
     }
 
     /** Returns whether this node leads the catalog, and hears from a majority of it. */

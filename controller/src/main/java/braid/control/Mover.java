@@ -99,9 +99,13 @@ final class Mover {
 
     private CompletableFuture<Reshaped> carryOut(
             Feed feed, Reshape request, List<Grain> measured, Layout layout, Transition transition) {
+        String subject = Orders.feed(feed.name());
         if (request.preview() || transition.changesNothing()) {
-            return completedFuture(
-                    new Reshaped(feed, Stamps.NONE, transition.partitionsMoved(), transition.streams(measured)));
+            Reshaped same = new Reshaped(feed, Stamps.NONE, transition.partitionsMoved(), transition.streams(measured));
+            return request.preview()
+                    ? completedFuture(same)
+                    : editor.order(subject, request.ticket(), draft -> requireLast(feed))
+                            .thenApply(noted -> same);
         }
         Proposal proposal = new Proposal(feed.id(), feed.settled() + 1, layout, request.ticket());
         // A shard that is known to be down would hold up the other streams until the deadline, on every retry.
@@ -109,7 +113,7 @@ final class Mover {
         Set<Integer> needed = new TreeSet<>(transition.shards());
         needed.addAll(transition.fences().keySet());
         return close(needed, Stamps.NONE)
-                .thenCompose(alive -> editor.edit(draft -> propose(draft, feed, proposal)))
+                .thenCompose(alive -> editor.order(subject, request.ticket(), draft -> propose(draft, feed, proposal)))
                 .thenCompose(recorded -> settle(proposal))
                 .thenCompose(settled -> requireCommitted(feed, request.ticket(), measured))
                 .thenCompose(
@@ -146,15 +150,19 @@ final class Mover {
                 .toList());
     }
 
-    /** A layout made from any but the last would undo a move, and fence the wrong streams. */
     private void propose(Draft draft, Feed basis, Proposal proposal) {
+        requireLast(basis);
+        Definitions.checkRoom(catalog);
+        draft.put(Schema.PROPOSAL, basis.id(), proposal);
+    }
+
+    /** A layout made from any but the last would undo a move, and fence the wrong streams. */
+    private void requireLast(Feed basis) {
         Feed now = catalog.feed(basis.id());
         if (now == null || now.settled() != basis.settled() || catalog.get(Schema.PROPOSAL, basis.id()) != null) {
             throw new BraidException(
                     ErrorCode.BUSY, "Feed '" + basis.name() + "' is in the middle of another move.", BUSY_RETRY_MILLIS);
         }
-        Definitions.checkRoom(catalog);
-        draft.put(Schema.PROPOSAL, basis.id(), proposal);
     }
 
     private CompletableFuture<?> settleAll() {

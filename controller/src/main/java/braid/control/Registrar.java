@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
+import braid.catalog.Schema;
 import braid.catalog.Schema.Card;
 import braid.catalog.Schema.Charter;
 import braid.catalog.Schema.Duty;
@@ -38,7 +39,7 @@ final class Registrar {
     private final Pace pace;
 
     /** Those who wait for a turn share one change of the catalog. */
-    private final Map<Integer, Card> applicants = new TreeMap<>();
+    private final Map<Integer, Join> applicants = new TreeMap<>();
 
     private @Nullable CompletableFuture<Done> admission;
 
@@ -58,7 +59,7 @@ final class Registrar {
         shards.serve(
                 Join.class,
                 (shard, join) -> checkUnique(join.card())
-                        .thenCompose(unique -> admit(join.card()))
+                        .thenCompose(unique -> admit(join))
                         .thenApply(done -> spreader.deltaAfter(join.edition())));
         editor.onLeading(this::form);
     }
@@ -93,27 +94,37 @@ final class Registrar {
         });
     }
 
-    private CompletableFuture<Done> admit(Card card) {
-        if (!applicants.getOrDefault(card.node(), card).equals(card)) {
+    private CompletableFuture<Done> admit(Join join) {
+        Card card = join.card();
+        if (!applicants.getOrDefault(card.node(), join).card().equals(card)) {
             return Futures.refused(ErrorCode.BUSY, "Another node is joining as node " + card.node() + ".");
         }
         if (admission == null || admission.isDone()) {
             applicants.clear();
             admission = pace.nextTurn().thenCompose(turn -> editor.edit(this::admitAll));
         }
-        applicants.put(card.node(), card);
+        applicants.put(card.node(), join);
         return admission;
     }
 
     private void admitAll(Draft draft) {
-        for (Card card : applicants.values()) {
+        for (Join join : applicants.values()) {
+            Card card = join.card();
             Member known = catalog.member(card.node());
-            if (!catalog.wasRemoved(card.node())) {
+            if (!catalog.wasRemoved(card.node()) && !isOvertaken(join)) {
                 draft.put(new Member(card, known == null ? Duty.SERVING : known.duty(), false));
             }
         }
         applicants.clear();
         admission = null;
+    }
+
+    /** A request from before the node's record last changed may be a dead process's. A live one learns of that, and asks again. */
+    private boolean isOvertaken(Join join) {
+        String key = Schema.MEMBER.key(join.card().node());
+        return catalog.member(join.card().node()) != null
+                && catalog.factsAfter(join.edition()).stream()
+                        .anyMatch(fact -> fact.key().equals(key));
     }
 
     /** Takes the next step toward a formed cluster, for as long as this node leads. */

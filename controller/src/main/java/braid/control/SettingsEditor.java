@@ -48,7 +48,15 @@ final class SettingsEditor {
 
     void start() {
         editor.serve(PreviewSettings.class, this::preview);
-        editor.serve(ChangeSettings.class, change -> editor.edit(draft -> change(draft, change)));
+        editor.serve(
+                ChangeSettings.class,
+                change -> editor.order("the cluster's settings", change.ticket(), draft -> change(draft, change))
+                        .thenApply(done -> {
+                            LOG.info(
+                                    "The cluster now has {}",
+                                    String.join(", ", change.after().lines()));
+                            return done;
+                        }));
     }
 
     private CompletableFuture<SettingsChange> preview(PreviewSettings asked) {
@@ -94,15 +102,16 @@ final class SettingsEditor {
                 .handle((count, down) -> down == null ? OptionalLong.of(count) : OptionalLong.empty());
     }
 
-    /** The request names the settings that it replaces, so a late repeat of it cannot undo a newer change. */
     private void change(Draft draft, ChangeSettings change) {
         ClusterSettings now = catalog.settings();
         if (!checked(change.after()).equals(now) && !Objects.equals(now, change.before())) {
             throw new BraidException(
                     ErrorCode.CONFLICT, "The cluster's settings have changed since the preview. Look at them again.");
         }
-        LOG.info("The cluster now has {}", String.join(", ", change.after().lines()));
-        draft.put(Schema.SETTINGS, "", new Schema.Adopted(change.after(), true));
+        Schema.Adopted commanded = new Schema.Adopted(change.after(), true);
+        if (!commanded.equals(catalog.get(Schema.SETTINGS, ""))) {
+            draft.put(Schema.SETTINGS, "", commanded);
+        }
     }
 
     private static ClusterSettings checked(ClusterSettings settings) {

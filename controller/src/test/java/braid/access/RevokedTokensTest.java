@@ -12,11 +12,13 @@ import braid.model.Right;
 import braid.model.Right.Level;
 import braid.model.Token;
 import braid.node.Node;
+import braid.protocol.SecurityProtocol.CreateToken;
 import braid.protocol.SecurityProtocol.WhoAmI;
 import braid.testing.SimHost;
 import braid.testing.World;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -67,6 +69,23 @@ final class RevokedTokensTest {
 
         assertThatThrownBy(() -> world.await(admin.tokens().register(secret, "leaver", "leaver", EVERYTHING)))
                 .hasMessageContaining("There is or was a token 'leaver'");
+        assertRefused(secret);
+    }
+
+    @Test
+    void aCopyOfItsCreationDoesNotBringBackATokenThatIsForgotten() {
+        List<CreateToken> sent = new ArrayList<>();
+        world.network().intercept((from, to, envelope, forward) -> {
+            if (envelope.message() instanceof CreateToken create) {
+                sent.add(create);
+            }
+            forward.accept(envelope, 0);
+        });
+        String secret = world.await(admin.tokens().create("leaver", "leaver", EVERYTHING));
+        world.await(admin.tokens().revoke("leaver"));
+        world.runFor(A_WHILE);
+
+        assertThatThrownBy(() -> world.await(admin.call(sent.get(0)))).hasMessageContaining("overtaken");
         assertRefused(secret);
     }
 

@@ -13,13 +13,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * Managing tables, feeds and nodes. Tags 120 to 159.
  *
- * <p>Every request is safe to repeat. One that would otherwise act twice carries a {@link Ticket}, which the catalog
- * keeps with the result, so a repeat gets the first answer.
+ * <p>Every request is safe to repeat. One that could act twice, or undo a later one, carries a {@link Ticket}. A repeat
+ * gets the first answer, and one that a later ticket has overtaken gets {@code CONFLICT}.
  */
 public final class AdminProtocol implements Vocabulary.Protocol {
     @Tag(120)
     public record GetTicket() implements Request<Ticket> {}
 
+    /** The catalog's leader gives these out in rising order. */
     @Tag(121)
     public record Ticket(long number) implements Message {}
 
@@ -158,11 +159,11 @@ public final class AdminProtocol implements Vocabulary.Protocol {
 
     /** Starts to move every replica off a node, or with {@code draining} false lets it take its share again. */
     @Tag(133)
-    public record DrainNode(int node, boolean draining) implements Request<Done> {}
+    public record DrainNode(long ticket, int node, boolean draining) implements Request<Done> {}
 
     /** Drains a node and then forgets it. Refused with a retry hint while it still holds a replica. */
     @Tag(134)
-    public record RemoveNode(int node) implements Request<Done> {}
+    public record RemoveNode(long ticket, int node) implements Request<Done> {}
 
     /**
      * Says how these shards would be forced back to life; with none, all that cannot elect a leader.
@@ -241,7 +242,8 @@ public final class AdminProtocol implements Vocabulary.Protocol {
 
     /** Changes the settings, unless they are no longer those that were previewed. */
     @Tag(139)
-    public record ChangeSettings(@Nullable ClusterSettings before, ClusterSettings after) implements Request<Done> {}
+    public record ChangeSettings(long ticket, @Nullable ClusterSettings before, ClusterSettings after)
+            implements Request<Done> {}
     /** Says that the cluster's last start was from older copies of all its disks, or only asks what those held. */
     @Tag(140)
     public record RecordRestore(long ticket, boolean preview) implements Request<Restored> {}

@@ -18,7 +18,7 @@ public final class SecurityProtocol implements Vocabulary.Protocol {
     public record Identity(Token token) implements Message {}
 
     @Tag(232)
-    public record CreateToken(Token token) implements Request<Done> {}
+    public record CreateToken(long ticket, Token token) implements Request<Done> {}
 
     @Tag(233)
     public record ListTokens() implements Request<TokenList> {}
@@ -28,5 +28,5 @@ public final class SecurityProtocol implements Vocabulary.Protocol {
     public record TokenList(List<Token> tokens) implements Message {}
 
     @Tag(235)
-    public record RevokeToken(String name) implements Request<Done> {}
+    public record RevokeToken(long ticket, String name) implements Request<Done> {}
 }
