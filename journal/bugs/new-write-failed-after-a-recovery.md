@@ -11,4 +11,4 @@ which is of an earlier term.
 
 **Cost.** None beyond that of [the borrowed sessions](refused-write-saved-later.md).
 
-**Test.** `LateRecoveryTest`: `aPlainWriteAfterARecoveryIsNotToldOfAnothersLoss`. The simulation no longer lets a plain HTTP write fail for good after a loss.
+**Test.** `LateWritesTest`: `aPlainWriteAfterARecoveryIsNotToldOfAnothersLoss`. The simulation no longer lets a plain HTTP write fail for good after a loss.

@@ -3,11 +3,14 @@ package braid.http;
 import braid.client.Saved;
 import braid.json.ChangeInput;
 import braid.link.Futures;
+import braid.model.BraidException;
+import braid.model.Feed;
 import braid.model.Table;
 import braid.protocol.WriteProtocol.Ack;
+import braid.server.Assurance;
+import braid.server.FrontendContext;
 import braid.server.Parts;
 import braid.server.Parts.Part;
-import braid.wire.Bytes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -25,16 +28,19 @@ final class BodyWrite {
 
     /** Saves a shard's first, second or later part. */
     interface Sender {
-        CompletableFuture<Ack> save(int shard, int index, Bytes changes);
+        CompletableFuture<Ack> save(Part part, int index);
     }
 
+    private final Assurance assurance;
     private final Parts parts;
     private final int[] partitions;
     private final Saved[] saved;
     private final Map<Part, List<Integer>> lines = new HashMap<>();
 
-    BodyWrite(Table table, List<ChangeInput> changes) {
-        this.parts = new Parts(table);
+    BodyWrite(FrontendContext context, Feed feed, List<ChangeInput> changes) {
+        Table table = feed.tables().get(0);
+        this.assurance = new Assurance(context);
+        this.parts = new Parts(feed);
         this.partitions = new int[changes.size()];
         this.saved = new Saved[changes.size()];
         for (int line = 0; line < changes.size(); line++) {
@@ -53,15 +59,22 @@ final class BodyWrite {
             for (int i = 0; i < inOrder.size(); i++) {
                 int index = i;
                 Part part = inOrder.get(index);
-                earlier = earlier.thenCompose(done -> sender.save(shard, index, part.changes()))
+                earlier = earlier.thenCompose(done -> sender.save(part, index))
                         .thenAccept(ack -> note(lines.getOrDefault(part, List.of()), ack));
             }
             shards.add(earlier);
         });
-        return Futures.all(shards).thenApply(done -> Arrays.asList(saved));
+        return Futures.all(shards).thenApply(done -> {
+            BraidException doubt = assurance.doubt();
+            if (doubt != null) {
+                throw doubt;
+            }
+            return Arrays.asList(saved);
+        });
     }
 
     private void note(List<Integer> ofPart, Ack ack) {
+        assurance.onPartSaved();
         for (int i = 0; i < ofPart.size(); i++) {
             int line = ofPart.get(i);
             saved[line] = new Saved(partitions[line], ack.sequences()[i], ack.stamp());

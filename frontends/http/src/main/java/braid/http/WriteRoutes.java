@@ -12,9 +12,9 @@ import braid.model.Table;
 import braid.protocol.ReadProtocol.Describe;
 import braid.protocol.ReadProtocol.Edge;
 import braid.protocol.ReadProtocol.Locate;
-import braid.protocol.WriteProtocol.Batch;
 import braid.server.BatchSender;
 import braid.server.Errand;
+import braid.server.Parts.Numbers;
 import braid.server.PlainSessions;
 import braid.server.Values;
 import io.netty.handler.codec.http.HttpMethod;
@@ -109,10 +109,10 @@ final class WriteRoutes {
                 .call(new Describe(exchange.name(), true, known.getOrDefault(exchange.name(), 0L)))
                 .thenComposeAsync(
                         found -> {
-                            Table table = tableOf(found.feed());
+                            requireTable(found.feed());
                             known.put(exchange.name(), found.feed().identity());
-                            return new BodyWrite(table, changes)
-                                    .save((shard, index, part) -> sessions.save(errand, shard, part));
+                            return new BodyWrite(site.context, found.feed(), changes)
+                                    .save((part, index) -> sessions.save(errand, part));
                         },
                         site.loop);
     }
@@ -127,17 +127,14 @@ final class WriteRoutes {
                             if (feed.identity() != writer.table()) {
                                 throw Exchange.invalid("The writer was made for another table. Make one for each.");
                             }
-                            return new BodyWrite(feed.tables().get(0), changes).save((shard, index, part) -> {
-                                Batch batch = new Batch(
-                                        shard,
+                            return new BodyWrite(site.context, feed, changes).save((part, index) -> {
+                                var numbers = new Numbers(
                                         writer.session(),
                                         writer.since(),
                                         first + index,
                                         first - 1,
-                                        part,
-                                        true,
                                         writer.recoveries());
-                                return sender.save(errand, batch, PATIENCE_MICROS);
+                                return sender.save(errand, part, numbers, PATIENCE_MICROS);
                             });
                         },
                         site.loop);
@@ -149,7 +146,7 @@ final class WriteRoutes {
                 : exchange.bearer().small();
     }
 
-    private static Table tableOf(Feed feed) {
+    private static void requireTable(Feed feed) {
         if (!feed.isTable()) {
             throw Exchange.invalid("'%s' is a feed, which can only be read. Write to one of its tables: %s."
                     .formatted(
@@ -158,7 +155,6 @@ final class WriteRoutes {
                                     ", ",
                                     feed.tables().stream().map(Table::name).toList())));
         }
-        return feed.tables().get(0);
     }
 
     private void createWriter(Exchange exchange) {

@@ -88,6 +88,10 @@ final class Caller implements Callers.Caller {
         });
     }
 
+    void forgetTopic(String name) {
+        topics.remove(name);
+    }
+
     /** Finds the feed behind a topic afresh, for answers that a client keeps. */
     CompletableFuture<Feed> currentTopic(String name) {
         topics.computeIfPresent(name, (same, known) -> known.feed.isTable() ? known : null);

@@ -19,6 +19,8 @@ import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -53,6 +55,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     private static final class Exchange {
         final Head head;
         final int bytes;
+        final List<Runnable> lastChecks = new ArrayList<>(0);
         boolean wantsReply = true;
 
         @Nullable
@@ -164,12 +167,17 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         awaitsAnswersToWrites = wantsReply;
     }
 
+    /** Lets the present request amend its reply when that is about to leave, which may be long after it was made. */
+    void beforeReply(Runnable check) {
+        started.getLast().lastChecks.add(check);
+    }
+
     /** Keeps a client on this node for as long as the connection lasts. */
     void onPlainWrite(long client) {
         if (isOpen()) {
             boolean first = plainProducer == 0;
             plainProducer = first ? client : plainProducer;
-            broker.context.producers().onWrite(plainProducer, first);
+            broker.context.onPlainProducerWrite(plainProducer, first);
         }
     }
 
@@ -284,7 +292,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
                     new BraidException(ErrorCode.UNAVAILABLE, "The producer has gone, and will send this again."));
         }
         if (plainProducer != 0) {
-            broker.context.producers().onClosed(plainProducer);
+            broker.context.onPlainProducerClosed(plainProducer);
         }
         broker.forget(this);
         login.end();
@@ -396,6 +404,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
             answered = true;
             backlogBytes.addAndGet(-next.bytes);
             if (next.wantsReply && isOpen()) {
+                next.lastChecks.forEach(Runnable::run);
                 write(ReplyWriter.encode(channel.alloc(), next.head, next.reply));
                 written = true;
             }

@@ -11,8 +11,10 @@ import braid.model.Feed;
 import braid.protocol.KafkaProtocol;
 import braid.protocol.KafkaProtocol.NewProducer;
 import braid.protocol.KafkaProtocol.ProducerBatch;
+import braid.server.Assurance;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -102,15 +104,20 @@ final class Production {
             refuse(topic, answer, why);
             return null;
         };
+        Assurance assurance = new Assurance(call.broker().context);
+        call.connection()
+                .beforeReply(() -> Optional.ofNullable(assurance.doubt())
+                        .filter(doubt -> answer.errorCode() == Errors.NONE.code())
+                        .ifPresent(doubt -> refuse(topic, answer, doubt)));
         return Refusals.orElse(
                 previous.thenCombine(call.caller().topicToWrite(topic, data.index()), (done, feed) -> feed)
-                        .thenCompose(
-                                feed -> saveInTurn(feed, data, saved -> outcomes.add(Refusals.orElse(saved, refuse)))),
+                        .thenCompose(feed -> saveInTurn(
+                                feed, data, assurance, saved -> outcomes.add(Refusals.orElse(saved, refuse)))),
                 refuse);
     }
 
     private CompletableFuture<Void> saveInTurn(
-            Feed table, PartitionProduceData data, Consumer<CompletableFuture<Void>> onStarted) {
+            Feed table, PartitionProduceData data, Assurance assurance, Consumer<CompletableFuture<Void>> onStarted) {
         if (!table.isTable()) {
             throw new BraidException(
                     ErrorCode.INVALID_ARGUMENT,
@@ -119,7 +126,7 @@ final class Production {
         return call.connection().writes.awaitTurn().thenCompose(turn -> {
             CompletableFuture<?> obstacle;
             try {
-                obstacle = trySave(table, data, onStarted);
+                obstacle = trySave(table, data, assurance, onStarted);
             } catch (BraidException refusal) {
                 // The memory budget paces the batches that are taken. One that is refused may have cost as much.
                 return Broker.pause(call.broker().loop, 0)
@@ -127,13 +134,13 @@ final class Production {
             }
             return obstacle == null
                     ? completedFuture(null)
-                    : obstacle.thenCompose(gone -> saveInTurn(table, data, onStarted));
+                    : obstacle.thenCompose(gone -> saveInTurn(table, data, assurance, onStarted));
         });
     }
 
     /** Starts to save a batch and returns null, or returns what it must wait for. Nothing decoded is kept meanwhile. */
     private @Nullable CompletableFuture<?> trySave(
-            Feed table, PartitionProduceData data, Consumer<CompletableFuture<Void>> onStarted) {
+            Feed table, PartitionProduceData data, Assurance assurance, Consumer<CompletableFuture<Void>> onStarted) {
         Broker broker = call.broker();
         if (call.request().acks() != 0 && !call.connection().isOpen()) {
             throw new BraidException(ErrorCode.UNAVAILABLE, "The producer has gone, and will send this again.");
@@ -154,7 +161,7 @@ final class Production {
         long bytes = decoded.batch().hasProducerId() ? length : 2 * length + WRITE_BYTES * decoded.count();
         broker.budget.addWork(bytes);
         onStarted.accept(completedFuture(decoded)
-                .thenCompose(batch -> save(table, data.index(), batch))
+                .thenCompose(batch -> save(table, data.index(), batch, assurance))
                 .whenComplete((done, failure) -> {
                     broker.budget.addWork(-bytes);
                     saved.complete(failure == null);
@@ -168,13 +175,11 @@ final class Production {
         return producer ^ ((long) table.id() << Integer.SIZE);
     }
 
-    private CompletableFuture<Void> save(Feed table, int partition, Decoded decoded) {
+    private CompletableFuture<Void> save(Feed table, int partition, Decoded decoded, Assurance assurance) {
         RecordBatch batch = decoded.batch();
         if (!batch.hasProducerId()) {
             call.connection().onPlainWrite(call.client());
-            return call.connection()
-                    .writes
-                    .write(call.caller().sessions, table.tables().get(0), decoded.changes());
+            return call.connection().writes.write(call.caller().sessions, table, decoded.changes(), assurance);
         }
         return call.caller()
                 .outbox
@@ -192,6 +197,9 @@ final class Production {
     }
 
     private void refuse(String topic, PartitionProduceResponse answer, BraidException why) {
+        if (why.code() == ErrorCode.NOT_FOUND) {
+            call.caller().forgetTopic(topic);
+        }
         answer.setErrorCode(Refusals.ofWriting(why).code()).setErrorMessage(why.getMessage());
         if (call.request().acks() == 0) {
             call.connection().drop("a write to " + topic + " was refused: " + why.getMessage());

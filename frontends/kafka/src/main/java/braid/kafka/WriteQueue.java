@@ -4,13 +4,14 @@ import braid.host.Loop;
 import braid.model.BraidException;
 import braid.model.ChangeFormat;
 import braid.model.ErrorCode;
-import braid.model.Limits;
+import braid.model.Feed;
 import braid.model.Table;
+import braid.server.Assurance;
 import braid.server.Errand;
 import braid.server.Parts;
+import braid.server.Parts.Part;
 import braid.server.PlainSessions;
 import braid.wire.ByteReader;
-import braid.wire.ByteWriter;
 import braid.wire.Bytes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -30,7 +31,7 @@ import java.util.stream.Collectors;
 final class WriteQueue {
     private static final long UNSAVED_BYTES = 8 << 20;
 
-    private record Piece(Table table, Bytes changes, CompletableFuture<Void> saved) {}
+    private record Piece(Part part, CompletableFuture<Void> saved) {}
 
     private final Loop loop;
     private final Errand errand;
@@ -59,15 +60,15 @@ final class WriteQueue {
     }
 
     /** Saves changes, after those of all earlier turns. Shards whose last write found no room are tried before any other. */
-    CompletableFuture<Void> write(PlainSessions sessions, Table table, Bytes changes) {
+    CompletableFuture<Void> write(PlainSessions sessions, Feed table, Bytes changes, Assurance assurance) {
         Parts parts = divide(table, changes);
         Set<Integer> first =
                 parts.byShard().keySet().stream().filter(sessions::lacksRoom).collect(Collectors.toSet());
         List<CompletableFuture<Void>> writes = new ArrayList<>();
         busy = true;
-        offer(sessions, table, parts, first::contains, writes);
+        offer(sessions, assurance, parts, first::contains, writes);
         return outcomeOf(writes)
-                .thenRun(() -> offer(sessions, table, parts, shard -> !first.contains(shard), writes))
+                .thenRun(() -> offer(sessions, assurance, parts, shard -> !first.contains(shard), writes))
                 .whenComplete((done, failure) -> {
                     busy = false;
                     giveTurnsSoon();
@@ -77,8 +78,9 @@ final class WriteQueue {
                         failure -> errand.lapsed().thenCompose(late -> CompletableFuture.failedFuture(failure)));
     }
 
-    private static Parts divide(Table table, Bytes changes) {
-        Parts parts = new Parts(table);
+    private static Parts divide(Feed feed, Bytes changes) {
+        Table table = feed.tables().get(0);
+        Parts parts = new Parts(feed);
         ChangeFormat change = new ChangeFormat();
         for (ByteReader in = changes.reader(); in.hasRemaining(); ) {
             change.read(in);
@@ -104,7 +106,7 @@ final class WriteQueue {
 
     private void offer(
             PlainSessions sessions,
-            Table table,
+            Assurance assurance,
             Parts parts,
             IntPredicate shards,
             List<CompletableFuture<Void>> writes) {
@@ -112,10 +114,10 @@ final class WriteQueue {
             if (shards.test(shard)) {
                 boolean idle = !following.containsKey(shard);
                 ArrayDeque<Piece> queue = following.computeIfAbsent(shard, unused -> new ArrayDeque<>());
-                for (Parts.Part part : inOrder) {
-                    queue.add(new Piece(table, part.changes(), new CompletableFuture<>()));
-                    writes.add(queue.getLast().saved);
-                    unsavedBytes += part.changes().length();
+                for (Part part : inOrder) {
+                    queue.add(new Piece(part, new CompletableFuture<>()));
+                    writes.add(queue.getLast().saved.thenRun(assurance::onPartSaved));
+                    unsavedBytes += part.bytes();
                 }
                 if (idle) {
                     sendNext(sessions, shard, queue);
@@ -131,18 +133,14 @@ final class WriteQueue {
             return;
         }
         List<Piece> pieces = new ArrayList<>(List.of(queue.remove()));
-        int bytes = pieces.get(0).changes.length();
-        while (!queue.isEmpty()
-                && queue.element().table.equals(pieces.get(0).table)
-                && bytes + queue.element().changes.length() <= Limits.BATCH_BYTES) {
-            bytes += queue.element().changes.length();
+        Part batch = pieces.get(0).part;
+        while (!queue.isEmpty() && batch.tryJoin(queue.element().part)) {
             pieces.add(queue.remove());
         }
-        Bytes changes = pieces.size() == 1 ? pieces.get(0).changes : join(pieces, bytes);
-        var unused = sessions.save(errand, shard, changes)
+        var unused = sessions.save(errand, batch)
                 .whenCompleteAsync(
                         (ack, failure) -> {
-                            unsavedBytes -= changes.length();
+                            unsavedBytes -= batch.bytes();
                             giveTurnsSoon();
                             sendNext(sessions, shard, queue);
                             for (Piece piece : pieces) {
@@ -154,12 +152,6 @@ final class WriteQueue {
                             }
                         },
                         loop);
-    }
-
-    private static Bytes join(List<Piece> pieces, int bytes) {
-        ByteWriter all = new ByteWriter(bytes);
-        pieces.forEach(piece -> all.writeRaw(piece.changes));
-        return all.view();
     }
 
     private static CompletableFuture<Void> outcomeOf(List<CompletableFuture<Void>> writes) {

@@ -10,8 +10,10 @@ import braid.link.LinkProtocol.Hello;
 import braid.link.Links;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.model.Feed;
 import braid.model.Limits;
 import braid.protocol.Deadlines;
+import braid.protocol.ReadProtocol.Describe;
 import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;
 import braid.protocol.WriteProtocol.OpenSession;
@@ -19,6 +21,8 @@ import braid.protocol.WriteProtocol.Resend;
 import braid.protocol.WriteProtocol.SessionOpened;
 import braid.protocol.WriteProtocol.Write;
 import braid.protocol.WriteProtocol.Written;
+import braid.server.Parts.Numbers;
+import braid.server.Parts.Part;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -85,13 +89,17 @@ public final class BatchSender {
     }
 
     /** Sends a batch until it is saved, a refusal is final, the disks are full, time is up, or the errand is withdrawn. */
-    public CompletableFuture<Ack> save(Errand errand, Batch batch, long forMicros) {
+    public CompletableFuture<Ack> save(Errand errand, Part part, Numbers numbers, long forMicros) {
+        Batch batch = part.toBatch(numbers);
         AtomicBoolean hasRoom = new AtomicBoolean(true);
         return Futures.retrying(
                 loop,
                 forMicros,
                 () -> hasRoom.get() && errand.whyWithdrawn() == null,
                 () -> attempt(new Copy(errand, batch))
+                        .exceptionallyCompose(error -> Futures.isRefusal(error, ErrorCode.FENCED)
+                                ? explainUnknown(part.table())
+                                : CompletableFuture.failedFuture(error))
                         .whenComplete((ack, error) ->
                                 hasRoom.set(error == null || !Futures.isRefusal(error, ErrorCode.DISK_FULL))));
     }
@@ -112,6 +120,21 @@ public final class BatchSender {
                     ofShard.onInTime(opened.time(), loop.nowMicros());
                     return opened;
                 });
+    }
+
+    /** A node that does not know a table by its id may only be behind. Otherwise the table was lost with the catalog. */
+    private CompletableFuture<Ack> explainUnknown(Feed table) {
+        if (closed) {
+            return CompletableFuture.failedFuture(revoked());
+        }
+        return link().call(new Describe(table.name(), true, 0))
+                .thenCompose(found -> found.feed().identity() == table.identity()
+                        ? Futures.refused(
+                                ErrorCode.UNAVAILABLE, "A node has not heard of table '" + table.name() + "' yet.")
+                        : Futures.refused(
+                                ErrorCode.NOT_FOUND,
+                                "The table '" + table.name()
+                                        + "' was lost in a restore or a forced recovery, and another has its name."));
     }
 
     private CompletableFuture<Ack> attempt(Copy copy) {

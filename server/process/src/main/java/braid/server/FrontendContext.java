@@ -1,5 +1,6 @@
 package braid.server;
 
+import braid.catalog.Catalog;
 import braid.client.BraidClient;
 import braid.host.Loop;
 import braid.host.Network;
@@ -30,6 +31,7 @@ public final class FrontendContext {
     private final Loop loop;
     private final Network network;
     private final EventExecutor thread;
+    private volatile int recoveries;
 
     /** {@code thread} is the loop as Netty sees it. */
     public FrontendContext(Shared shared, Loop loop, Network network, EventExecutor thread) {
@@ -37,6 +39,7 @@ public final class FrontendContext {
         this.loop = loop;
         this.network = network;
         this.thread = thread;
+        shared.node.context().loop().execute(this::followRecoveries);
     }
 
     public Loop loop() {
@@ -93,8 +96,18 @@ public final class FrontendContext {
         return shared.node.reach().trouble();
     }
 
-    public PlainProducers producers() {
-        return shared.node.reach().producers();
+    /** Returns how many forced recoveries the node has heard of. */
+    public int recoveries() {
+        return recoveries;
+    }
+
+    /** See {@link PlainProducers#onWrite}. */
+    public void onPlainProducerWrite(long client, boolean first) {
+        shared.node.reach().producers().onWrite(client, first);
+    }
+
+    public void onPlainProducerClosed(long client) {
+        shared.node.reach().producers().onClosed(client);
     }
 
     /** Returns whether the node has just stood still, so that its clients may have left unnoticed. */
@@ -118,6 +131,13 @@ public final class FrontendContext {
         return atNode(() -> node.access()
                 .admitWatcher(secret)
                 .thenCompose(admitted -> node.monitor().metrics()));
+    }
+
+    private void followRecoveries() {
+        Catalog catalog = shared.node.context().catalog();
+        Runnable count = () -> recoveries = catalog.recoveries().size();
+        catalog.onChange(count);
+        count.run();
     }
 
     private <T> CompletableFuture<T> atNode(Supplier<CompletableFuture<T>> question) {

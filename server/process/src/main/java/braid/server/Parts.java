@@ -1,9 +1,11 @@
 package braid.server;
 
 import braid.model.ChangeFormat;
+import braid.model.Feed;
 import braid.model.Limits;
 import braid.model.PartitionIds;
 import braid.model.Table;
+import braid.protocol.WriteProtocol.Batch;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
 import java.util.ArrayList;
@@ -15,19 +17,63 @@ import java.util.TreeMap;
 public final class Parts {
     /** The changes of one batch. */
     public static final class Part {
+        private final Feed table;
+        private final int shard;
         private final ByteWriter changes = new ByteWriter();
+        private int count;
 
-        public Bytes changes() {
-            return changes.view();
+        private Part(Feed table, int shard) {
+            this.table = table;
+            this.shard = shard;
+        }
+
+        public int shard() {
+            return shard;
+        }
+
+        public int bytes() {
+            return changes.size();
+        }
+
+        /** Appends a later part for the same shard, if that is of the same table and fits. */
+        public boolean tryJoin(Part later) {
+            boolean fits = later.table.identity() == table.identity() && bytes() + later.bytes() <= Limits.BATCH_BYTES;
+            if (fits) {
+                changes.writeRaw(later.changes.view());
+                count += later.count;
+            }
+            return fits;
+        }
+
+        Feed table() {
+            return table;
+        }
+
+        Batch toBatch(Numbers numbers) {
+            return new Batch(
+                            shard,
+                            numbers.session,
+                            numbers.since,
+                            numbers.number,
+                            numbers.acknowledged,
+                            changes.view(),
+                            true,
+                            numbers.recoveries)
+                    .forTables(count * table.identity());
         }
     }
 
+    /** A part's place in a sparse session. See {@link Batch}. */
+    public record Numbers(long session, long since, long number, long acknowledged, int recoveries) {}
+
+    private final Feed feed;
     private final Table table;
     private final Map<Integer, List<Part>> byShard = new TreeMap<>();
     private final ByteWriter encoded = new ByteWriter();
 
-    public Parts(Table table) {
-        this.table = table;
+    public Parts(Feed table) {
+        this.feed = table;
+        this.table = table.tables().get(0);
     }
 
     /** Adds the next change, which is in {@link ChangeFormat}, and returns the part that has it. */
@@ -35,12 +81,15 @@ public final class Parts {
         encoded.clear();
         encoded.writeVarint(PartitionIds.of(table.id(), partition));
         encoded.writeRaw(change);
-        List<Part> parts = byShard.computeIfAbsent(table.shardOf(partition), unused -> new ArrayList<>());
+        int shard = table.shardOf(partition);
+        List<Part> parts = byShard.computeIfAbsent(shard, unused -> new ArrayList<>());
         if (parts.isEmpty() || parts.get(parts.size() - 1).changes.size() + encoded.size() > Limits.BATCH_BYTES) {
-            parts.add(new Part());
+            parts.add(new Part(feed, shard));
         }
-        parts.get(parts.size() - 1).changes.writeRaw(encoded.view());
-        return parts.get(parts.size() - 1);
+        Part last = parts.get(parts.size() - 1);
+        last.changes.writeRaw(encoded.view());
+        last.count++;
+        return last;
     }
 
     /** Returns each shard's parts, in order. */

@@ -4,9 +4,9 @@ import braid.host.Loop;
 import braid.link.Futures;
 import braid.model.ErrorCode;
 import braid.protocol.WriteProtocol.Ack;
-import braid.protocol.WriteProtocol.Batch;
 import braid.protocol.WriteProtocol.SessionOpened;
-import braid.wire.Bytes;
+import braid.server.Parts.Numbers;
+import braid.server.Parts.Part;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
@@ -25,11 +25,14 @@ public final class PlainSessions {
 
     private static final long WHILE_WANTED = Long.MAX_VALUE / 2;
 
-    private record Numbers(long session, long next) {}
+    /** A copy from before a forced recovery is refused anyway, by its deadline. */
+    private static final int ANY_RECOVERIES = Integer.MAX_VALUE;
+
+    private record Session(long id, long last) {}
 
     private static final class ToShard {
         /** The last one used comes first, since a shard remembers only so many. */
-        final ArrayDeque<Numbers> free = new ArrayDeque<>();
+        final ArrayDeque<Session> free = new ArrayDeque<>();
 
         @Nullable
         CompletableFuture<SessionOpened> opening;
@@ -50,17 +53,17 @@ public final class PlainSessions {
         this.sender = sender;
     }
 
-    /** Saves one of some {@link Parts}. Two that must keep their order must not be under way together. */
-    public CompletableFuture<Ack> save(Errand errand, int shard, Bytes changes) {
-        ToShard way = wayTo(shard);
-        return Futures.retrying(loop, WHILE_WANTED, () -> errand.whyWithdrawn() == null, () -> recentStamp(shard))
+    /** Saves a part. Two that must keep their order must not be under way together. */
+    public CompletableFuture<Ack> save(Errand errand, Part part) {
+        ToShard way = wayTo(part.shard());
+        return Futures.retrying(
+                        loop, WHILE_WANTED, () -> errand.whyWithdrawn() == null, () -> recentStamp(part.shard()))
                 .thenCompose(since -> {
-                    Numbers numbers =
-                            way.free.isEmpty() ? new Numbers(loop.random().nextLong(), 1) : way.free.pop();
-                    Batch batch =
-                            new Batch(shard, numbers.session, since, numbers.next, numbers.next - 1, changes, true);
-                    return sender.save(errand, batch, WHILE_WANTED).whenComplete((ack, failure) -> {
-                        way.free.push(new Numbers(numbers.session, numbers.next + 1));
+                    Session session =
+                            way.free.isEmpty() ? new Session(loop.random().nextLong(), 0) : way.free.pop();
+                    Numbers numbers = new Numbers(session.id, since, session.last + 1, session.last, ANY_RECOVERIES);
+                    return sender.save(errand, part, numbers, WHILE_WANTED).whenComplete((ack, failure) -> {
+                        way.free.push(new Session(session.id, numbers.number()));
                         way.lacksRoom = failure != null && Futures.isRefusal(failure, ErrorCode.DISK_FULL);
                         if (failure == null) {
                             onClosed(way, ack.stamp());

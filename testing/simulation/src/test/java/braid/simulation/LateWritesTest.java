@@ -3,6 +3,7 @@ package braid.simulation;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.client.Admin;
 import braid.client.BraidClient;
 import braid.client.Change;
 import braid.client.ReadOptions;
@@ -27,7 +28,6 @@ import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -51,25 +51,28 @@ final class LateWritesTest extends Story {
         void hangUp();
     }
 
-    @BeforeEach
-    void startCluster() {
-        start(3, 3, 30, 1);
+    private void startCluster(int nodes, int shards) {
+        start(nodes, shards, 30, 1);
         cluster.createTable("notes", 30, "");
     }
 
     @Test
     void aDeadWritersBatchInAPausedProxyIsNotSavedBehindItsSuccessors() {
+        startCluster(3, 3);
         for (SimNode paused : cluster.nodes) {
             SimHost host = cluster.newHost("first");
             BraidClient first = cluster.client(host);
+            BraidClient second = cluster.client(cluster.newHost("second"));
             putAll(first, "placed").forEach(world::await);
+            putAll(second, "placed").forEach(world::await);
+            pass(20);
 
             paused.host.pause();
             var unused = putAll(first, "paid");
             world.runFor(50_000);
             host.crash();
-            putAll(cluster.client(cluster.newHost("second")), "shipped").forEach(world::await);
-            pass(1);
+            world.runFor(Deadlines.LIFE_MICROS);
+            putAll(second, "shipped").forEach(world::await);
             paused.host.resume();
 
             assertAllEndShipped();
@@ -78,6 +81,7 @@ final class LateWritesTest extends Story {
 
     @Test
     void aWriterWhoseBatchesTakeLongerThanTheirLifeStillGetsThrough() {
+        startCluster(3, 3);
         save("key");
         network.delay(writer.host.name(), Duration.ofMillis(300));
         pass(400);
@@ -88,6 +92,7 @@ final class LateWritesTest extends Story {
     @ParameterizedTest
     @EnumSource
     void aNodeThatIsCutOffDoesNotSaveWhatItRefusedWhenTheCutHeals(Way way) {
+        startCluster(3, 3);
         Client first = clientThatHasWritten(way, 2);
 
         cutFromPeers(node(2));
@@ -101,6 +106,7 @@ final class LateWritesTest extends Story {
     /** Node 2's copies are all held up. They arrive right after the refusal, which comes when its patience ends. */
     @Test
     void aRefusalWaitsUntilNoCopyCanBeSaved() {
+        startCluster(3, 3);
         Client first = clientThatHasWritten(Way.HTTP, 2);
         Client second = clientThatHasWritten(Way.HTTP, 0);
         List<Runnable> heldUp = new ArrayList<>();
@@ -125,6 +131,7 @@ final class LateWritesTest extends Story {
     @ParameterizedTest
     @EnumSource
     void aNodeThatWakesFromALongPauseSavesNothingThatLayInItsSockets(Way way) {
+        startCluster(3, 3);
         Client connected = clientThatHasWritten(way, 2);
         Client inAcceptQueue = client(way, 2);
 
@@ -140,6 +147,7 @@ final class LateWritesTest extends Story {
     @ParameterizedTest
     @EnumSource
     void aNodeThatWakesFromAShortPauseServesOnlyThoseWhoStillWait(Way way) {
+        startCluster(3, 3);
         Client gone = clientThatHasWritten(way, 2);
         node(2).host.pause();
         var unused = gone.put("paid");
@@ -160,6 +168,7 @@ final class LateWritesTest extends Story {
     @ParameterizedTest
     @EnumSource
     void aNodeStopsSendingTheWritesOfAClientThatHasGone(Way way) {
+        startCluster(3, 3);
         Client first = clientThatHasWritten(way, 2);
 
         cutFromPeers(node(2));
@@ -175,6 +184,7 @@ final class LateWritesTest extends Story {
 
     @Test
     void aDrainMovesAPlainProducerOnlyOnceItsConnectionHasClosed() {
+        startCluster(3, 3);
         cluster.addNode();
         awaitHealth();
         Producer producer = new Producer(0, false);
@@ -194,6 +204,52 @@ final class LateWritesTest extends Story {
         producer.hangUp();
         pass(1);
         assertThat(producer.findLeader()).isNotEqualTo(home);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"HTTP", "KAFKA"})
+    void aPlainWriteAfterARecoveryIsNotToldOfAnothersLoss(Way way) {
+        startCluster(6, 2);
+        clientThatHasWritten(way, 0);
+        cutFromPeers(node(5));
+        ship(way, 0);
+        ship(way, 0);
+        node(3).destroy();
+        node(4).destroy();
+        network.heal();
+        pass(3);
+        recover(1);
+        pass(30);
+
+        assertThat(world.await(client(way, 0).put("new"))).isTrue();
+        assertThat(world.await(client(way, 0).put("new"))).isTrue();
+    }
+
+    /** The first shard's part is saved and then lost, while the second shard is down. */
+    @ParameterizedTest
+    @EnumSource(names = {"HTTP", "KAFKA"})
+    void aWriteIsNotAcknowledgedAfterARecoveryHasGivenUpAPartOfIt(Way way) {
+        startCluster(9, 3);
+        Client client = clientThatHasWritten(way, 0);
+        List.of(7, 8).forEach(id -> node(id).host.pause());
+        cutFromPeers(node(5));
+        pass(2);
+        CompletableFuture<Boolean> paid = client.put("paid");
+        pass(1);
+        node(3).destroy();
+        node(4).destroy();
+        network.heal();
+        pass(2);
+        recover(1);
+        assertThat(paid).isNotDone();
+        List.of(7, 8).forEach(id -> node(id).host.resume());
+
+        assertThat(world.await(paid)).isFalse();
+    }
+
+    private void recover(int shard) {
+        Admin admin = cluster.operator.admin();
+        world.await(admin.recover(List.of(world.await(admin.previewRecovery(shard)))));
     }
 
     private void assertAllEndShipped() {
