@@ -71,8 +71,16 @@ final class Coordinator {
         passes.revoke(name);
     }
 
-    CompletableFuture<Synced> join(Join join, Feed feed, String caller) {
-        return register.edit(group -> ifInTime(join.ticket(), group, Edits.join(group, join, feed, caller)))
+    /** Makes a client's edit, if its token may do that to the group as it is by then. */
+    CompletableFuture<Void> edit(Permit permit, GroupRegister.Edit edit) {
+        return register.edit(group -> {
+            permit.check(group);
+            return edit.apply(group);
+        });
+    }
+
+    CompletableFuture<Synced> join(Join join, Feed feed, Permit permit) {
+        return edit(permit, group -> ifInTime(join.ticket(), group, Edits.join(group, join, feed, permit.owner())))
                 .thenApply(written -> answer(join.member().id(), true));
     }
 

@@ -38,7 +38,7 @@ final class Edits {
                 Limits.GROUP_NAME_CHARS);
     }
 
-    static GroupRecord join(@Nullable GroupRecord present, Join join, Feed feed, String caller) {
+    static GroupRecord join(@Nullable GroupRecord present, Join join, Feed feed, String owner) {
         Member member = join.member();
         checkName("worker", member.name());
         require(
@@ -51,8 +51,7 @@ final class Edits {
                 member.choice().streams().size() <= Limits.STREAMS,
                 "A worker chooses at most %d streams.",
                 Limits.STREAMS);
-        GroupRecord group = present != null ? present : create(join.group(), join.kind(), join.start(), feed, caller);
-        checkOwner(group, join.group(), caller);
+        GroupRecord group = present != null ? present : create(join.group(), join.kind(), join.start(), feed, owner);
         checkKind(group, join.group(), join.kind());
         checkFeed(group, join.group(), feed.identity());
         return group.member(member.id()) != null
@@ -61,12 +60,11 @@ final class Edits {
                         .toList());
     }
 
-    static GroupRecord advance(@Nullable GroupRecord present, Advance advance, Feed feed, String caller) {
+    static GroupRecord advance(@Nullable GroupRecord present, Advance advance, Feed feed, String owner) {
         String name = advance.group();
         Kind kind = advance.kind();
         require(kind == Kind.CHECKPOINTS || kind == Kind.WHOLE_FEED, "Only checkpoints can be advanced.");
-        GroupRecord group = present != null ? present : create(name, kind, advance.start(), feed, caller);
-        checkOwner(group, name, caller);
+        GroupRecord group = present != null ? present : create(name, kind, advance.start(), feed, owner);
         checkKind(group, name, kind);
         checkFeed(group, name, feed.identity());
         List<Seat> seats = group.seatsFor(feed);
@@ -106,8 +104,7 @@ final class Edits {
 
     /** A new group's revisions begin above {@code stamp}, which no revision of an earlier group has passed. */
     static GroupRecord writeKafka(
-            @Nullable GroupRecord present, String name, KafkaGroup value, String caller, long stamp) {
-        checkOwner(present, name, caller);
+            @Nullable GroupRecord present, String name, KafkaGroup value, String owner, long stamp) {
         if (present != null) {
             checkKind(present, name, Kind.KAFKA);
         }
@@ -119,7 +116,7 @@ final class Edits {
             throw new BraidException(ErrorCode.FENCED, "Group '" + name + "' has changed since it was read.");
         }
         return GroupRecord.ofKafka(
-                present == null ? caller : present.owner(), value.at((present == null ? stamp : now.revision()) + 1));
+                present == null ? owner : present.owner(), value.at((present == null ? stamp : now.revision()) + 1));
     }
 
     static GroupRecord existing(@Nullable GroupRecord group, String name) {
@@ -159,29 +156,6 @@ final class Edits {
                                                     == group.feed().identity()
                                             && done.position().stamp() >= 0)),
                     "A report is not of a stream of the group.");
-        }
-    }
-
-    /** A group from before its cluster had tokens has no owner, and an admin's request names none. */
-    static void checkOwner(@Nullable GroupRecord group, String name, String caller) {
-        if (group != null
-                && !group.owner().isEmpty()
-                && !caller.isEmpty()
-                && !group.owner().equals(caller)) {
-            throw new BraidException(
-                    ErrorCode.FORBIDDEN,
-                    "Group '%s' belongs to '%s', and this token to '%s'. Use another name."
-                            .formatted(name, group.owner(), caller));
-        }
-    }
-
-    /** Any reader of its feed may work in a group that has no owner, but only an admin may move or drop it. */
-    static void checkManager(@Nullable GroupRecord group, String name, String caller) {
-        checkOwner(group, name, caller);
-        if (group != null && group.owner().isEmpty() && !caller.isEmpty()) {
-            throw new BraidException(
-                    ErrorCode.FORBIDDEN,
-                    "Group '" + name + "' has no owner, so only a token with --admin '*' may move or drop it.");
         }
     }
 

@@ -31,7 +31,7 @@ public final class GroupProbe {
 
     /** Returns the request that the leader of a group's shard answers with the group, all but its lag. */
     public static Request<Message> show(int shard, String group) {
-        return new Forward(shard, "", new ShowGroup(group), true);
+        return new Forward(shard, null, new ShowGroup(group), true);
     }
 
     /** Adds the lag to the answer to {@link #show}. */

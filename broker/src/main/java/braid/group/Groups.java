@@ -7,6 +7,7 @@ import braid.link.Link;
 import braid.link.Request;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.model.Token;
 import braid.peer.NodeContext;
 import braid.protocol.GroupProtocol.Advance;
 import braid.protocol.GroupProtocol.DropGroup;
@@ -28,26 +29,27 @@ import braid.wire.Bytes;
 import braid.wire.Message;
 import java.util.Comparator;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Takes clients' requests about groups, on any node, and passes each to its group's coordinator. */
 public final class Groups {
     private final NodeContext context;
-    private final BiFunction<Link, ToGroup, String> owners;
+    private final Function<Link, @Nullable Token> tokens;
 
-    private Groups(NodeContext context, BiFunction<Link, ToGroup, String> owners) {
-        this.owners = owners;
+    private Groups(NodeContext context, Function<Link, @Nullable Token> tokens) {
+        this.tokens = tokens;
         this.context = context;
     }
 
-    /** Starts; {@code owners} gives the caller of each request, as {@link Forward} has it. */
-    public static void start(NodeContext context, Shards shards, BiFunction<Link, ToGroup, String> owners) {
+    /** Starts; {@code tokens} gives the caller of each request, as {@link Forward} has it. */
+    public static void start(NodeContext context, Shards shards, Function<Link, @Nullable Token> tokens) {
         Coordinators coordinators = new Coordinators(context, shards);
         coordinators.start();
         new Requests(context, shards, coordinators).start();
         DropSweeper.start(context, shards, new Orphans(context.catalog(), shards, coordinators)::sweep);
-        Groups groups = new Groups(context, owners);
+        Groups groups = new Groups(context, tokens);
         groups.pass(GetGroupTicket.class);
         groups.pass(Join.class);
         groups.pass(Sync.class);
@@ -80,7 +82,7 @@ public final class Groups {
     private <R extends Message, Q extends Request<R> & ToGroup> CompletableFuture<R> forward(Link link, Q request) {
         Edits.checkName("group", request.group());
         return (CompletableFuture<R>) context.leaders()
-                .call(new Forward(shardOf(request.group(), shards()), owners.apply(link, request), request, false));
+                .call(new Forward(shardOf(request.group(), shards()), tokens.apply(link), request, false));
     }
 
     private CompletableFuture<GroupList> list() {

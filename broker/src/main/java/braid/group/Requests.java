@@ -54,42 +54,38 @@ final class Requests {
     private CompletableFuture<? extends Message> answer(Shard shard, Forward forward) {
         ToGroup request = forward.request();
         String name = request.group();
+        Coordinator coordinator = coordinators.of(shard, name);
+        Permit permit = new Permit(forward.caller(), request);
+        permit.check(coordinator.register.stored());
         if (request instanceof Join join) {
             return context.catalog()
                     .requireFeed(join.feed())
                     .thenCompose(feed ->
-                            coordinators.of(shards.led(shard.id()), name).join(join, feed, forward.caller()));
+                            coordinators.of(shards.led(shard.id()), name).join(join, feed, permit));
         }
         if (request instanceof Advance advance) {
             return feedOf(advance)
-                    .thenCompose(feed ->
-                            advance(coordinators.of(shards.led(shard.id()), name), advance, feed, forward.caller()));
+                    .thenCompose(feed -> advance(coordinators.of(shards.led(shard.id()), name), advance, feed, permit));
         }
         if (request instanceof SeekGroup seek) {
             // The order of keys is checked against every hand-off, so this node must know of them all.
             CompletableFuture<?> current = seek.cursors().isEmpty()
                     ? CompletableFuture.completedFuture(null)
                     : context.catalog().refresh();
-            return current.thenCompose(
-                    fresh -> seek(coordinators.of(shards.led(shard.id()), name), seek, forward.caller()));
-        }
-        Coordinator coordinator = coordinators.of(shard, name);
-        String caller = forward.caller();
-        if (!(request instanceof GetGroupTicket)) {
-            Edits.checkOwner(coordinator.register.stored(), name, caller);
+            return current.thenCompose(fresh -> seek(coordinators.of(shards.led(shard.id()), name), seek, permit));
         }
         if (request instanceof Sync sync) {
             return coordinator.sync(sync);
         } else if (request instanceof DropGroup drop) {
-            return drop(coordinator, drop, caller);
+            return drop(coordinator, drop, permit);
         } else if (request instanceof GetGroupTicket) {
-            return coordinator.register.edit(group -> group).thenApply(current -> coordinator.ticket());
+            return read(coordinator, permit, group -> coordinator.ticket());
         } else if (request instanceof ReadKafkaGroup) {
-            return read(coordinator, caller, group -> kafkaOf(group, name));
+            return read(coordinator, permit, group -> kafkaOf(group, name));
         } else if (request instanceof WriteKafkaGroup write) {
-            return writeKafka(coordinator, write, caller);
+            return writeKafka(coordinator, write, permit);
         }
-        return show(coordinator, caller, forward.fromMemory());
+        return show(coordinator, permit, forward.fromMemory());
     }
 
     /** A consumer can see a resize before this node's copy of the catalog does. */
@@ -103,11 +99,10 @@ final class Requests {
     }
 
     private static CompletableFuture<Checkpoints> advance(
-            Coordinator coordinator, Advance advance, Feed feed, String caller) {
+            Coordinator coordinator, Advance advance, Feed feed, Permit permit) {
         return coordinator
-                .register
-                .edit(group -> {
-                    GroupRecord advanced = Edits.advance(group, advance, feed, caller);
+                .edit(permit, group -> {
+                    GroupRecord advanced = Edits.advance(group, advance, feed, permit.owner());
                     return group != null && advance.done().isEmpty()
                             ? advanced
                             : coordinator.ifInTime(advance.ticket(), group, advanced);
@@ -121,21 +116,23 @@ final class Requests {
     }
 
     private static CompletableFuture<KafkaGroup> writeKafka(
-            Coordinator coordinator, WriteKafkaGroup write, String caller) {
+            Coordinator coordinator, WriteKafkaGroup write, Permit permit) {
         List<KafkaGroup> written = new ArrayList<>();
         return coordinator
-                .register
-                .edit(group -> {
+                .edit(permit, group -> {
                     GroupRecord next = Edits.writeKafka(
-                            group, write.group(), write.value(), caller, coordinator.shard.closedStamp());
+                            group, write.group(), write.value(), permit.owner(), coordinator.shard.closedStamp());
                     written.add(next.kafka());
+                    if (group == null) {
+                        permit.checkNew(next);
+                    }
                     return group == null ? coordinator.ifInTime(write.ticket(), null, next) : next;
                 })
                 .thenApply(done -> written.get(0));
     }
 
-    private CompletableFuture<GroupStatus> seek(Coordinator coordinator, SeekGroup seek, String caller) {
-        return manage(coordinator, caller, group -> Seek.apply(group, seek, context.catalog()), (before, after) -> {
+    private CompletableFuture<GroupStatus> seek(Coordinator coordinator, SeekGroup seek, Permit permit) {
+        return manage(coordinator, permit, group -> Seek.apply(group, seek, context.catalog()), (before, after) -> {
             boolean repeat =
                     seek.ticket().revision() != coordinator.register.revision() && Seek.isNoMove(before, after);
             if (seek.preview()) {
@@ -146,8 +143,8 @@ final class Requests {
         });
     }
 
-    private CompletableFuture<GroupStatus> drop(Coordinator coordinator, DropGroup drop, String caller) {
-        return manage(coordinator, caller, group -> Edits.inactive(group, drop.group()), (before, after) -> {
+    private CompletableFuture<GroupStatus> drop(Coordinator coordinator, DropGroup drop, Permit permit) {
+        return manage(coordinator, permit, group -> Edits.inactive(group, drop.group()), (before, after) -> {
             if (drop.preview()) {
                 return before;
             }
@@ -164,14 +161,12 @@ final class Requests {
     /** Answers with the group as {@code shown} gives it, and stores what {@code outcome} picks. */
     private CompletableFuture<GroupStatus> manage(
             Coordinator coordinator,
-            String caller,
+            Permit permit,
             Function<@Nullable GroupRecord, GroupRecord> shown,
             Outcome outcome) {
         List<GroupStatus> status = new ArrayList<>();
         return coordinator
-                .register
-                .edit(group -> {
-                    Edits.checkManager(group, coordinator.name, caller);
+                .edit(permit, group -> {
                     GroupRecord result = shown.apply(group);
                     status.add(statusOf(coordinator, result));
                     return outcome.keep(Edits.existing(group, coordinator.name), result);
@@ -179,7 +174,7 @@ final class Requests {
                 .thenApply(written -> status.get(0));
     }
 
-    private CompletableFuture<GroupStatus> show(Coordinator coordinator, String caller, boolean fromMemory) {
+    private CompletableFuture<GroupStatus> show(Coordinator coordinator, Permit permit, boolean fromMemory) {
         CompletableFuture<Void> reported = new CompletableFuture<>();
         coordinator.askForReports();
         context.loop().schedule(coordinator.isIdle() ? 0 : REPORT_MICROS, () -> reported.complete(null));
@@ -189,14 +184,14 @@ final class Requests {
                     group -> statusOf(present, Edits.existing(group, present.name));
             return fromMemory
                     ? CompletableFuture.completedFuture(status.apply(present.register.stored()))
-                    : read(present, caller, status);
+                    : read(present, permit, status);
         });
     }
 
     private static <T> CompletableFuture<T> read(
-            Coordinator coordinator, String caller, Function<@Nullable GroupRecord, T> reader) {
+            Coordinator coordinator, Permit permit, Function<@Nullable GroupRecord, T> reader) {
         return coordinator.register.edit(group -> group).thenApply(current -> {
-            Edits.checkOwner(coordinator.register.stored(), coordinator.name, caller);
+            permit.check(coordinator.register.stored());
             return reader.apply(coordinator.register.stored());
         });
     }

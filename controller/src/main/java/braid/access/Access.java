@@ -3,8 +3,8 @@ package braid.access;
 import braid.control.Editor;
 import braid.link.Dispatcher;
 import braid.link.Link;
+import braid.model.Token;
 import braid.peer.NodeContext;
-import braid.protocol.GroupProtocol.ToGroup;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -26,8 +26,8 @@ public interface Access extends Dispatcher.Guard {
         return CompletableFuture.completedFuture(null);
     }
 
-    /** Returns the owner on whose behalf a link asks, or the empty string if the group may be anyone's. */
-    default String ownerFor(Link link, ToGroup request) {
-        return "";
+    /** Returns the token that limits what a link may ask, or null if none does. */
+    default @Nullable Token tokenOf(Link link) {
+        return null;
     }
 }

@@ -46,10 +46,14 @@ final class Rights {
         forAnyToken(WriteProtocol.Write.class, KafkaProtocol.Produce.class);
         forAnyToken(AdminProtocol.ListFeeds.class, GroupProtocol.ListGroups.class);
 
-        // Only a group's coordinator knows its owner, and refuses everyone else.
-        forAnyToken(GroupProtocol.Sync.class, GroupProtocol.ShowGroup.class, GroupProtocol.GetGroupTicket.class);
-        forAnyToken(GroupProtocol.SeekGroup.class, GroupProtocol.DropGroup.class);
-        forAnyToken(GroupProtocol.ReadKafkaGroup.class, GroupProtocol.WriteKafkaGroup.class);
+        // The coordinator, which knows the group's owner and feeds, checks each of these again.
+        forUsersOfGroups(GroupProtocol.Sync.class, GroupProtocol.ShowGroup.class, GroupProtocol.GetGroupTicket.class);
+        forUsersOfGroups(GroupProtocol.ReadKafkaGroup.class, GroupProtocol.WriteKafkaGroup.class);
+        forUsersOfGroups(GroupProtocol.DropGroup.class);
+        byName(GroupProtocol.SeekGroup.class, (token, asked) -> {
+            requireUserOfGroups(token);
+            asked.offsets().forEach(offset -> require(token, Level.READ, offset.feed()));
+        });
 
         onFeed(Level.READ, ReadProtocol.FindRelays.class, ReadProtocol.FindRelays::feed);
         onFeed(Level.SEE, ReadProtocol.Locate.class, ReadProtocol.Locate::feed);
@@ -107,6 +111,14 @@ final class Rights {
                         .formatted(token.name(), right, name));
     }
 
+    /** Refuses a request that gave only a number, from which the token must not learn a name that it may not see. */
+    static BraidException forbiddenById(Token token, Level level, String name) {
+        return token.may(Level.SEE, name)
+                ? forbidden(token, level, name)
+                : new BraidException(
+                        ErrorCode.FORBIDDEN, "Token '" + token.name() + "' has no right on that table or feed.");
+    }
+
     static void require(Token token, Level level, String name) {
         if (!token.may(level, name)) {
             throw forbidden(token, level, name);
@@ -116,6 +128,19 @@ final class Rights {
     private void forAnyToken(Class<?>... types) {
         for (Class<?> type : types) {
             byName(type, (token, message) -> {});
+        }
+    }
+
+    private static void requireUserOfGroups(Token token) {
+        if (!token.maySomewhere(Level.READ) && !token.mayEverywhere(Level.SEE)) {
+            throw new BraidException(
+                    ErrorCode.FORBIDDEN, "Token '" + token.name() + "' may read nothing, so it may use no group.");
+        }
+    }
+
+    private void forUsersOfGroups(Class<?>... types) {
+        for (Class<?> type : types) {
+            byName(type, (token, message) -> requireUserOfGroups(token));
         }
     }
 
@@ -146,6 +171,10 @@ final class Rights {
                         ? CompletableFuture.completedFuture(null)
                         : catalog.requireFeed(feedId.applyAsInt(type.cast(message)))
                                 .thenApply(Feed::name)
-                                .thenAccept(name -> require(token, level, name)));
+                                .thenAccept(name -> {
+                                    if (!token.may(level, name)) {
+                                        throw forbiddenById(token, level, name);
+                                    }
+                                }));
     }
 }

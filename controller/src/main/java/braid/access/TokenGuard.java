@@ -19,12 +19,10 @@ import braid.peer.Tenants;
 import braid.protocol.AdminProtocol.ClusterStatus;
 import braid.protocol.AdminProtocol.Feeds;
 import braid.protocol.AdminProtocol.ShardStatus;
-import braid.protocol.GroupProtocol.DropGroup;
 import braid.protocol.GroupProtocol.GroupList;
 import braid.protocol.GroupProtocol.GroupStatus;
-import braid.protocol.GroupProtocol.SeekGroup;
-import braid.protocol.GroupProtocol.ShowGroup;
-import braid.protocol.GroupProtocol.ToGroup;
+import braid.protocol.GroupProtocol.GroupSummary;
+import braid.protocol.GroupProtocol.Kind;
 import braid.protocol.KafkaProtocol.Produce;
 import braid.protocol.ReadProtocol.Ended;
 import braid.protocol.ReadProtocol.Subscribe;
@@ -35,17 +33,19 @@ import braid.protocol.SecurityProtocol.WhoAmI;
 import braid.protocol.WriteProtocol.Write;
 import braid.wire.Message;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Guards a secured node. A client's token is looked up once, at its greeting, in this node's copy of the catalog, so
  * known tokens work while the catalog is down. Each change of the copy ends the links whose token it revokes.
  */
 final class TokenGuard implements Access {
-    private record Client(Token token, Writes writes, KafkaGroups kafkaGroups) {}
+    private record Client(Token token, Writes writes) {}
 
     private final NodeContext context;
     private final Tokens tokens;
@@ -120,7 +120,6 @@ final class TokenGuard implements Access {
         Client client = clientOf(link);
         return rights.check(client.token, request)
                 .thenCompose(allowed -> confirm(link, request))
-                .thenCompose(allowed -> client.kafkaGroups.check(request, handler))
                 .thenCompose(allowed -> request instanceof Produce produce
                         ? client.writes.screen(produce, handler).thenApply(Message.class::cast)
                         : handler.apply(request).thenApply(reply -> visibleTo(client.token, reply)));
@@ -142,15 +141,8 @@ final class TokenGuard implements Access {
     }
 
     @Override
-    public String ownerFor(Link link, ToGroup request) {
-        if (link.node() != LinkProtocol.CLIENT) {
-            return "";
-        }
-        Token token = clientOf(link).token;
-        boolean anyGroup = request instanceof ShowGroup
-                ? token.mayEverywhere(Level.SEE)
-                : (request instanceof SeekGroup || request instanceof DropGroup) && token.mayEverywhere(Level.ADMIN);
-        return anyGroup ? "" : token.owner();
+    public @Nullable Token tokenOf(Link link) {
+        return link.node() == LinkProtocol.CLIENT ? clientOf(link).token : null;
     }
 
     /** What the frontends read for all their callers together is no tenant's. */
@@ -159,7 +151,7 @@ final class TokenGuard implements Access {
         String tenant = tokens.isOfFrontends(token) ? FairShare.EVERYONE : token.name();
         Runnable disconnect = tenants.connect("native", tenant);
         tenants.identify(link, tenant);
-        clients.put(link, new Client(token, new Writes(context.catalog(), token), new KafkaGroups(token)));
+        clients.put(link, new Client(token, new Writes(context.catalog(), token)));
         link.onClosed(reason -> {
             clients.remove(link);
             disconnect.run();
@@ -182,12 +174,15 @@ final class TokenGuard implements Access {
         if (reply instanceof GroupList all && !token.mayEverywhere(Level.SEE)) {
             return new GroupList(all.groups().stream()
                     .filter(group -> group.owner().equals(token.owner()))
+                    .map(group -> withVisibleFeeds(token, group))
+                    .filter(group ->
+                            group.kind() == Kind.KAFKA || !group.feeds().isEmpty())
                     .toList());
         }
         // Whoever writes a Kafka group's record can name any feed in it.
         if (reply instanceof GroupStatus status && !token.mayEverywhere(Level.SEE)) {
             return new GroupStatus(
-                    status.group(),
+                    withVisibleFeeds(token, status.group()),
                     status.streams().stream()
                             .filter(stream -> token.may(Level.READ, stream.feed()))
                             .toList());
@@ -205,6 +200,13 @@ final class TokenGuard implements Access {
                     status.settings());
         }
         return reply;
+    }
+
+    private static GroupSummary withVisibleFeeds(Token token, GroupSummary group) {
+        List<String> feeds = group.feeds().stream()
+                .filter(feed -> token.may(Level.SEE, feed))
+                .toList();
+        return new GroupSummary(group.name(), group.kind(), feeds, group.workers(), group.owner());
     }
 
     private static ShardStatus withVisibleStalls(Token token, ShardStatus shard) {

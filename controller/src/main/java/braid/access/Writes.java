@@ -120,7 +120,7 @@ final class Writes {
             return new BraidException(ErrorCode.UNAVAILABLE, "This node has not heard of table " + tableId + " yet.");
         }
         if (!token.may(Level.WRITE, table.name())) {
-            return Rights.forbidden(token, Level.WRITE, table.name());
+            return Rights.forbiddenById(token, Level.WRITE, table.name());
         }
         allowed.set(tableId);
         return null;

@@ -1,6 +1,6 @@
 /**
- * Decides who a client is and what it may ask. This is the only place where rights are enforced: the frontends come
- * here with their callers' tokens. That a link which speaks as a node is one, the network has made sure before.
+ * Decides who a client is and what it may ask. Every message passes here: the frontends come with their callers'
+ * tokens. A group's coordinator also checks a token against the group. That a link which speaks as a node is one, the network has made sure before.
  *
  * <p>May use: protocol, catalog, control, peer.
  */

@@ -101,7 +101,7 @@ public final class Node {
         upkeep.start(shards);
         DropSweeper.start(context, shards, shard -> Fences.sweep(shard, catalog));
         access = Access.start(context, security);
-        Groups.start(context, shards, access::ownerFor);
+        Groups.start(context, shards, access::tokenOf);
         control = Control.start(context, shards, catalog, storage::bytesStored);
         access.manageWith(control.editor());
         monitor = Monitor.start(context, shards, catalog, control);

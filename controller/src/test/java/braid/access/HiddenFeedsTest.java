@@ -1,11 +1,15 @@
 package braid.access;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import braid.client.BraidClient;
+import braid.client.Start;
 import braid.config.NodeConfig;
 import braid.host.tls.Secrets;
 import braid.link.Futures;
+import braid.link.Request;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Right;
@@ -13,23 +17,37 @@ import braid.model.Right.Level;
 import braid.model.Token;
 import braid.node.Node;
 import braid.protocol.AdminProtocol.Stalled;
+import braid.protocol.GroupProtocol.Choice;
 import braid.protocol.GroupProtocol.GroupTicket;
+import braid.protocol.GroupProtocol.Join;
 import braid.protocol.GroupProtocol.KafkaGroup;
+import braid.protocol.GroupProtocol.KafkaMember;
 import braid.protocol.GroupProtocol.KafkaOffset;
+import braid.protocol.GroupProtocol.KafkaPartition;
+import braid.protocol.GroupProtocol.Kind;
+import braid.protocol.GroupProtocol.Member;
+import braid.protocol.GroupProtocol.Purpose;
 import braid.protocol.GroupProtocol.ReadKafkaGroup;
+import braid.protocol.GroupProtocol.Sync;
 import braid.protocol.GroupProtocol.WriteKafkaGroup;
+import braid.protocol.KafkaProtocol.FindOffset;
+import braid.protocol.KafkaProtocol.Goal;
 import braid.testing.SimHost;
 import braid.testing.World;
 import braid.wire.Bytes;
 import java.io.IOException;
+import java.lang.reflect.Array;
+import java.lang.reflect.RecordComponent;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A cluster that was secured after it had a Kafka group, and a token with no right on that group's topic. */
+/** A cluster that was secured after it had groups, and tokens with no right on what those read. */
 final class HiddenFeedsTest {
     private static final int NODES = 3;
 
@@ -51,6 +69,7 @@ final class HiddenFeedsTest {
                         "payroll",
                         ticket -> new WriteKafkaGroup(
                                 "payroll", new KafkaGroup(0, List.of(), offsets, Bytes.EMPTY), ticket)));
+        world.await(anyone.groups().checkpoints("billing", "wages", Start.earliest()));
         anyone.abort();
 
         for (int node = 0; node < NODES; node++) {
@@ -73,6 +92,81 @@ final class HiddenFeedsTest {
     }
 
     @Test
+    void aNativeGroupWithNoOwnerIsOnlyForReadersOfItsFeed() {
+        BraidClient reader = readerOf("wages");
+        int feed = world.await(reader.describe("wages")).id();
+        Member member = new Member(7, "worker", Choice.AUTOMATIC, 60_000);
+        world.await(reader.groups()
+                .change("billing", ticket -> new Join("billing", feed, Kind.CHECKPOINTS, member, null, ticket)));
+
+        BraidClient stranger = readerOf("orders");
+        assertThat(isForbidden(stranger.groups().show("billing"))).isTrue();
+        assertThat(isForbidden(stranger.call(new Sync("billing", member.id(), Purpose.LEAVE, 0, 0, List.of()))))
+                .isTrue();
+        assertThat(world.await(reader.groups().show("billing")).group().workers())
+                .containsExactly("worker");
+    }
+
+    @Test
+    void anOwnersTokenWithNoRightOnTheFeedCannotSeeOrDropItsGroup() {
+        world.await(holderOf("a", "team", Level.READ, "wages").groups().checkpoints("own", "wages", Start.earliest()));
+
+        BraidClient colleague = holderOf("b", "team", Level.READ, "orders");
+        assertThat(isForbidden(colleague.groups().show("own"))).isTrue();
+        assertThat(isForbidden(colleague.groups().drop("own"))).isTrue();
+        assertThat(world.await(colleague.groups().list())).isEmpty();
+    }
+
+    @Test
+    void onlyAReaderOfItsTopicsMakesAKafkaGroup() {
+        KafkaMember member = new KafkaMember("consumer", List.of(new KafkaPartition("wages", 0)));
+        KafkaGroup group = new KafkaGroup(0, List.of(member), List.of(), Bytes.EMPTY);
+        BraidClient monitor = holderOf("monitor", "monitor", Level.SEE, "*");
+
+        assertThat(isForbidden(make(monitor, group))).isTrue();
+        assertThat(isForbidden(make(monitor, KafkaGroup.NONE))).isTrue();
+        assertThat(isForbidden(make(holderOf("writer", "writer", Level.WRITE, "wages"), group)))
+                .isTrue();
+        assertThat(isForbidden(make(readerOf("orders"), group))).isTrue();
+        world.await(make(readerOf("wages"), group));
+    }
+
+    @Test
+    void aRefusalOfARequestByNumberNamesNoHiddenFeed() {
+        int wages = world.await(admin.describe("wages")).id();
+        BraidClient stranger = readerOf("orders");
+
+        assertThatThrownBy(() -> world.await(stranger.call(new FindOffset(wages, 0, Goal.LATEST, 0))))
+                .hasMessageContaining("no right")
+                .hasMessageNotContaining("wages");
+    }
+
+    /** A new kind of request fails here until it needs a right, or is shown to need none. */
+    @Test
+    void aTokenWithNoRightOnAnythingThatExistsIsRefusedEveryRequestButThoseForAll() {
+        BraidClient nobody = holderOf("nobody", "nobody", Level.SEE, "nothing");
+        int wages = world.await(admin.describe("wages")).id();
+
+        assertThat(RightsTest.requests().stream()
+                        .filter(type -> !isForbidden(nobody.call(sampleOf(type, wages))))
+                        .map(Class::getSimpleName))
+                .containsExactlyInAnyOrder(
+                        "GetRoutes",
+                        "OpenSession",
+                        "GetTicket",
+                        "GetStatus",
+                        "CheckReady",
+                        "FindBrokers",
+                        "NewProducer",
+                        "GetStats",
+                        "WhoAmI",
+                        // Cut down to the token's rights.
+                        "Produce",
+                        "ListFeeds",
+                        "ListGroups");
+    }
+
+    @Test
     void theStatusOfStalledShardsNamesOnlyFeedsThatTheTokenMaySee() {
         BraidClient stranger = readerOf("orders");
         world.host("db1").kill();
@@ -91,9 +185,58 @@ final class HiddenFeedsTest {
     }
 
     private BraidClient readerOf(String feed) {
-        String secret = world.await(admin.tokens().create(feed, feed, List.of(new Right(Level.READ, feed))));
+        return holderOf(feed, feed, Level.READ, feed);
+    }
+
+    private BraidClient holderOf(String name, String owner, Level level, String names) {
+        String secret = world.await(admin.tokens().create(name, owner, List.of(new Right(level, names))));
         world.runFor(Duration.ofSeconds(1));
         return connect(secret);
+    }
+
+    private static CompletableFuture<KafkaGroup> make(BraidClient client, KafkaGroup group) {
+        return client.groups().change("free", ticket -> new WriteKafkaGroup("free", group, ticket));
+    }
+
+    /** Returns a request whose every number is that of a feed, and whose every name is that of a group. */
+    private static Request<?> sampleOf(Class<?> type, int feed) {
+        return (Request<?>) requireNonNull(valueOf(type, feed));
+    }
+
+    private static @Nullable Object valueOf(Class<?> type, int feed) {
+        if (type.isRecord() && type != Bytes.class) {
+            Class<?>[] fields = Arrays.stream(type.getRecordComponents())
+                    .map(RecordComponent::getType)
+                    .toArray(Class<?>[]::new);
+            try {
+                return type.getConstructor(fields)
+                        .newInstance(Arrays.stream(fields)
+                                .map(field -> valueOf(field, feed))
+                                .toArray());
+            } catch (ReflectiveOperationException e) {
+                throw new LinkageError(type.getName(), e);
+            }
+        } else if (type.isSealed() && type.isInterface()) {
+            return valueOf(type.getPermittedSubclasses()[0], feed);
+        } else if (type.isEnum()) {
+            return type.getEnumConstants()[0];
+        } else if (type.isArray()) {
+            return Array.newInstance(type.getComponentType(), 0);
+        }
+        return Map.<Class<?>, Object>of(
+                        int.class,
+                        feed,
+                        long.class,
+                        0L,
+                        boolean.class,
+                        false,
+                        String.class,
+                        "billing",
+                        List.class,
+                        List.of(),
+                        Bytes.class,
+                        Bytes.EMPTY)
+                .get(type);
     }
 
     private BraidClient connect(String token) {

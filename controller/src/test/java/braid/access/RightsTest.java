@@ -13,16 +13,20 @@ import org.junit.jupiter.api.Test;
 
 /** An unsecured node refuses unlisted messages too, so any test that sends a new one also finds a missing line. */
 final class RightsTest {
-    @Test
-    void everyRequestOfAClientHasALine() {
-        List<Class<?>> requests = ServiceLoader.load(Vocabulary.Protocol.class).stream()
+    /** Returns every kind of request that a client can make. */
+    static List<Class<?>> requests() {
+        return ServiceLoader.load(Vocabulary.Protocol.class).stream()
                 .filter(protocol -> protocol.type().getPackage() == AdminProtocol.class.getPackage())
                 .flatMap(protocol -> Arrays.stream(protocol.type().getDeclaredClasses()))
                 .filter(type -> type.isRecord() && Request.class.isAssignableFrom(type))
                 .toList();
+    }
+
+    @Test
+    void everyRequestOfAClientHasALine() {
         Rights rights = new Rights(null);
 
-        assertThat(requests)
+        assertThat(requests())
                 .isNotEmpty()
                 .allSatisfy(request ->
                         assertThatCode(() -> rights.requireListed(request)).doesNotThrowAnyException());

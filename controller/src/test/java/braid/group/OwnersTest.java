@@ -3,18 +3,26 @@ package braid.group;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import braid.model.Right.Level;
+import braid.model.Token;
+import braid.protocol.GroupProtocol.DropGroup;
+import braid.protocol.GroupProtocol.GroupTicket;
 import braid.protocol.GroupProtocol.KafkaGroup;
+import braid.protocol.GroupProtocol.ReadKafkaGroup;
 import org.junit.jupiter.api.Test;
 
 final class OwnersTest {
-    private static final String ADMIN = "";
+    private static final Token ADMIN = Token.forEverything("ops", "", Level.ADMIN);
+    private static final Token READER = Token.forEverything("search", "", Level.READ);
 
     @Test
     void aGroupFromBeforeTokensIsWorkedByAnyReaderButManagedOnlyByAnAdmin() {
         GroupRecord old = GroupRecord.ofKafka("", KafkaGroup.NONE);
+        DropGroup drop = new DropGroup("old", false, GroupTicket.NONE);
 
-        assertThatCode(() -> Edits.checkOwner(old, "old", "search")).doesNotThrowAnyException();
-        assertThatCode(() -> Edits.checkManager(old, "old", ADMIN)).doesNotThrowAnyException();
-        assertThatThrownBy(() -> Edits.checkManager(old, "old", "search")).hasMessageContaining("--admin '*'");
+        assertThatCode(() -> new Permit(READER, new ReadKafkaGroup("old")).check(old))
+                .doesNotThrowAnyException();
+        assertThatCode(() -> new Permit(ADMIN, drop).check(old)).doesNotThrowAnyException();
+        assertThatThrownBy(() -> new Permit(READER, drop).check(old)).hasMessageContaining("--admin '*'");
     }
 }

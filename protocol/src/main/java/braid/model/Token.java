@@ -37,6 +37,10 @@ public record Token(String name, String owner, String hash, List<Right> rights, 
         return may(level, Right.EVERY_NAME);
     }
 
+    public boolean maySomewhere(Level level) {
+        return rights.stream().anyMatch(right -> right.level().includes(level));
+    }
+
     public Token asRevoked() {
         return new Token(name, owner, hash, List.of(), true);
     }

@@ -156,7 +156,7 @@ final class NativeSecurityTest extends SecuredFixture {
             // Again and again, since a node that has only just heard of the token asks for a new connection.
             loop.execute(() -> loop.every(
                     200_000, () -> links.dial(cluster.nodes.address(0)).send(subscribe)));
-            assertRefused(FORBIDDEN, "read right on 'wages'", first::join);
+            assertRefused(FORBIDDEN, "no right on that table or feed", first::join);
         }
     }
 
