@@ -7,8 +7,10 @@ one untouched.
 
 **Cause.** Each page opened all streams anew, and the first batch of history filled it. The same stream won each time.
 
-**Fix.** If a worker's checkpoints are over 5 s apart, the hindmost streams are tried first. While they have something to give, the
+**Fix.** If a worker's last page was full and its checkpoints are over 5 s apart, the hindmost streams are tried first. While they have something to give, the
 page has only them. Streams that are idle, refused or waiting for givers keep no others out.
+
+A first form did so for every worker. A review found that it made a live worker of 400 streams wait 1 to 3 s instead of 0.2.
 
 **Cost.** One more subscription for each such page. A page of a worker that is behind may lack some of its streams.
 

@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Chooses the streams of a worker's page. One batch of history can fill a page, so a stream that is ahead is left out while
+ * Chooses the streams of a page for a worker that is behind. One batch of history can fill a page, so a stream that is ahead is left out while
  * one that is far behind it has something to give. Otherwise that one could wait until its changes had expired.
  */
 final class Hindmost {

@@ -39,6 +39,9 @@ final class Readout {
         /** Says which givers of a hand-off the group has not committed up to it. */
         CompletableFuture<List<Integer>> waitingFor(HandOff handOff);
 
+        /** Hears that the answer has no room for more. */
+        default void onFull() {}
+
         /** Ends the answer, which has come to a place in each of its streams. */
         default void end(Answer answer, Collection<Place> places, boolean finished) throws IOException {
             answer.end(places.iterator().next(), finished);
@@ -170,6 +173,9 @@ final class Readout {
         }
         places.put(from.stream(), Place.at(excerpt == null || excerpt.endsPage() ? from.cursor() : excerpt.last()));
         if (isFull()) {
+            if (group != null) {
+                group.onFull();
+            }
             end(batch == null && reader.isFinished() && !isAtHandOff());
         } else if (pageEnd != null && answer.changes() > 0) {
             pageEnd.onBatch(places.values().stream()

@@ -28,6 +28,8 @@ final class Site {
     /** How many streams this loop's workers are reading. */
     int streamsOfWorkers;
 
+    final Backlogs backlogs = new Backlogs();
+
     Site(FrontendContext context, AtomicInteger connections) {
         this.context = context;
         this.loop = context.loop();

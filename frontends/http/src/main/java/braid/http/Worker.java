@@ -111,7 +111,7 @@ final class Worker {
             } else if (!revoked.isEmpty() && !exchange.isHead()) {
                 read(site, query, revoked);
             } else if (synced.grants().isEmpty()) {
-                awaitStreams(query, synced);
+                awaitStreams(site, query, synced);
             } else {
                 open(site, query, synced);
             }
@@ -128,10 +128,16 @@ final class Worker {
         }
         site.streamsOfWorkers += checkpoints.size();
         exchange.onEnd(() -> site.streamsOfWorkers -= checkpoints.size());
-        Holding holding = new Holding(query, synced);
-        var opened = new Hindmost(site, exchange, query, holding, checkpoints)
-                .choose()
-                .thenCompose(chosen -> exchange.client().openReader(query.readOptions(Start.after(chosen), site)));
+        Holding holding = new Holding(site, query, synced);
+        var chosen = site.backlogs.take(id)
+                ? new Hindmost(site, exchange, query, holding, checkpoints).choose()
+                : CompletableFuture.completedFuture(checkpoints);
+        var opened = chosen.thenCompose(streams -> {
+            if (streams.size() < checkpoints.size()) {
+                site.backlogs.note(id);
+            }
+            return exchange.client().openReader(query.readOptions(Start.after(streams), site));
+        });
         exchange.when(opened, reader -> {
             Readout readout = new Readout(site, exchange, query, reader, holding);
             readout.start();
@@ -139,9 +145,9 @@ final class Worker {
         });
     }
 
-    private void awaitStreams(Query query, Synced synced) {
+    private void awaitStreams(Site site, Query query, Synced synced) {
         Exchange.Next<Boolean> end =
-                finished -> new Holding(query, synced).end(Answer.in(query, exchange), List.of(), finished);
+                finished -> new Holding(site, query, synced).end(Answer.in(query, exchange), List.of(), finished);
         boolean finished = query.untilNow() && !synced.moreToCome();
         exchange.after(finished ? 0 : query.patienceMicros(), () -> end.take(finished));
         listen(synced, () -> end.take(false));
@@ -192,10 +198,12 @@ final class Worker {
 
     /** The streams that the worker had when its read began. */
     private final class Holding implements Readout.Group {
+        private final Site site;
         private final Query query;
         private final Synced synced;
 
-        Holding(Query query, Synced synced) {
+        Holding(Site site, Query query, Synced synced) {
+            this.site = site;
             this.query = query;
             this.synced = synced;
         }
@@ -203,6 +211,11 @@ final class Worker {
         @Override
         public CompletableFuture<List<Integer>> waitingFor(HandOff handOff) {
             return ReadRoutes.waitingFor(exchange.client().groups(), group, query.feed(), handOff);
+        }
+
+        @Override
+        public void onFull() {
+            site.backlogs.note(id);
         }
 
         @Override
