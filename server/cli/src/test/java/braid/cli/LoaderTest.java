@@ -24,6 +24,7 @@ final class LoaderTest {
 
             assertThatThrownBy(() -> loader.load(lines)).hasMessageContaining("'missing'");
             assertThat(lines.available()).isPositive();
+            client.abort(); // As the command does after a failure. A close would report the writes behind it.
         }
     }
 
