@@ -39,22 +39,27 @@ import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.AfterParameterizedClassInvocation;
+import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Starts today's nodes on a cluster of 0.3.0 that has been through retention, moves, dropped feeds and a forced recovery
+ * Starts today's nodes on a cluster of an earlier release that has been through retention, moves, dropped feeds and a forced recovery
  * that lost changes. {@code src/test/releases/record-eventful} makes it, and notes what that release answered. The
  * tests share the cluster, so those that write come last.
  */
 @Timeout(120)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+@ParameterizedClass
+@ValueSource(strings = {"0.3.0", "0.4.0"})
 final class EventfulUpgradeTest {
     private static final int WRITES = Order.DEFAULT + 1;
     private static final List<String> TABLES = List.of("orders", "stock", "payments", "ledger");
@@ -91,16 +96,20 @@ final class EventfulUpgradeTest {
         }
     }
 
-    @BeforeAll
+    @Parameter
+    String release;
+
+    @BeforeParameterizedClassInvocation
     @Timeout(300)
-    static void start(@TempDir Path folder) throws IOException, InterruptedException {
-        Releases.unpack("0.3.0-eventful", folder);
+    static void start(String release, @TempDir Path folders) throws IOException, InterruptedException {
+        Path folder = Files.createDirectory(folders.resolve(release));
+        Releases.unpack(release + "-eventful", folder);
         recorded = Shell.json(Files.readString(folder.resolve("recorded.json")));
         cluster = Releases.start(folder);
         shell = new Shell(cluster.servers());
     }
 
-    @AfterAll
+    @AfterParameterizedClassInvocation
     static void stop() {
         cluster.close();
     }
