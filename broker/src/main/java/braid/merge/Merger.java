@@ -16,6 +16,7 @@ import braid.model.Stamps;
 import braid.model.View;
 import braid.peer.NodeContext;
 import braid.shard.ShardProtocol.Fencing;
+import braid.shard.ShardProtocol.News;
 import braid.shard.ShardProtocol.OpenWatch;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -57,6 +58,8 @@ public final class Merger implements PageSource {
     /** Pieces in stream order that are complete up to {@link #merged}, and not yet in a page. */
     private final ArrayDeque<Piece> ready = new ArrayDeque<>(1);
 
+    private final LargeEntries.Account largeEntries;
+
     private Feed feed;
     private @Nullable HandOff handOff;
     private long lastHandOff;
@@ -84,6 +87,7 @@ public final class Merger implements PageSource {
         this.position = after;
         this.lineage = new Lineage(context.catalog().recoveries().size(), Lineage.UNKNOWN_EPOCH, earliestAt);
         this.sink = sink;
+        this.largeEntries = mergers.largeEntries.newAccount(this::advanceSoon);
     }
 
     @Override
@@ -114,6 +118,12 @@ public final class Merger implements PageSource {
         closed = true;
         mergers.remove(this);
         dropSubscriptions();
+    }
+
+    /** Returns the weight of what has come from shards and is not yet in a page. */
+    long heldBytes() {
+        return ready.stream().mapToLong(News::weightOf).sum()
+                + subscriptions.stream().mapToLong(ShardSubscription::held).sum();
     }
 
     /** Takes up the outcome of a proposal, and returns whether there was one. */
@@ -213,6 +223,7 @@ public final class Merger implements PageSource {
 
     private void advance() {
         while (!closed && credit > 0 && !packing) {
+            largeEntries.releaseThrough(position.completeStamp());
             if (isAtHandOff()) {
                 emit(Page.of(requireNonNull(handOff), lineage));
                 if (!closed) {
@@ -230,6 +241,7 @@ public final class Merger implements PageSource {
                 continue;
             }
             if (ready.isEmpty() && !isProgressWanted()) {
+                largeEntries.releaseThrough(merged);
                 return;
             }
             packNextPage();
@@ -258,6 +270,7 @@ public final class Merger implements PageSource {
             subscription.drainTo(pieces, through);
         }
         askToClose(needed);
+        largeEntries.fetch(subscriptions, through, end());
         pieces.sort(Piece.STREAM_ORDER);
         ready.addAll(pieces);
         merged = through;
@@ -336,6 +349,9 @@ public final class Merger implements PageSource {
         position = page.to();
         lineage = page.past(page.lineage());
         credit -= page.weight();
+        if (credit <= 0) {
+            largeEntries.leaveQueue(); // It could not use its turn.
+        }
         lastPageAt = context.loop().nowMicros();
         mergers.onPage(page);
         sink.onPage(page);
@@ -380,6 +396,7 @@ public final class Merger implements PageSource {
         subscriptions.forEach(ShardSubscription::close);
         subscriptions.clear();
         ready.clear();
+        largeEntries.clear();
         packing = false;
         stretches++;
     }

@@ -16,6 +16,7 @@ public final class Mergers {
     final NodeContext context;
     final Openings openings;
     final IncomingSubscriptions incomingSubscriptions;
+    final LargeEntries largeEntries;
     private final Set<Merger> running = new LinkedHashSet<>();
     private long pages;
     private long changes;
@@ -24,6 +25,7 @@ public final class Mergers {
         this.context = context;
         this.incomingSubscriptions = incomingSubscriptions;
         this.openings = new Openings(context.loop());
+        this.largeEntries = new LargeEntries(context.host().heapBytes() / 16);
         context.dispatcher()
                 .on(
                         News.class,
@@ -33,6 +35,10 @@ public final class Mergers {
         // Progress that was not worth a page when it came must not wait for news that may never come.
         context.loop().every(Merger.HEARTBEAT_MICROS, () -> running.forEach(Merger::advanceSoon));
         context.counters().add("mergers", running::size);
+        context.counters()
+                .add(
+                        "merger_bytes",
+                        () -> running.stream().mapToLong(Merger::heldBytes).sum());
         context.counters().add("merged_pages_total", () -> pages);
         context.counters().add("merged_changes_total", () -> changes);
     }

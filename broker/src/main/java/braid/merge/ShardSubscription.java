@@ -9,6 +9,7 @@ import braid.model.Stamps;
 import braid.peer.IncomingSubscription;
 import braid.peer.IncomingSubscriptions;
 import braid.peer.NodeContext;
+import braid.protocol.ReadProtocol.Allow;
 import braid.shard.ShardProtocol.News;
 import braid.shard.ShardProtocol.OpenWatch;
 import braid.shard.ShardProtocol.Raise;
@@ -26,6 +27,10 @@ final class ShardSubscription extends IncomingSubscription {
     private Position position;
     private long raised = Stamps.NONE;
     private boolean answered;
+    /** The weight of the entry that the shard holds back after {@link #position}, until there is room for it. */
+    private int heldBack;
+
+    private long allowed = Stamps.NONE;
 
     /**
      * Makes a shard subscription for a watch like {@code interest}, whose credit is the most that the shard
@@ -52,8 +57,11 @@ final class ShardSubscription extends IncomingSubscription {
         return epochs;
     }
 
-    /** Returns the stamp of the last piece that waits here, or {@link Stamps#NONE}. */
+    /** Returns the stamp of the last piece that waits here or in the shard, or {@link Stamps#NONE}. */
     long lastHeld() {
+        if (heldBack > 0 || allowed > through()) {
+            return through() + 1;
+        }
         return pieces.isEmpty() ? Stamps.NONE : pieces.getLast().stamp();
     }
 
@@ -71,6 +79,18 @@ final class ShardSubscription extends IncomingSubscription {
         await(stamp);
         send(new Raise(interest.shard(), stamp));
         return true;
+    }
+
+    /** Returns the weight of the entry right after {@link #through()} if it waits for room, or 0. */
+    int heldBack() {
+        return heldBack;
+    }
+
+    /** Asks for the entry that is held back. */
+    void allow() {
+        heldBack = 0;
+        allowed = through() + 1;
+        send(new Allow(id(), allowed));
     }
 
     void drainTo(List<Piece> into, long stamp) {
@@ -101,6 +121,7 @@ final class ShardSubscription extends IncomingSubscription {
         if (news.through() > through()) {
             position = Position.endOf(news.through());
         }
+        heldBack = allowed > through() ? 0 : news.heldBack();
         merger.advanceSoon();
     }
 
@@ -125,6 +146,9 @@ final class ShardSubscription extends IncomingSubscription {
 
     @Override
     protected void onAttached() {
+        if (allowed > through()) {
+            send(new Allow(id(), allowed));
+        }
         if (raised > through()) {
             send(new Raise(interest.shard(), raised));
         }

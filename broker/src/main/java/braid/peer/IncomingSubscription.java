@@ -81,6 +81,11 @@ public abstract class IncomingSubscription {
         }
     }
 
+    /** Returns the weight of what has arrived and is not released. */
+    public final int held() {
+        return held;
+    }
+
     /** Accounts for something that the replica sent. */
     protected final void received(int weight) {
         held += weight;
@@ -91,6 +96,10 @@ public abstract class IncomingSubscription {
         if (link != null) {
             link.send(message);
         }
+    }
+
+    protected final int id() {
+        return id;
     }
 
     final int node() {

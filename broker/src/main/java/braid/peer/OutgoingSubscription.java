@@ -18,6 +18,7 @@ public abstract class OutgoingSubscription {
     private final int id;
     private long credit;
     private long awaited = Stamps.NONE;
+    private long allowed = Stamps.NONE;
     private @Nullable Runnable unregister;
     private Runnable onBlocked = () -> {};
     private LongConsumer meter = bytes -> {};
@@ -76,6 +77,11 @@ public abstract class OutgoingSubscription {
         }
     }
 
+    /** Returns the stamp up to which the receiver has made room for entries that are larger than the credit. */
+    protected final long allowed() {
+        return allowed;
+    }
+
     protected final long credit() {
         return credit;
     }
@@ -103,6 +109,11 @@ public abstract class OutgoingSubscription {
 
     final void await(long stamp) {
         awaited = Math.max(awaited, stamp);
+        pump();
+    }
+
+    final void allow(long stamp) {
+        allowed = Math.max(allowed, stamp);
         pump();
     }
 

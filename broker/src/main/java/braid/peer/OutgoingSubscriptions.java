@@ -7,6 +7,7 @@ import braid.link.LinkProtocol.Failure;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.FairShare;
+import braid.protocol.ReadProtocol.Allow;
 import braid.protocol.ReadProtocol.Await;
 import braid.protocol.ReadProtocol.Credit;
 import braid.protocol.ReadProtocol.Ended;
@@ -48,6 +49,7 @@ public final class OutgoingSubscriptions {
         dispatcher.on(
                 Credit.class, (link, credit) -> with(link, credit.id(), outgoing -> outgoing.grant(credit.bytes())));
         dispatcher.on(Await.class, (link, await) -> with(link, await.id(), outgoing -> outgoing.await(await.stamp())));
+        dispatcher.on(Allow.class, (link, allow) -> with(link, allow.id(), outgoing -> outgoing.allow(allow.stamp())));
         dispatcher.on(Unsubscribe.class, (link, message) -> with(link, message.id(), OutgoingSubscription::close));
     }
 

@@ -133,15 +133,28 @@ final class BlockEncoder {
             while (rank < last) {
                 Piece.Builder index = new Piece.Builder(Math.min(6 * (last - rank), 256) + 10);
                 body.clear();
+                boolean isLarge = isLargeRun(rank);
                 do {
                     rank = addRun(rank, index, body);
-                } while (rank < last && (body.size() < evenBytes || shareBytes - body.size() < compressFrom));
+                } while (rank < last
+                        && (body.size() < evenBytes || shareBytes - body.size() < compressFrom)
+                        && !isLarge
+                        && !isLargeRun(rank));
                 shareBytes -= body.size();
                 Piece piece = index.build(body.view());
                 pieces.add(body.size() < rawBelow ? piece.withBody(Bytes.of(body.toArray())) : piece.compressed());
             }
         }
         return pieces;
+    }
+
+    /** Returns whether the run that begins at a rank needs a piece of its own, so that no neighbour has to expand it. */
+    private boolean isLargeRun(int first) {
+        int length = 0;
+        for (int rank = first; rank < count && partitionAt(rank) == partitionAt(first); rank++) {
+            length += places[3 * indexAt(rank) + 2];
+        }
+        return length > PIECE_BYTES;
     }
 
     /** Adds the run that begins at a rank, and returns the rank after it. */

@@ -6,15 +6,24 @@ import braid.model.Run;
 import braid.wire.ByteReader;
 import braid.wire.Bytes;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.TreeSet;
 
 /** Keeps the changes whose keys start with one of a feed's prefixes; other keys may share their partitions. */
 final class KeyFilter {
-    private final List<Bytes> prefixes;
+    /** None starts with another, so only the last that is not above a key can be its prefix. */
+    private final TreeSet<Bytes> prefixes = new TreeSet<>(KeyFilter::compare);
+
     private final ChangeFormat change = new ChangeFormat();
 
     KeyFilter(List<String> prefixes) {
-        this.prefixes = prefixes.stream().map(Bytes::utf8).toList();
+        for (Bytes prefix :
+                prefixes.stream().map(Bytes::utf8).sorted(KeyFilter::compare).toList()) {
+            if (!matches(prefix)) {
+                this.prefixes.add(prefix);
+            }
+        }
     }
 
     List<Piece> apply(List<Piece> pieces) {
@@ -27,7 +36,7 @@ final class KeyFilter {
             for (long sequence = run.firstSequence(); in.hasRemaining(); sequence++) {
                 int start = in.position();
                 change.read(in);
-                if (prefixes.stream().anyMatch(change.key()::startsWith)) {
+                if (matches(change.key())) {
                     kept.add(new Run(
                             run.stamp(),
                             run.partition(),
@@ -38,5 +47,15 @@ final class KeyFilter {
             }
         }
         return Piece.of(kept);
+    }
+
+    private boolean matches(Bytes key) {
+        Bytes nearest = prefixes.floor(key);
+        return nearest != null && key.startsWith(nearest);
+    }
+
+    private static int compare(Bytes a, Bytes b) {
+        return Arrays.compareUnsigned(
+                a.array(), a.offset(), a.offset() + a.length(), b.array(), b.offset(), b.offset() + b.length());
     }
 }

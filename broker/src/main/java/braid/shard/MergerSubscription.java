@@ -24,6 +24,9 @@ final class MergerSubscription extends OutgoingSubscription {
     private static final int MIN_READ_BYTES = 32 << 10;
     private static final int MAX_READ_BYTES = 512 << 10;
 
+    /** An entry may overdraw the credit only if it is no larger than this, or if the merger has made room for it. */
+    private static final int SMALL_ENTRY_BYTES = 64 << 10;
+
     /** A reader this near the end of the log counts as live. */
     private static final long LIVE_STAMPS = Stamps.ofMillis(1_500);
 
@@ -40,6 +43,8 @@ final class MergerSubscription extends OutgoingSubscription {
 
     private boolean reading;
     private boolean answered;
+    /** The stamp of the last entry that was held back. */
+    private long heldBackAt = Stamps.NONE;
 
     MergerSubscription(Shard shard, Loop loop, HistoryPace pace, Link link, OpenWatch request) {
         super(link, request.id(), request.credit());
@@ -68,18 +73,18 @@ final class MergerSubscription extends OutgoingSubscription {
 
     @Override
     protected void pump() {
-        while (!reading && canSend()) {
+        while (!reading && heldBackAt <= allowed() && canSend()) {
             long limit = limit();
             if (limit <= position.completeStamp()) {
                 if (!answered) {
-                    report(position.completeStamp(), List.of());
+                    report(position.completeStamp(), List.of(), 0);
                 }
                 return;
             }
             if (ready) {
                 read(limit);
             } else if (awaited() > position.completeStamp()) {
-                report(limit, List.of());
+                report(limit, List.of(), 0);
             } else {
                 return;
             }
@@ -88,7 +93,7 @@ final class MergerSubscription extends OutgoingSubscription {
 
     void heartbeat() {
         if (!ready && !reading && canSend() && limit() > position.completeStamp()) {
-            report(limit(), List.of());
+            report(limit(), List.of(), 0);
         }
     }
 
@@ -119,12 +124,21 @@ final class MergerSubscription extends OutgoingSubscription {
         Futures.whenDone(
                 loop,
                 result,
-                slice -> {
+                whole -> {
+                    Slice wanted = new Slice(filter.apply(whole.pieces()), whole.through());
+                    List<Piece> large = largeEntryOf(wanted);
+                    int heldBack = News.weightOf(large);
+                    long through =
+                            large.isEmpty() ? whole.through() : large.get(0).stamp() - 1;
+                    Slice slice = wanted.upTo(through);
                     if (fromMemory) {
-                        passOn(slice, limit);
+                        passOn(slice, limit, heldBack);
+                        if (slice.through() < limit) {
+                            goOnLater();
+                        }
                     } else {
-                        pace.admit(slice.pieces(), live, () -> {
-                            passOn(slice, limit);
+                        pace.admit(whole.upTo(through).pieces(), live, () -> {
+                            passOn(slice, limit, heldBack);
                             pump();
                             return isOpen();
                         });
@@ -133,15 +147,32 @@ final class MergerSubscription extends OutgoingSubscription {
                 this::end);
     }
 
-    private void passOn(Slice slice, long limit) {
+    /** Returns the pieces of the slice's last stamp if they must wait. The earlier ones are within the credit. */
+    private List<Piece> largeEntryOf(Slice slice) {
+        List<Piece> last = slice.lastEntry();
+        boolean fits = News.weightOf(last) <= Math.max(SMALL_ENTRY_BYTES, credit());
+        return fits || last.get(0).stamp() <= allowed() ? List.of() : last;
+    }
+
+    /** Lets other work go between two reads. Credit does not bound them, since what is left out costs none. */
+    private void goOnLater() {
+        reading = true;
+        loop.execute(() -> {
+            reading = false;
+            pump();
+        });
+    }
+
+    private void passOn(Slice slice, long limit, int heldBack) {
         reading = false;
+        heldBackAt = heldBack > 0 ? slice.through() + 1 : heldBackAt;
         ready |= slice.through() < limit;
         if (isOpen()) {
-            report(slice.through(), filter.apply(slice.pieces()));
+            report(slice.through(), slice.pieces(), heldBack);
         }
     }
 
-    private void report(long through, List<Piece> pieces) {
+    private void report(long through, List<Piece> pieces, int heldBack) {
         answered = true;
         List<Timeline.Step> epochs = limit() < position.stamp()
                 ? List.of()
@@ -149,7 +180,7 @@ final class MergerSubscription extends OutgoingSubscription {
         if (through > position.completeStamp()) {
             position = Position.endOf(through);
         }
-        News news = new News(id(), through, pieces, epochs);
+        News news = new News(id(), through, pieces, epochs, heldBack);
         send(news, news.weight());
     }
 }

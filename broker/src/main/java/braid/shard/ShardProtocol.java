@@ -6,6 +6,7 @@ import braid.model.Piece;
 import braid.model.Position;
 import braid.model.Stamps;
 import braid.peer.ToShard;
+import braid.protocol.ReadProtocol.Allow;
 import braid.protocol.WriteProtocol.SessionOpened;
 import braid.wire.Message;
 import braid.wire.Tag;
@@ -46,14 +47,21 @@ public final class ShardProtocol implements Vocabulary.Protocol {
      * The watched changes since the last of these, in stream order and complete up to {@code through}.
      *
      * @param epochs the leader epochs from the watch's last position to there; empty while the replica has not reached it
+     * @param heldBack the weight of the entry right after {@code through}, if that is too large to be sent before it is
+     *     {@linkplain Allow allowed}; or 0
      */
     @Tag(61)
-    public record News(int id, long through, List<Piece> pieces, List<Timeline.Step> epochs) implements Message {
+    public record News(int id, long through, List<Piece> pieces, List<Timeline.Step> epochs, int heldBack)
+            implements Message {
         public static int weightOf(Piece piece) {
             return piece.storedBytes() + 160;
         }
 
         public int weight() {
+            return weightOf(pieces);
+        }
+
+        public static int weightOf(List<Piece> pieces) {
             int weight = 0;
             for (Piece piece : pieces) {
                 weight += weightOf(piece);

@@ -64,6 +64,19 @@ class SequencerTest {
     }
 
     @Test
+    void aLargeRunSharesItsPieceWithNoNeighbour() {
+        ByteWriter large = new ByteWriter();
+        large.writeVarint(6);
+        ChangeFormat.write(large, Bytes.utf8("key"), Bytes.of(new byte[100_000]), List.of());
+        List<Batch> batches = List.of(batch(1, 1, 4, 5, 7), new Batch(0, 2, 0, 1, 0, large.view(), false));
+
+        assertThat(BlockEncoder.encode(batches, batch -> true, new long[0], 1_000)
+                        .pieces())
+                .extracting(Piece::partition)
+                .containsExactly(4L, 6L, 7L);
+    }
+
+    @Test
     void anEntryOfWholeBatchesSavesARepeatOnceInTheSameEntryAndInALaterOne() {
         sequencer.apply(
                 10, List.of(batch(2, 1, 7), batch(1, 1, 7, 5), batch(1, 2, 7), batch(1, 1, 7, 5)), sessions, logs);

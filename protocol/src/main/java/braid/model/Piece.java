@@ -223,6 +223,16 @@ public record Piece(
         return with(packing, other);
     }
 
+    /** Returns whether a run passes a test. It expands nothing. */
+    public boolean hasAny(Predicate<RunIndex> wanted) {
+        for (RunIndex run = runIndex(); run.next(); ) {
+            if (wanted.test(run)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Returns a piece of the runs that pass a test, which must be at least one. It is this one if all do. */
     public Piece select(Predicate<RunIndex> wanted) {
         for (RunIndex run = runIndex(); run.next(); ) {
@@ -281,6 +291,9 @@ public record Piece(
     }
 
     private void collect(Predicate<RunIndex> wanted, List<Run> into) {
+        if (!hasAny(wanted)) {
+            return;
+        }
         ByteReader in = open(new byte[isCompressed() ? rawBytes : 0], 0);
         for (RunIndex run = runIndex(); run.next(); ) {
             Bytes bytes = in.readRaw(run.length());

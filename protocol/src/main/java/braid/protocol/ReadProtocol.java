@@ -138,6 +138,10 @@ public final class ReadProtocol implements Vocabulary.Protocol {
     @Tag(39)
     public record Await(int id, long stamp) implements Message {}
 
+    /** Says that a merger has made room for the entry with this stamp, which a shard holds back. */
+    @Tag(49)
+    public record Allow(int id, long stamp) implements Message {}
+
     @Tag(40)
     public record Unsubscribe(int id) implements Message {}
 

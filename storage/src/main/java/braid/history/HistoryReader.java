@@ -97,7 +97,7 @@ final class HistoryReader {
                 if (index == last) {
                     for (Piece later : use(historyView, start, file -> window.read(file, partitions, at, visits))) {
                         for (RunIndex run = later.runIndex(); run.next(); ) {
-                            tally.add(run.partition(), -run.count());
+                            tally.add(run.partition(), partitions.contains(run.partition()) ? -run.count() : 0);
                         }
                     }
                 }
@@ -147,8 +147,11 @@ final class HistoryReader {
             Window window = window(historyView, summary, index);
             List<Piece> pieces = use(historyView, summary.start(), file -> window.read(file, partitions, at, visits));
             // With too many readers for the cache, each keeps less, instead of all evicting each other in turn.
-            ahead = ReadAhead.of(at, pieces, end, Math.max(2L * maxBytes, readAheads.fairShareBytes()));
+            ahead = ReadAhead.of(partitions, at, pieces, end, Math.max(2L * maxBytes, readAheads.fairShareBytes()));
             readAheads.put(key, ahead, ahead.bytes());
+            if (ahead.through() < end) {
+                collector.endAt(ahead.through()); // It has expanded enough for one turn.
+            }
         }
         if (ahead.offer(at, collector)) {
             readAheads.remove(key);

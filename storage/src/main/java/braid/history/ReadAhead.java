@@ -1,10 +1,13 @@
 package braid.history;
 
+import braid.model.PartitionSet;
 import braid.model.Piece;
 import braid.model.Position;
+import braid.model.RunIndex;
 import braid.readiness.RunCollector;
 import braid.wire.Bytes;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Some partitions' pieces from one window. Even a small read may have to load all the window's blocks, so keeping the
@@ -15,12 +18,13 @@ import java.util.List;
 record ReadAhead(Position after, List<Piece> pieces, long through, long bytes) {
     private static final int PIECE_OVERHEAD_BYTES = 160;
 
-    /** Keeps about {@code maxBytes} of a window's pieces. */
-    static ReadAhead of(Position after, List<Piece> window, long windowEnd, long maxBytes) {
+    /** Keeps about {@code maxBytes} of some partitions' runs in a window's pieces, and expands no others. */
+    static ReadAhead of(PartitionSet partitions, Position after, List<Piece> window, long windowEnd, long maxBytes) {
         RunCollector kept = new RunCollector(windowEnd, Long.MAX_VALUE);
         long bytes = PIECE_OVERHEAD_BYTES;
-        for (int i = 0; i < window.size() && kept.add(window.get(i)); i++) {
-            bytes += window.get(i).storedBytes() + PIECE_OVERHEAD_BYTES;
+        Predicate<RunIndex> isNews = run -> run.endsAfter(after) && partitions.contains(run.partition());
+        for (int i = 0; i < window.size() && kept.add(window.get(i), isNews); i++) {
+            bytes += kept.pieces().get(i).storedBytes() + PIECE_OVERHEAD_BYTES;
             if (bytes >= maxBytes) {
                 kept.endAt(window.get(i).stamp());
             }

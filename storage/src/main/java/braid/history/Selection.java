@@ -53,7 +53,10 @@ final class Selection {
         }
     }
 
-    /** Returns all that was taken, in stream order. */
+    /**
+     * Returns all that was taken, in stream order. Stored pieces are whole, with any runs that are not wanted: cutting
+     * those out expands them, and a window may expand to thousands of times its size.
+     */
     List<Piece> pieces() {
         runs.sort(Comparator.comparingLong(Run::stamp)); // Stable, so partitions and sequences stay in order.
         pieces.addAll(Piece.of(runs));
@@ -67,11 +70,15 @@ final class Selection {
                 .mapToLong(Entry::partition)
                 .toArray();
         Predicate<RunIndex> isNews = run -> run.endsAfter(after) && Arrays.binarySearch(ready, run.partition()) >= 0;
-        listed.removeIf(piece -> !hasAny(piece.head(), isNews));
+        listed.removeIf(piece -> !piece.head().hasAny(isNews));
         List<Bytes> bodies = Bodies.load(file, listed);
         for (int i = 0; i < listed.size(); i++) {
-            Piece piece = listed.get(i).head().withBody(bodies.get(i)).select(isNews);
-            visits.count(piece.changes());
+            Piece piece = listed.get(i).head().withBody(bodies.get(i));
+            int news = 0;
+            for (RunIndex run = piece.runIndex(); run.next(); ) {
+                news += isNews.test(run) ? run.count() : 0;
+            }
+            visits.count(news);
             pieces.add(piece);
         }
     }
@@ -85,15 +92,6 @@ final class Selection {
                 visits.count(visit(entry, log.reader()));
             }
         }
-    }
-
-    private static boolean hasAny(Piece piece, Predicate<RunIndex> wanted) {
-        for (RunIndex run = piece.runIndex(); run.next(); ) {
-            if (wanted.test(run)) {
-                return true;
-            }
-        }
-        return false;
     }
 
     private boolean isReady(Entry entry) {

@@ -20,8 +20,8 @@ record Window(Directory directory, long offset, long blocksOffset) {
     }
 
     /**
-     * Returns the pieces after a position, in stream order. Loads only blocks that the directory says have some. A
-     * window without any of the partitions, or a block without news, counts as wasted.
+     * Returns the pieces that have runs of some partitions after a position, and perhaps other runs too, in stream order.
+     * Loads only blocks that the directory says have some. A window without any of the partitions, or a block without news, counts as wasted.
      */
     List<Piece> read(HistoryFile file, PartitionSet partitions, Position after, Visits visits) throws IOException {
         List<Entry> listed = directory.entries();

@@ -88,10 +88,11 @@ public final class LiveLogs {
             }
             int end = (int) (runs.afterPieceOf(first + next) - first);
             boolean allReady = runs.firstInPieceOf(first + next) == first + next && news.nextClearBit(next) >= end;
-            collector.add(
-                    allReady
-                            ? piece
-                            : piece.select(run -> run.endsAfter(after) && partitions.contains(run.partition())));
+            if (allReady) {
+                collector.add(piece);
+            } else {
+                collector.add(piece, run -> run.endsAfter(after) && partitions.contains(run.partition()));
+            }
             next = news.nextSetBit(end);
         }
     }
