@@ -16,6 +16,9 @@ public final class Schema {
     /** There is one, named by the empty string, from soon after the shards are placed. */
     public static final Kind<Adopted> SETTINGS = new Kind<>("settings/", Adopted.class);
 
+    /** There is one, named by the empty string, from a loss of the catalog's past until an operator gives the settings. */
+    public static final Kind<Doubt> DOUBT = new Kind<>("doubt/", Doubt.class);
+
     /** By node. */
     public static final Kind<Member> MEMBER = new Kind<>("node/", Member.class);
 
@@ -50,6 +53,9 @@ public final class Schema {
 
     /** A node that works, but slowly, with what it has measured in words. */
     public record Slow(int node, String evidence) {}
+
+    /** The recovery or restore with this number may have undone a change of the settings, so nothing is trimmed. */
+    public record Doubt(int recovery) {}
 
     /** The ids of the removed nodes, which are never reused. */
     public record Retired(List<Integer> nodes) {}

@@ -1,6 +1,7 @@
 package braid.upkeep;
 
 import braid.catalog.Catalog;
+import braid.catalog.Schema;
 import braid.history.Outline;
 import braid.history.StoredFile;
 import braid.link.Request;
@@ -13,7 +14,7 @@ import braid.wire.Vocabulary;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What the replicas of a shard say to each other about their history. Tags 100 to 114. */
+/** What the replicas of a shard say to each other about their history. Tags 100 to 119, but for 115. */
 public final class UpkeepProtocol implements Vocabulary.Protocol {
     /** Asks for the shape of the file that holds what follows a stamp. */
     @Tag(100)
@@ -49,8 +50,16 @@ public final class UpkeepProtocol implements Vocabulary.Protocol {
         }
     }
 
+    /** No settings are in force before they are adopted, or while they are in doubt. */
     @Tag(114)
-    public record InForce(@Nullable ClusterSettings settings) implements Message {}
+    public record InForce(Schema.@Nullable Adopted adopted) implements Message {}
+
+    /** Asks a node for the settings in the file that it runs with. */
+    @Tag(116)
+    public record ReadFile() implements Request<Configured> {}
+
+    @Tag(117)
+    public record Configured(ClusterSettings settings) implements Message {}
 
     /**
      * What a replica would have its leader trim. Sent again and again, but only while there is something.

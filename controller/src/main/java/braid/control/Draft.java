@@ -1,5 +1,6 @@
 package braid.control;
 
+import braid.catalog.Catalog;
 import braid.catalog.Kind;
 import braid.catalog.Schema;
 import braid.catalog.Schema.Charter;
@@ -53,6 +54,9 @@ public final class Draft {
                 Schema.RECOVERY,
                 number,
                 new Forced(number, forced.recovery(), forced.survivor(), forced.missing(), forced.ticket()));
+        if (forced.recovery().concerns(Catalog.SHARD)) {
+            put(Schema.DOUBT, "", new Schema.Doubt(number));
+        }
     }
 
     void set(String key, Bytes value) {

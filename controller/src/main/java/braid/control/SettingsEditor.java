@@ -111,6 +111,9 @@ final class SettingsEditor {
         Schema.Adopted commanded = new Schema.Adopted(change.after(), true);
         if (!commanded.equals(catalog.get(Schema.SETTINGS, ""))) {
             draft.put(Schema.SETTINGS, "", commanded);
+            if (catalog.get(Schema.DOUBT, "") != null) {
+                draft.remove(Schema.DOUBT, "");
+            }
         }
     }
 

@@ -9,6 +9,7 @@ import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
 
 import braid.catalog.Catalog;
+import braid.catalog.Schema;
 import braid.catalog.Schema.Slow;
 import braid.model.ClusterSettings;
 import braid.model.Words;
@@ -49,13 +50,13 @@ final class ClusterDoctor {
         status.nodes().stream().filter(NodeStatus::diskFull).forEach(node -> full.add(node.id()));
     }
 
-    static List<Finding> examine(ClusterStatus status, Sighting sighting, List<Slow> slow) {
+    static List<Finding> examine(ClusterStatus status, Sighting sighting, Catalog catalog) {
         ClusterDoctor doctor = new ClusterDoctor(status);
         status.nodes().stream()
                 .collect(groupingBy(NodeStatus::zone, TreeMap::new, toList()))
                 .forEach(doctor::examineZone);
         doctor.full.forEach(doctor::examineFull);
-        slow.forEach(doctor::examineSlow);
+        catalog.all(Schema.SLOW, "").forEach(doctor::examineSlow);
         sighting.nodes.forEach(doctor::examine);
         doctor.examineClocks(sighting);
         if (status.shards().size() <= 1) {
@@ -69,7 +70,7 @@ final class ClusterDoctor {
                     "Start all of its nodes, with the same founders.");
         } else {
             doctor.examineShards();
-            doctor.examineSettings();
+            doctor.examineSettings(catalog.get(Schema.DOUBT, "") != null);
         }
         return doctor.findings;
     }
@@ -174,7 +175,7 @@ final class ClusterDoctor {
         }
     }
 
-    private void examineSettings() {
+    private void examineSettings(boolean inDoubt) {
         ClusterSettings settings = status.settings();
         if (settings == null) {
             add(
@@ -184,6 +185,15 @@ final class ClusterDoctor {
                     "It has not adopted a retention from its nodes' files yet, so it trims nothing and replaces no node.",
                     "Start the nodes that are down, or run 'braid cluster set --retention DURATION'.");
             return;
+        }
+        if (inDoubt) {
+            add(
+                    WARNING,
+                    Ailment.NO_RETENTION,
+                    "the cluster",
+                    "A restore or a recovery of the catalog may have undone a longer retention, so it trims nothing. It has "
+                            + String.join(", ", settings.lines()) + ".",
+                    "Confirm or correct that with 'braid cluster set --retention DURATION', before the disks fill.");
         }
         status.nodes().stream()
                 .filter(node -> !node.ignoredSettings().isEmpty())

@@ -2,7 +2,6 @@ package braid.monitor;
 
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
-import braid.catalog.Schema;
 import braid.control.Control;
 import braid.host.Loop;
 import braid.peer.NodeContext;
@@ -179,8 +178,7 @@ final class Reporter {
     }
 
     private List<Finding> examine(ClusterStatus cluster, Sighting seen, List<GroupProgress> measured) {
-        List<Finding> findings = new ArrayList<>(
-                ClusterDoctor.examine(cluster, seen, context.catalog().all(Schema.SLOW, "")));
+        List<Finding> findings = new ArrayList<>(ClusterDoctor.examine(cluster, seen, context.catalog()));
         Set<Finding> ofAbandoned = new HashSet<>();
         long nowMillis = context.loop().wallMicros() / 1000;
         for (GroupProgress group : measured) {

@@ -63,6 +63,34 @@ class ClusterRetentionTest {
     }
 
     @Test
+    void theFirstNodesToStartWithRaisedFilesKeepAllUntilTheOthersHaveStarted() {
+        Policy minute = new Policy(Duration.ofMinutes(1), 0, MINUTES);
+        List<String> keys = form(cluster, minute, minute, minute);
+
+        cluster.kill(0, 1);
+        IntStream.range(0, 2).forEach(node -> start(cluster, node, WEEK));
+        cluster.awaitStatus(status -> status.healthy());
+        cluster.kill(2);
+        cluster.runFor(90_000);
+        start(cluster, 2, WEEK);
+        cluster.runFor(10_000);
+
+        assertThat(cluster.readAll("orders")).containsExactlyInAnyOrderElementsOf(keys);
+    }
+
+    @Test
+    void butOneRunningNodeWithTheOldFileLetsTheTrimsGoOn() {
+        Policy minute = new Policy(Duration.ofMinutes(1), 0, MINUTES);
+        form(cluster, minute, minute, minute);
+
+        cluster.kill(0, 1);
+        IntStream.range(0, 2).forEach(node -> start(cluster, node, WEEK));
+        cluster.runFor(90_000);
+
+        assertThat(cluster.readAll("orders")).isEmpty();
+    }
+
+    @Test
     void anImpatientFileDoesNotGetAnotherNodeReplaced() {
         form(cluster, WEEK, WEEK, WEEK);
         start(cluster, 3, new Policy(WEEK.retention(), 0, Duration.ofSeconds(1)));

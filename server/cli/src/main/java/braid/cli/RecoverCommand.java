@@ -27,6 +27,9 @@ import picocli.CommandLine.Parameters;
             "  braid cluster recover --restored --force"
         })
 final class RecoverCommand extends ClientCommand {
+    private static final String CONFIRM_RETENTION =
+            "\nA change of the retention may be lost too, so nothing is trimmed until you run 'braid cluster set --retention DURATION'.";
+
     private static final int CATALOG = -1;
 
     private record Result(
@@ -77,7 +80,7 @@ final class RecoverCommand extends ClientCommand {
                                 .formatted(
                                         keptUntil,
                                         force ? "now get" : "would get",
-                                        force ? "" : "\nNothing was changed. Add --force."));
+                                        force ? CONFIRM_RETENTION : "\nNothing was changed. Add --force."));
     }
 
     private void recoverShard(BraidClient client) {
@@ -87,13 +90,18 @@ final class RecoverCommand extends ClientCommand {
         int shard = name.equals("catalog") ? CATALOG : Integer.parseInt(name);
         Recovered step = client.await(
                 force ? client.admin().recover(shard) : client.admin().previewRecovery(shard));
-        output().print(resultOf(step), RecoveryReport.of(List.of(step), force));
+        output().print(resultOf(step), reportOf(List.of(step)));
     }
 
     private void recoverAll(BraidClient client) {
         List<Recovered> steps = client.await(
                 force ? client.admin().recoverAll() : client.admin().previewRecovery());
-        output().print(new Results(steps.stream().map(this::resultOf).toList()), RecoveryReport.of(steps, force));
+        output().print(new Results(steps.stream().map(this::resultOf).toList()), reportOf(steps));
+    }
+
+    private String reportOf(List<Recovered> steps) {
+        boolean doubted = force && steps.stream().anyMatch(step -> step.shard() == CATALOG);
+        return RecoveryReport.of(steps, force) + (doubted ? CONFIRM_RETENTION : "");
     }
 
     private Result resultOf(Recovered step) {

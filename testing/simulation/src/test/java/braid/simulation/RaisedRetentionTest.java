@@ -8,6 +8,7 @@ import braid.config.NodeConfig.Policy;
 import braid.model.ClusterSettings;
 import braid.protocol.AdminProtocol.SettingsChange;
 import braid.simulation.SimCluster.Plan;
+import braid.testing.SimDisk;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -75,6 +76,48 @@ class RaisedRetentionTest extends Story {
         assertThat(changesFromEarliest()).isEqualTo(200);
     }
 
+    @Test
+    void aRaiseThatARecoveryOfTheCatalogHasLostTrimsNothing() {
+        start(new Plan(6, 4, keeping(SHORT), SMALL), 40, 1);
+        List<SimNode> catalogs = cluster.replicasOf(-1);
+        save(200, i -> keyIn(3));
+        cutOffFromTheCatalog();
+        keepAll();
+        catalogs.forEach(node -> node.host.crash());
+        catalogs.forEach(node -> network.blackHoleConnections(node.name()));
+        pass(5);
+
+        world.await(cluster.operator.admin().recover(-1));
+
+        assertKeptUntilTheRetentionIsGiven();
+    }
+
+    @Test
+    void norDoesOneThatARestoreHasLost() {
+        start(new Plan(6, 4, keeping(SHORT), SMALL), 40, 1);
+        save(200, i -> keyIn(3));
+        List<SimDisk.Image> backup =
+                cluster.nodes.stream().map(node -> node.host.disk().copy()).toList();
+        keepAll();
+        cluster.nodes.forEach(node -> node.host.kill());
+        cluster.nodes.forEach(node -> node.host.disk().restore(backup.get(node.id())));
+        cluster.nodes.forEach(SimNode::restart);
+        awaitHealth();
+
+        world.await(cluster.operator.admin().recordRestore());
+
+        assertKeptUntilTheRetentionIsGiven();
+    }
+
+    private void assertKeptUntilTheRetentionIsGiven() {
+        pass(60);
+        assertThat(leaderOf(3).node().context().catalog().retentionMillis()).isEqualTo(SHORT.toMillis());
+        assertThat(leaderOf(3).counter("history_stored_bytes")).isPositive();
+
+        set(SHORT);
+        await(() -> leaderOf(3).counter("history_stored_bytes") == 0);
+    }
+
     private void cutOffFromTheCatalog() {
         List<SimNode> apart = cluster.replicasOf(3);
         assertThat(apart).doesNotContainAnyElementsOf(cluster.replicasOf(-1));
@@ -82,8 +125,12 @@ class RaisedRetentionTest extends Story {
     }
 
     private void keepAll() {
-        SettingsChange preview = world.await(
-                cluster.operator.admin().previewSettings(Duration.ofDays(7), ClusterSettings.NO_SIZE_LIMIT, null));
+        set(Duration.ofDays(7));
+    }
+
+    private void set(Duration retention) {
+        SettingsChange preview =
+                world.await(cluster.operator.admin().previewSettings(retention, ClusterSettings.NO_SIZE_LIMIT, null));
         world.await(cluster.operator.admin().changeSettings(preview));
     }
 
