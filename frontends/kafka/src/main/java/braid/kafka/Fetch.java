@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * One fetch, which waits until its partitions together have enough or its time is up. A partition that is not ready
  * gives nothing, and no error. Sessions are declined, so that each request names all that it wants.
+ *
+ * <p>An answer that is due is still <em>held</em> briefly, for the ends that must be checked (see {@link Place}), and for
+ * the records of partitions that are only being opened. Those would otherwise lose to the same neighbour every time.
  */
 final class Fetch {
     private static final int MAX_REPLY_BYTES = 8 << 20;
@@ -28,8 +31,8 @@ final class Fetch {
     /** A consumer that asks for so much must want batches more than haste. */
     private static final int PATIENT_BYTES = 64 << 10;
 
-    /** Too early to say where a partition ends. Clients ignore it. */
-    private static final long UNKNOWN_END = -1;
+    private static final long HOLD_FOR_END_MICROS = 100_000;
+    private static final long HOLD_FOR_OPENING_MICROS = 1_000_000;
 
     private static final class Item {
         final TopicPartition name;
@@ -43,12 +46,27 @@ final class Fetch {
         Partition partition;
 
         @Nullable
+        Place place;
+
+        @Nullable
         BraidException refusal;
+
+        boolean awaitsEnd;
 
         Item(TopicPartition name, FetchPartition asked) {
             this.name = name;
             this.asked = asked;
             this.answer = new PartitionData().setPartitionIndex(asked.partition());
+        }
+
+        boolean isOpening() {
+            return partition != null
+                    && place != null
+                    && place.isNew()
+                    && refusal == null
+                    && position < partition.end()
+                    && chunks.bytesAtHand() == 0
+                    && !chunks.isCutShort();
         }
     }
 
@@ -57,6 +75,7 @@ final class Fetch {
     private final FetchResponseData reply = new FetchResponseData();
     private final CompletableFuture<FetchResponseData> done = new CompletableFuture<>();
     private Loop.@Nullable Timer timer;
+    private boolean held;
 
     /** Until this much more has come, another attempt is in vain. */
     private long lackingBytes;
@@ -76,21 +95,26 @@ final class Fetch {
             }
         }
         fetch.attempt();
-        if (!fetch.done.isDone()) {
+        if (!fetch.done.isDone() && !fetch.held) {
             fetch.park();
         }
         return fetch.done;
     }
 
     void attempt() {
-        if (!done.isDone() && (!call.connection().isOpen() || gather(false))) {
+        if (done.isDone()) {
+            return;
+        }
+        if (!call.connection().isOpen()) {
             finish();
+        } else if (gather(false) || held) {
+            finishOrHold();
         }
     }
 
     void onMore(long bytes) {
         lackingBytes -= bytes;
-        if (lackingBytes <= 0) {
+        if (lackingBytes <= 0 || held) {
             wakeIfParked();
         }
     }
@@ -121,7 +145,7 @@ final class Fetch {
         if (partition.has(item.asked.fetchOffset())) {
             item.position = partition.numbering.positionOf(item.asked.fetchOffset());
             item.partition = partition;
-            partition.onAsked(this, call.connection(), item.position);
+            item.place = partition.onAsked(this, call.connection(), item.position);
         }
     }
 
@@ -135,8 +159,44 @@ final class Fetch {
         if (call.request().minBytes() >= PATIENT_BYTES && waitMicros > 0) {
             waitMicros -= (loop.nowMicros() - call.broker().startedAt) % waitMicros;
         }
-        timer = loop.schedule(waitMicros, this::finish);
+        timer = loop.schedule(waitMicros, () -> {
+            gather(false);
+            finishOrHold();
+        });
         call.connection().whenClosed(this::attempt);
+    }
+
+    private void finishOrHold() {
+        if (!held) {
+            held = true;
+            items.forEach(this::checkEnd);
+            if (timer != null) {
+                timer.cancel();
+            }
+            timer = call.broker().loop.schedule(HOLD_FOR_END_MICROS, () -> {
+                items.forEach(item -> item.awaitsEnd = false);
+                timer = call.broker().loop.schedule(HOLD_FOR_OPENING_MICROS, this::finish);
+                attempt();
+            });
+        }
+        if (items.stream().noneMatch(item -> item.awaitsEnd || item.isOpening())) {
+            finish();
+        }
+    }
+
+    /** A partition whose shards do not answer holds up no others. */
+    private void checkEnd(Item item) {
+        if (item.partition == null || item.place == null || item.refusal != null) {
+            return;
+        }
+        CompletableFuture<Void> check = item.place.checkEnd(item.chunks.bytesAtHand() > 0);
+        if (check != null && !check.isDone() && !item.partition.endChecks.isOverdue(HOLD_FOR_END_MICROS)) {
+            item.awaitsEnd = true;
+            var unused = check.whenComplete((checked, failure) -> {
+                item.awaitsEnd = false;
+                wakeIfParked();
+            });
+        }
     }
 
     private void wakeIfParked() {
@@ -155,11 +215,11 @@ final class Fetch {
         for (Item item : items) {
             int room = (int) Math.min(item.asked.partitionMaxBytes(), maxBytes - bytes);
             item.chunks = new Chunks(room, bytes == 0);
-            long end = UNKNOWN_END;
-            if (item.partition != null && item.refusal == null) {
+            long end = Place.UNKNOWN_END;
+            if (item.partition != null && item.place != null && item.refusal == null) {
                 try {
                     item.partition.read(item.position, item.chunks, encodes);
-                    end = item.partition.numbering.offsetAt(item.partition.end());
+                    end = item.place.endToReport();
                 } catch (BraidException refusal) {
                     item.refusal = refusal;
                 }
@@ -182,8 +242,9 @@ final class Fetch {
             gather(true);
         }
         for (Item item : items) {
-            if (item.partition != null) {
-                item.partition.onAnswered(this, call.connection(), item.chunks.endOr(item.position));
+            if (item.partition != null && item.place != null) {
+                item.place.onAnswered(item.chunks.endOr(item.position));
+                item.partition.onAnswered(this, call.connection(), item.place);
             }
             if (item.refusal != null) {
                 call.connection().claims.forget(item.name);

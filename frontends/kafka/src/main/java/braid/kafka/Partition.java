@@ -1,7 +1,6 @@
 package braid.kafka;
 
 import braid.kafka.Claims.Claim;
-import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
@@ -25,12 +24,11 @@ import org.jspecify.annotations.Nullable;
 final class Partition {
     static final long IDLE_MICROS = 5_000_000;
 
-    private record Place(long position, long atMicros) {}
-
     final Feed feed;
     final int stream;
     final Numbering numbering;
     final Cache cache;
+    final EndChecks endChecks = new EndChecks(this);
 
     /** By their ends. They never overlap. */
     private final TreeMap<Long, Chunk> chunks = new TreeMap<>();
@@ -76,15 +74,16 @@ final class Partition {
         });
     }
 
-    void onAsked(Fetch fetch, Connection consumer, long position) {
+    Place onAsked(Fetch fetch, Connection consumer, long position) {
         waiting.add(fetch);
-        places.put(consumer, new Place(position, cache.loop.nowMicros()));
+        Place place = places.computeIfAbsent(consumer, absent -> new Place(this));
+        place.onAsked(position);
+        return place;
     }
 
-    /** Notes what a consumer will ask for next. */
-    void onAnswered(Fetch fetch, Connection consumer, long position) {
+    void onAnswered(Fetch fetch, Connection consumer, Place place) {
         waiting.remove(fetch);
-        places.put(consumer, new Place(position, cache.loop.nowMicros()));
+        places.put(consumer, place);
     }
 
     void onMore(long bytes) {
@@ -155,12 +154,12 @@ final class Partition {
     /** Returns whether anything is left. */
     boolean sweep() {
         long usedSince = cache.loop.nowMicros() - IDLE_MICROS;
-        places.entrySet().removeIf(each -> !each.getKey().isOpen() || each.getValue().atMicros < usedSince);
+        places.entrySet()
+                .removeIf(each -> !each.getKey().isOpen() || each.getValue().usedAt() < usedSince);
         fillers.stream().filter(Filler::isUnused).toList().forEach(Filler::close);
         if (!fillers.isEmpty() && fillers.stream().allMatch(Filler::isBehind) && askedForEnd.isDone()) {
             // With no live filler, this is what keeps the lag true that consumers report.
-            askedForEnd = find(Goal.RECENT, 0).thenAccept(recent -> onEnd(recent.changes()));
-            Futures.whenDone(cache.loop, askedForEnd, done -> {}, later -> {});
+            askedForEnd = endChecks.ask(false);
         }
         wake();
         return !fillers.isEmpty() || !waiting.isEmpty() || !chunks.isEmpty();

@@ -1,0 +1,108 @@
+package braid.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
+import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.requests.FetchResponse;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What one fetch says about several partitions, on a connection that a consumer keeps. */
+final class KafkaFetchesTest extends Story {
+    private static final int PARTITIONS = 4;
+
+    private final long[] offsets = new long[PARTITIONS];
+    private SimKafkaClient consumer;
+    private int written;
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 7})
+    void consumerIsToldThatItIsAtTheEndOnlyWhenItHasEveryAcknowledgedRecord(int restSeconds) {
+        begin();
+        for (int round = 0; round < 10; round++) {
+            pass(restSeconds);
+            write(200);
+            long[] firstEnds = new long[PARTITIONS];
+            Arrays.fill(firstEnds, -1);
+            for (int fetches = 0; Arrays.stream(firstEnds).anyMatch(end -> end < 0); fetches++) {
+                assertThat(fetches).isLessThan(50);
+                long[] asked = offsets.clone();
+                for (PartitionData answer : fetch()) {
+                    int partition = answer.partitionIndex();
+                    if (answer.highWatermark() == asked[partition] && firstEnds[partition] < 0) {
+                        firstEnds[partition] = asked[partition];
+                    }
+                }
+            }
+            assertThat(Arrays.stream(firstEnds).sum()).isEqualTo(written);
+        }
+    }
+
+    @Test
+    void consumerThatPollsSeldomGetsRecordsOfEveryPartitionEachTime() {
+        begin();
+        fetch();
+        for (int round = 0; round < 10; round++) {
+            write(200);
+            pass(7);
+            assertThat(fetch()).allMatch(answer -> FetchResponse.recordsSize(answer) > 0);
+        }
+    }
+
+    @Test
+    void quietPartitionsEndIsReportedThoughItsNeighbourAlwaysHasRecords() {
+        begin();
+        fetch();
+        int ends = 0;
+        for (long until = world.nowMicros() + 1_000_000; world.nowMicros() < until; ) {
+            save("busy");
+            ends += (int) fetch().stream()
+                    .filter(answer -> answer.highWatermark() == 0)
+                    .count();
+        }
+        assertThat(ends).isGreaterThanOrEqualTo(2 * (PARTITIONS - 1));
+    }
+
+    private void begin() {
+        start(3, 12, 2_000, PARTITIONS);
+        consumer = new SimKafkaClient(cluster, cluster.newHost("consumer"));
+    }
+
+    private void write(int count) {
+        save(count, i -> "key" + i);
+        written += count;
+    }
+
+    private List<PartitionData> fetch() {
+        List<FetchPartition> asked = IntStream.range(0, PARTITIONS)
+                .mapToObj(partition -> new FetchPartition()
+                        .setPartition(partition)
+                        .setFetchOffset(offsets[partition])
+                        .setPartitionMaxBytes(1 << 20))
+                .toList();
+        var request = new FetchRequestData()
+                .setMaxWaitMs(500)
+                .setMinBytes(1)
+                .setTopics(List.of(new FetchTopic().setTopic(changes.name()).setPartitions(asked)));
+        List<PartitionData> answers = world.await(
+                        consumer.call(SimNode.kafkaAddressOf(0), request, 12, FetchResponseData.class))
+                .responses()
+                .get(0)
+                .partitions();
+        for (PartitionData answer : answers) {
+            assertThat(answer.errorCode()).isZero();
+            FetchResponse.recordsOrFail(answer)
+                    .batches()
+                    .forEach(batch -> offsets[answer.partitionIndex()] = batch.nextOffset());
+        }
+        return answers;
+    }
+}
