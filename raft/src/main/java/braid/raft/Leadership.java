@@ -19,11 +19,16 @@ final class Leadership {
     private static final int STUCK_DISK_RETRY_TICKS = 100;
     private static final int SLOW_COMMIT_TICKS = 20;
 
+    private record Trial(int voter, long index) {}
+
     private final Self self;
     private final List<Progress> followers = new ArrayList<>();
     private final long firstIndex;
     private List<Integer> wantedVoters;
     private @Nullable Transfer transfer;
+    /** The voter that is about to be marked absent, and the entry that the other two must first commit without it. */
+    private @Nullable Trial trial;
+
     private int stuckDiskPause;
     private int ticksWithoutCommit;
 
@@ -84,7 +89,14 @@ final class Leadership {
     /** Neither of the other two has reached a voter for long. If this is a bad moment, the follower says so again. */
     void onMissing(int voter) {
         Members next = MemberSteps.withAbsent(self.members(), voter);
-        if (mayChangeMembers() && self.members().former().isEmpty() && next.hasMajority(this::isUsable)) {
+        if (!mayChangeMembers() || !self.members().former().isEmpty() || !next.hasMajority(this::isUsable)) {
+            return;
+        }
+        // The step is in force at once, and is undone only after it commits. With a stuck disk it never would.
+        if (trial == null || trial.voter != voter) {
+            trial = new Trial(voter, appendOwn(null, null));
+        } else if (self.commit() >= trial.index) {
+            trial = null;
             appendOwn(next, null);
         }
     }
@@ -132,6 +144,9 @@ final class Leadership {
 
     void tick() {
         followers.forEach(Progress::tick);
+        if (trial != null && self.reaches(trial.voter)) {
+            trial = null;
+        }
         ticksWithoutCommit = self.commit() < self.log.lastIndex() ? ticksWithoutCommit + 1 : 0;
         if (transfer != null && !transfer.tick()) {
             transfer = null;

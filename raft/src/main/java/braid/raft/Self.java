@@ -8,7 +8,10 @@ import braid.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
 
-/** What a replica is and knows whatever its role. Nothing that it says leaves before the state it rests on is durable. */
+/**
+ * What a replica is and knows whatever its role. Nothing that it says leaves before the state it rests on is durable, except
+ * that a stuck disk does not hold up an {@link Answer}: that promises nothing, and a term that is too high does no harm.
+ */
 final class Self {
     /** Beyond this, messages that wait for a stuck disk are dropped. Those who asked will ask again. */
     private static final int MAX_HELD = 64;
@@ -34,6 +37,8 @@ final class Self {
     private long stateWrites;
     private long stateWritesSaving;
     private long stateWritesSaved;
+    private long termSaving;
+    private long termSaved;
 
     Self(int shard, int node, HardState state, RaftLog log, Environment environment) {
         this.shard = shard;
@@ -44,6 +49,7 @@ final class Self {
         this.budgets = environment.budgets();
         this.commit = log.checkpointIndex();
         this.state = state;
+        this.termSaved = state.term();
     }
 
     HardState state() {
@@ -146,7 +152,7 @@ final class Self {
 
     void send(int to, long toIncarnation, Body body) {
         RaftMessage message = new RaftMessage(shard, term(), incarnation, toIncarnation, body);
-        if (isStateSaved()) {
+        if (isStateSaved() || (body instanceof Answer && environment.isDiskStuck() && isEraSaved())) {
             environment.send(to, message);
         } else if (held.size() < MAX_HELD) {
             held.add(new Held(stateWrites, to, message));
@@ -167,16 +173,23 @@ final class Self {
 
     void onSyncStarted() {
         stateWritesSaving = stateWrites;
+        termSaving = term();
         log.onSyncStarted();
     }
 
     void onSynced() {
         stateWritesSaved = stateWritesSaving;
+        termSaved = Math.max(termSaved, termSaving);
         log.onSynced();
         while (!held.isEmpty() && held.get(0).stateWrites <= stateWritesSaved) {
             Held next = held.remove(0);
             environment.send(next.node, next.message);
         }
+    }
+
+    /** News of an era makes others give up their logs. */
+    private boolean isEraSaved() {
+        return Eras.of(term()) == Eras.of(termSaved);
     }
 
     private void promise(HardState next) {

@@ -342,7 +342,11 @@ class AbsentVoterTest {
     /** B and C commit an entry that A lacks, though A has the longer log. */
     private void leaveOnlyAThinkingThatCIsAbsent(String text) {
         cluster.isolate(C);
-        cluster.wires.sift(A, B, AbsentVoterTest::hasEntries);
+        cluster.wires.sift(
+                A,
+                B,
+                body -> body instanceof Append append
+                        && append.entries().stream().anyMatch(entry -> entry.members() != null));
         cluster.await(() -> cluster.status(A).members().absent().contains(C));
         IntStream.range(0, 5).forEach(i -> cluster.ledger(A).propose(Bytes.utf8("never committed")));
         cluster.run(100);
