@@ -94,9 +94,15 @@ final class Assessment {
         List<NodeStatus> nodes = catalog.members().stream().map(this::assess).toList();
         shardsByTrouble.forEach((trouble, which) -> problems.add(name(which) + ": " + trouble));
         boolean available = catalog.charter().formed()
-                && IntStream.range(0, catalog.shards()).allMatch(census::isLed);
+                && IntStream.range(0, catalog.shards()).allMatch(this::takesWrites);
         return new ClusterStatus(
                 catalog.cluster(), available, problems.isEmpty(), nodes, shards, problems, catalog.settings());
+    }
+
+    private boolean takesWrites(int shard) {
+        ReplicaStatus leader = census.leaderOf(shard);
+        return leader != null
+                && leader.members().hasMajority(node -> !census.isDiskFull(node) && isReached(leader, node));
     }
 
     private NodeStatus assess(Member member) {
@@ -137,7 +143,7 @@ final class Assessment {
         }
         for (int node : holding.nodes()) {
             held.merge(node, shard == Catalog.SHARD ? 0 : 1, Integer::sum);
-            if (census.isUp(node) && (leader == null || !survives(leader, node))) {
+            if (leader == null || !survives(leader, node)) {
                 neededBy.computeIfAbsent(node, key -> new ArrayList<>()).add(shard);
             }
         }
@@ -149,11 +155,11 @@ final class Assessment {
         return new ShardStatus(shard, leader.leader(), holding.replicas(), holding.target(), waitingFor, List.of());
     }
 
-    /** A leader may not have noticed yet that a follower is down. */
+    /** A leader may not have noticed yet that a follower is down. And a node that is silent now may only have stalled. */
     private boolean survives(ReplicaStatus leader, int stopped) {
         List<Integer> voters = leader.members().voters();
         return voters.stream()
-                        .filter(node -> node != stopped && isSound(leader, node))
+                        .filter(node -> node != stopped && isSound(leader, node) && !census.isDiskFull(node))
                         .count()
                 > voters.size() / 2;
     }
@@ -167,6 +173,11 @@ final class Assessment {
                         || leader.followers().stream()
                                 .anyMatch(follower ->
                                         follower.node() == node && follower.trusted() && follower.reachable()));
+    }
+
+    private static boolean isReached(ReplicaStatus leader, int node) {
+        return node == leader.leader()
+                || leader.followers().stream().anyMatch(follower -> follower.node() == node && follower.reachable());
     }
 
     private List<Integer> laggardsOf(Holding holding, ReplicaStatus leader) {

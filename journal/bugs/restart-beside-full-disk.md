@@ -1,0 +1,18 @@
+# With one full disk, an approved restart left shards without a leader
+
+**Found by** a tester. `safe-to-stop` approved a node while another's disk was full. After the restart, shards had no leader until that disk had room.
+With two full disks, status still said `available`.
+
+**Cause.** Status counted a replica that could save nothing. And the handover raised the term, which the full replica could not save, so it held back all
+that it said, also the answer that the restarted replica needed to become trusted.
+
+**Fix.** A full disk counts neither for `safe-to-stop` nor for `available`. A replica whose disk is stuck answers an inquiry without waiting: an answer
+promises nothing, and a term that is too high is safe. It does not do so in an era that it has not saved.
+
+**Cost.** None.
+
+**What is left.** A stuck replica cannot vote. So if a shard's leader crashes while one of its disks is full or hung, and comes back untrusted, the shard
+waits until that disk works: a vote that is not on disk would make it a second disk that has lost data. Status does not know of a disk that hangs without being full.
+
+**Tests.** `StuckVoterTest.aLeaderThatHasHandedOverIsTrustedAgainAfterItsRestart`, and in `SafeToStopTest` `withOneFullDiskBothOtherNodesAreNeeded`
+and `withTwoFullDisksTheClusterIsNotAvailable`.
