@@ -48,7 +48,8 @@ import org.slf4j.LoggerFactory;
  *   <li>The catalog records a proposal. Its number is one above the feed's last, whether that was committed or aborted.
  *   <li>The home shard of each affected stream commits a fence, which its mergers do not pass until they know the
  *       outcome.
- *   <li>The catalog commits the layout at a stamp at or above every fence and every moved change, or at a deadline aborts.
+ *   <li>The moved shards close a stamp at or above every fence and every moved change, and the catalog commits the layout
+ *       there. Or at a deadline it aborts.
  * </ol>
  *
  * <p>The last two steps need nothing but the recorded proposal and are safe to repeat, so any leader can do them.
@@ -109,15 +110,12 @@ final class Mover {
         }
         Proposal proposal = new Proposal(feed.id(), feed.settled() + 1, layout, request.ticket());
         // A shard that is known to be down would hold up the other streams until the deadline, on every retry.
-        // The last step sees to it that a write sent after the answer follows the new layout, whatever the clocks say.
         Set<Integer> needed = new TreeSet<>(transition.shards());
         needed.addAll(transition.fences().keySet());
         return close(needed, Stamps.NONE)
                 .thenCompose(alive -> editor.order(subject, request.ticket(), draft -> propose(draft, feed, proposal)))
                 .thenCompose(recorded -> settle(proposal))
-                .thenCompose(settled -> requireCommitted(feed, request.ticket(), measured))
-                .thenCompose(
-                        outcome -> close(transition.shards(), outcome.stamp()).handle((closed, down) -> outcome));
+                .thenCompose(settled -> requireCommitted(feed, request.ticket(), measured));
     }
 
     /** Work on a layout grows with its ranges times the feed's tables, and can take seconds. */
@@ -187,14 +185,22 @@ final class Mover {
         return settled;
     }
 
-    /** Completes with the highest fence, or with nothing if not all stand by the deadline. */
+    /**
+     * Completes with the move's stamp, or with nothing if not all fences stand by the deadline. The moved shards have then
+     * closed that stamp, so a write that is sent after any answer follows the new layout, whatever the clocks say.
+     */
     private CompletableFuture<OptionalLong> fence(Feed feed, Proposal proposal, Transition transition) {
         CompletableFuture<OptionalLong> highest = new CompletableFuture<>();
         context.loop().schedule(DEADLINE_MICROS, () -> highest.complete(OptionalLong.empty()));
         Futures.whenDone(
                 context.loop(),
-                placeFences(feed, proposal, transition),
-                all -> highest.complete(all.stream().mapToLong(Stamped::stamp).max()),
+                placeFences(feed, proposal, transition).thenCompose(all -> {
+                    long stamp = all.stream()
+                            .mapToLong(Stamped::stamp)
+                            .reduce(feed.layout().since() + 1, Math::max);
+                    return close(transition.shards(), stamp).thenApply(closed -> stamp);
+                }),
+                stamp -> highest.complete(OptionalLong.of(stamp)),
                 refusal -> highest.complete(OptionalLong.empty()));
         return highest;
     }
@@ -231,7 +237,7 @@ final class Mover {
         List<Integer> homes = feed.homes();
         if (fence.isPresent()) {
             Layout wanted = proposal.layout();
-            long stamp = Math.max(fence.getAsLong(), feed.layout().since() + 1);
+            long stamp = fence.getAsLong();
             Layout layout = new Layout(proposal.number(), stamp, wanted.streams(), wanted.starts(), wanted.owners());
             draft.put(
                     Schema.LAYOUT,
