@@ -9,6 +9,7 @@ the copy applied again and deleted all history. A review found the same in makin
 subject, also of a request that changed nothing, and the leader refuses an earlier one with `CONFLICT` (`Orders`). It keeps 256 subjects, and one
 floor for all older ones. A drop voids every ticket for the feed's name. The library gives an overtaken reshape a new ticket, so that reshapes
 asked for together are still all made. A join counts only if its sender had seen the node's present record; a live node learns of that and asks again.
+The same holds for a report that a shard has arrived. A late mark that a node is slow is left alone, since the nodes' next look corrects it.
 
 **Cost.** One more entry in the catalog's log for each such request, a few KiB in the catalog, and a ticket in five more messages.
 Of two simultaneous requests about one node, token or the settings, the earlier may get `CONFLICT`.

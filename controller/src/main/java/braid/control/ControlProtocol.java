@@ -75,7 +75,7 @@ public final class ControlProtocol implements Vocabulary.Protocol {
 
     /** A shard's leader says that the shard's voters are now its target. */
     @Tag(168)
-    record Arrived(int moved, List<Integer> target) implements ToCatalog<Done> {}
+    record Arrived(int moved, List<Integer> target, Edition edition) implements ToCatalog<Done> {}
 
     /** A node says that one with which it shares a shard has been dead for too long. */
     @Tag(169)

@@ -5,7 +5,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
+import braid.catalog.Edition;
 import braid.catalog.Fact;
+import braid.catalog.Kind;
 import braid.link.Futures;
 import braid.link.LinkProtocol;
 import braid.link.LinkProtocol.Done;
@@ -108,6 +110,12 @@ public final class Editor {
             change.accept(draft);
             orders.confirm(draft, subject, ticket);
         });
+    }
+
+    /** Returns whether a record is newer than the copy by which a node made its request, which may then be a late one. */
+    boolean hasChangedSince(Edition seen, Kind<?> kind, Object name) {
+        String key = kind.key(name);
+        return catalog.factsAfter(seen).stream().anyMatch(fact -> fact.key().equals(key));
     }
 
     Orders orders() {

@@ -121,10 +121,8 @@ final class Registrar {
 
     /** A request from before the node's record last changed may be a dead process's. A live one learns of that, and asks again. */
     private boolean isOvertaken(Join join) {
-        String key = Schema.MEMBER.key(join.card().node());
-        return catalog.member(join.card().node()) != null
-                && catalog.factsAfter(join.edition()).stream()
-                        .anyMatch(fact -> fact.key().equals(key));
+        int node = join.card().node();
+        return catalog.member(node) != null && editor.hasChangedSince(join.edition(), Schema.MEMBER, node);
     }
 
     /** Takes the next step toward a formed cluster, for as long as this node leads. */

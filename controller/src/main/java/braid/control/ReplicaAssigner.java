@@ -3,6 +3,7 @@ package braid.control;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.CatalogCopy;
+import braid.catalog.Schema;
 import braid.catalog.Schema.Holding;
 import braid.catalog.Schema.Member;
 import braid.control.ControlProtocol.Arrived;
@@ -117,7 +118,10 @@ final class ReplicaAssigner {
 
     private void arrive(Draft draft, Arrived arrived) {
         Holding holding = catalog.holding(arrived.moved());
-        if (holding != null && holding.isMoving() && holding.target().equals(arrived.target())) {
+        if (holding != null
+                && holding.isMoving()
+                && holding.target().equals(arrived.target())
+                && !editor.hasChangedSince(arrived.edition(), Schema.HOLDING, arrived.moved())) {
             draft.put(Holding.at(holding.shard(), holding.target()));
         }
     }

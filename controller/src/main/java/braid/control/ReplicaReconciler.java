@@ -85,11 +85,11 @@ final class ReplicaReconciler {
     private void move(ReplicaStatus leader) {
         Holding holding = requireNonNull(catalog.holding(leader.shard()));
         if (isAt(leader, holding.wanted())) {
+            Arrived arrived = new Arrived(holding.shard(), holding.target(), catalog.edition());
             // The members count only once committed, which a later entry proves. The next tick repeats a failure.
             var unused = requireNonNull(shards.get(holding.shard()))
                     .close(Stamps.NONE)
-                    .thenCompose(
-                            committed -> context.leaders().callOnce(new Arrived(holding.shard(), holding.target())));
+                    .thenCompose(committed -> context.leaders().callOnce(arrived));
         } else {
             replicas.changeMembers(holding.shard(), holding.wanted());
         }

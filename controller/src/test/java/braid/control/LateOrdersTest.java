@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.catalog.Schema.Duty;
+import braid.catalog.Schema.Holding;
 import braid.client.Admin;
+import braid.control.ControlProtocol.Arrived;
 import braid.control.ControlProtocol.Join;
 import braid.link.Futures;
 import braid.link.Request;
@@ -116,6 +118,25 @@ class LateOrdersTest {
         cluster.await(deliver((Join) joins.get(0)));
 
         assertThat(cluster.copy(0).addressOf(4)).isEqualTo("db4:7600");
+    }
+
+    @Test
+    void reportOfAnEarlierMoveDoesNotEndALaterOneToTheSameNodes() {
+        List<Message> reports = cluster.record(Arrived.class::isInstance);
+        cluster.await(admin.drain(4));
+        cluster.awaitStatus(now -> now.healthy() && now.nodes().get(4).replicas() == 0);
+        Arrived late = (Arrived) reports.get(0);
+        cluster.world.network().intercept((from, to, envelope, forward) -> {
+            if (!(envelope.message() instanceof Arrived fresh) || fresh.equals(late)) {
+                forward.accept(envelope, 0);
+            }
+        });
+        Holding again = new Holding(late.moved(), List.of(4), late.target());
+        cluster.await(cluster.node(0).control().editor().edit(draft -> draft.put(again)));
+
+        cluster.await(deliver(late));
+
+        assertThat(cluster.copy(0).holding(late.moved())).isEqualTo(again);
     }
 
     private CompletableFuture<Void> setRetention(Duration retention) {
