@@ -90,7 +90,7 @@ final class Retention {
     /** A journal without room cannot save the entry that would make room, so the files go first. */
     void onTrimPending(TrimPending pending) {
         Shard shard = shards.get(pending.shard());
-        if (shard != null && shards.replicas().isJournalWaitingForRoom()) {
+        if (shard != null && shards.replicas().isWaitingForRoom()) {
             shard.logs().history().foreseeTrim(pending.throughStamp());
             shard.logs().history().deleteTrimmedEarly();
         }

@@ -24,6 +24,7 @@ final class Following {
     private long matched;
     private long reportedSaved;
     private boolean ackDue;
+    private boolean heldBack;
     private boolean doubting;
     private int doubtTicks;
     private int behindTicks;
@@ -62,6 +63,10 @@ final class Following {
     /** Asks a node to show itself if it leads. */
     void poll(int node) {
         self.send(node, RaftMessage.ANYONE, ack(true));
+    }
+
+    void holdBack(boolean held) {
+        heldBack = held;
     }
 
     void report() {
@@ -162,7 +167,8 @@ final class Following {
     }
 
     private long saved() {
-        return Math.min(matched(), self.log.savedIndex());
+        long saved = Math.min(matched(), self.log.savedIndex());
+        return heldBack ? Math.min(saved, reportedSaved) : saved;
     }
 
     private Ack ack(boolean wantsAppend) {

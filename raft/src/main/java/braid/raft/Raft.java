@@ -132,6 +132,16 @@ public final class Raft {
         log.forget(leadership == null ? Long.MAX_VALUE : leadership.neededAfter(), self.budgets.slackBytes());
     }
 
+    /** Frees the log before the checkpoint down to a size, whoever needs it. Such a follower gets the checkpoint. */
+    public void keepAtMost(long bytes) {
+        log.forget(Long.MAX_VALUE, Math.max(bytes, self.budgets.slackBytes()));
+    }
+
+    /** While held back, a follower tells of no more that it has saved. Its leader then soon stops sending. */
+    public void holdBack(boolean held) {
+        following.holdBack(held);
+    }
+
     /** Acts on the events since the last call, so that they share their messages. */
     public void flush() {
         if (aside) {

@@ -92,6 +92,16 @@ public final class RaftLog {
         return slot(lastIndex()).payloadEnd - slot(Math.max(index, baseIndex())).payloadEnd;
     }
 
+    /** Returns the memory of the entries that are kept only for other replicas. */
+    public long bytesBeforeCheckpoint() {
+        return bytesBetween(baseIndex(), checkpointIndex());
+    }
+
+    /** Returns the memory of the entries from the checkpoint through a later index. */
+    public long bytesSinceCheckpoint(long through) {
+        return bytesBetween(checkpointIndex(), through);
+    }
+
     /** Returns the memory that the entries after an index take. */
     long bytesAfter(long index) {
         return bytesBetween(Math.max(index, baseIndex()), lastIndex());

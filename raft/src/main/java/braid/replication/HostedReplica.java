@@ -104,6 +104,12 @@ final class HostedReplica implements Replica {
         return members.voters().size() == 1 && members.isVoter(node.self());
     }
 
+    /** Returns how much committed log lies beyond the point at which a checkpoint must have been begun. */
+    long overdueBytes() {
+        long usual = bytesBetweenCheckpoints() + 2L * node.budgets().appendBytes();
+        return Math.max(0, raft.log().bytesSinceCheckpoint(raft.commitIndex()) - usual);
+    }
+
     boolean isInstalling() {
         return installing || fetchDue != null;
     }

@@ -54,6 +54,7 @@ public final class Replicas {
     private final Surroundings surroundings;
     private final Absences absences;
     private final Applier applier;
+    private final LogMemory memory;
     private final Runnable flush = this::flush;
     private final Map<Integer, HostedReplica> byShard = new TreeMap<>();
     /** A copy to go through, since a state machine may add or remove replicas. */
@@ -68,6 +69,7 @@ public final class Replicas {
             Host host, int self, Transport transport, StateMachine.Factory factory, Journal journal, Budgets budgets) {
         this.loop = host.loop();
         applier = new Applier(host.calculator(), Math.max(1, budgets.appendBytes() / 4));
+        memory = new LogMemory(host.heapBytes());
         this.factory = factory;
         contacts = new Contacts(self, loop.random().nextLong() | 1, transport, new ContactEvents(), processes);
         commits = new GroupCommit(loop, journal, 4 * budgets.appendBytes(), new SyncEvents());
@@ -241,9 +243,9 @@ public final class Replicas {
         return commits.isFull();
     }
 
-    /** Returns whether nothing can be saved, because the journal's last write found no room. */
-    public boolean isJournalWaitingForRoom() {
-        return commits.isWaitingForRoom();
+    /** Returns whether no more entries can be taken, for want of room in the journal or in memory. */
+    public boolean isWaitingForRoom() {
+        return commits.isWaitingForRoom() || memory.isBackedUp();
     }
 
     /** Returns the voters whose disks are full, unless the reachable others are a majority. */
@@ -360,6 +362,7 @@ public final class Replicas {
         sizeJournal();
         contacts.tick();
         commits.tick();
+        memory.tick(all);
         all.forEach(replica -> replica.touch().tick());
         watchContacts();
         wake();

@@ -23,6 +23,7 @@ public final class SimHost implements Host {
     private SimProcess process;
     private boolean powered = true;
     private long clockOffsetMicros;
+    private long heapBytes = Host.super.heapBytes();
     private Consumer<Throwable> onFailure;
 
     SimHost(World world, String name, SplittableRandom random) {
@@ -36,6 +37,16 @@ public final class SimHost implements Host {
 
     public String name() {
         return name;
+    }
+
+    /** Takes effect at the next start. */
+    public void setHeapBytes(long bytes) {
+        heapBytes = bytes;
+    }
+
+    @Override
+    public long heapBytes() {
+        return heapBytes;
     }
 
     @Override
