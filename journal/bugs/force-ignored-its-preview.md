@@ -11,8 +11,12 @@ Found by a tester.
 if it keeps a shorter log than was shown, or takes in a shard that a preview of all shards had left out. A second preview lets the operator
 give up more. A token to be typed again would have broken every script that runs `--force`.
 
-**Cost.** One more message to each node for a preview.
+The audit then lost a shard on a busy machine with no preview at all: its only survivor stalled for 0.7 s and missed both surveys. So an unseen plan gives a node up
+only after it has been tried in vain for 3 s.
 
-**What is left.** Nodes remember a preview in memory. One that has restarted since then takes `--force` as if there had been none.
+**Cost.** One more message to each node for a preview. `--force` can take up to 3 s longer.
 
-**Tests.** `TwoHistoriesTest.aCommandThatPlansAnewKeepsWhatThePreviewPromised` and `aSecondPreviewLetsTheOperatorGiveUpMore`.
+**What is left.** Nodes remember a preview in memory. One that has restarted since then takes `--force` as if there had been none. Without
+a preview, a longer stall still passes for a loss.
+
+**Tests.** `TwoHistoriesTest.aCommandThatPlansAnewKeepsWhatThePreviewPromised`, `aSurvivorThatStallsForTwoSecondsIsNotGivenUpEvenWithoutAPreview` and `aSecondPreviewLetsTheOperatorGiveUpMore`.

@@ -10,10 +10,11 @@ acknowledged writes went into it. If no table took the id, the writes were retri
 **Fix.** A batch carries the sum of its tables' random identities, one for each change. A leader that comes to another sum, or lacks a
 table, refuses it with `FENCED`. That may only mean that the leader is behind, so the writer decides: it looks the names up again
 (`Destination`). If a table is gone or is another, its writes fail with `NOT_FOUND`, and later ones use the table that has the name now.
-A node's cache of a token's tables is dropped when the catalog starts a new epoch.
+The same mistake was in the Kafka frontend of a node that outlives a recovery of the catalog. Its batches carry the identity too, and it drops the tables
+that it has looked up when the catalog starts a new epoch, as a node does with a token's rights.
 
 **Cost.** Up to ten bytes in a batch, and an addition for each change. Writes to sound tables that share a batch with a lost table's
 fail with it, once.
 
-**Tests.** `LostTablesTest.aWritersLostTableIsNotTakenForTheOneThatHasItsIdNow` and `aWriteToALostTableFailsAndHoldsUpNoOther`, and the
+**Tests.** `LostTablesTest.aWritersLostTableIsNotTakenForTheOneThatHasItsIdNow` and `aWriteToALostTableFailsAndHoldsUpNoOther`, `KafkaLostTableTest`, and the
 simulation's `LossSeries`.

@@ -77,6 +77,9 @@ public interface Catalog {
     /** Returns a count that rises whenever this copy learns that a feed may have been dropped. */
     long drops();
 
+    /** Returns a number that changes when the catalog is forced back to life, and may have lost tables. Any thread may ask. */
+    long epoch();
+
     /** Returns every forced recovery, oldest first. */
     List<Recovery> recoveries();
 

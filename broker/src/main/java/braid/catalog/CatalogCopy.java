@@ -59,7 +59,7 @@ public final class CatalogCopy implements Catalog {
     private @Nullable Map<Integer, Feed> tables;
     private Set<Integer> slow = Set.of();
     private List<Recovery> recoveries = List.of();
-    private Charter charter = Charter.NONE;
+    private volatile Charter charter = Charter.NONE;
 
     /** Addresses that nodes gave in person, for while the catalog cannot record them. */
     private final Map<Integer, String> heard = new HashMap<>();
@@ -81,6 +81,11 @@ public final class CatalogCopy implements Catalog {
     @Override
     public long cluster() {
         return charter.cluster();
+    }
+
+    @Override
+    public long epoch() {
+        return charter.epoch();
     }
 
     @Override

@@ -46,6 +46,11 @@ public final class Peers {
         long warnAt = Long.MIN_VALUE;
         long redialAt = Long.MIN_VALUE;
         long usedAt;
+        long silentSince;
+
+        Peer(long now) {
+            silentSince = now;
+        }
 
         boolean isLost() {
             return failed && (link == null || !link.answers());
@@ -62,7 +67,7 @@ public final class Peers {
 
     /** Returns a link to a node, or null if its address is unknown or an attempt has only just failed. */
     public @Nullable Link to(int node) {
-        Peer peer = peers.computeIfAbsent(node, key -> new Peer());
+        Peer peer = peers.computeIfAbsent(node, key -> new Peer(loop.nowMicros()));
         peer.usedAt = loop.nowMicros();
         if (peer.link == null && peer.usedAt >= peer.redialAt) {
             dial(node, peer);
@@ -91,6 +96,12 @@ public final class Peers {
             anyFailed |= each.getValue().isLost();
         }
         return anyFailed;
+    }
+
+    /** Returns for how long a node has been tried in vain. Asking starts the attempts, and keeps them going. */
+    public long silentMicros(int node) {
+        Link link = to(node);
+        return link != null && link.answers() ? 0 : loop.nowMicros() - requireNonNull(peers.get(node)).silentSince;
     }
 
     /** Sends a message, which may be lost. */
@@ -155,13 +166,16 @@ public final class Peers {
                 peer.link = null;
                 peer.redialAt = loop.nowMicros() + REDIAL_MICROS;
                 warnIfRefused(peer, address, reason);
-                lose(node, peer);
+                lose(node, peer, link);
             }
         });
-        link.onDoubted(reason -> lose(node, peer));
+        link.onDoubted(reason -> lose(node, peer, link));
     }
 
-    private void lose(int node, Peer peer) {
+    private void lose(int node, Peer peer, Link link) {
+        if (link.remote() != null) {
+            peer.silentSince = loop.nowMicros();
+        }
         peer.failed = true;
         lostListeners.forEach(listener -> listener.accept(node));
     }

@@ -4,6 +4,7 @@ import braid.catalog.Catalog;
 import braid.model.BraidException;
 import braid.model.ChangeFormat;
 import braid.model.ErrorCode;
+import braid.model.Feed;
 import braid.model.Limits;
 import braid.model.PartitionIds;
 import braid.model.Table;
@@ -93,11 +94,11 @@ final class Splitter {
     }
 
     private Table tableOf(ProducerBatch batch) {
-        Table table = catalog.table(batch.table());
-        if (table == null) {
+        Feed feed = catalog.tables().get(batch.table());
+        if (feed == null || (batch.identity() != 0 && batch.identity() != feed.identity())) {
             throw new BraidException(
                     ErrorCode.UNAVAILABLE, "This node has not heard of table " + batch.table() + " yet.");
         }
-        return table;
+        return feed.tables().get(0);
     }
 }

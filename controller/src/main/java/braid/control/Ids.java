@@ -115,9 +115,10 @@ final class Ids {
         return last.feed + 1;
     }
 
-    /** A leader that has the new epoch takes no more writes for a lost table, and its next entry follows those that it took. */
+    /** A leader that has the new epoch takes no more writes for a lost table, and its next entry follows those that it took. Its era must be on record first, or it would pass for one that was not asked. */
     private CompletableFuture<LastTable> lastTableIn(Shard shard, ReadLastTable read) {
-        if (catalog.charter().epoch() < read.epoch()) {
+        if (catalog.charter().epoch() < read.epoch()
+                || Succession.of(catalog, shard.id()).lacks(shard.replica().term())) {
             throw justRecovered();
         }
         return shard.close(Stamps.NONE).thenApply(closed -> new LastTable(shard.lastTable()));

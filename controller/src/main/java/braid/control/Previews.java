@@ -26,6 +26,9 @@ final class Previews {
     /** For how long a preview of all shards also stands for those that it left out. */
     private static final long COMPLETE_MICROS = 3_600_000_000L;
 
+    /** A node that misses a survey may only be busy. Unseen, its log is given up only after this much silence. */
+    private static final long SILENCE_MICROS = 3_000_000;
+
     private static final Comparator<ShownLog> BY_END =
             Comparator.comparingLong(ShownLog::lastTerm).thenComparingLong(ShownLog::lastStamp);
 
@@ -72,6 +75,22 @@ final class Previews {
                                             .distinct()
                                             .sorted()
                                             .toList()));
+        }
+    }
+
+    /** Throws, for now, if such a plan gives up a node that may answer again in a moment. */
+    void requireLongSilent(List<Recovered> plan, Census census) {
+        List<Integer> lately = plan.stream()
+                .flatMap(step -> step.missing().stream())
+                .distinct()
+                .filter(node -> !census.isUp(node) && context.peers().silentMicros(node) < SILENCE_MICROS)
+                .toList();
+        if (!lately.isEmpty()) {
+            throw new BraidException(
+                    ErrorCode.UNAVAILABLE,
+                    "Nodes %s have only just fallen silent, and may have a better log. Wait for them, or stop them."
+                            .formatted(lately),
+                    100);
         }
     }
 

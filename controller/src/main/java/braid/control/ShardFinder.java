@@ -73,7 +73,11 @@ final class ShardFinder {
     }
 
     private boolean isUnknown(ReplicaStatus leader, Holding holding) {
-        return isOpen(leader.shard(), leader.term())
+        // A voter that the report leaves out would lose its place, so those that are up must first have joined again.
+        boolean joined = leader.followers().stream()
+                .allMatch(follower -> !follower.reachable() || catalog.member(follower.node()) != null);
+        return joined
+                && isOpen(leader.shard(), leader.term())
                 && (Succession.of(catalog, leader.shard()).lacks(leader.term())
                         || (catalog.charter().epoch() != 0
                                 && !leader.members().hasMajority(holding.nodes()::contains)));
@@ -86,7 +90,7 @@ final class ShardFinder {
                 && !Succession.of(catalog, shard).hasEnded(term);
     }
 
-    /** Leaves out the nodes that the catalog has forgotten too, until they have joined again. */
+    /** Leaves out the nodes that the catalog has forgotten too. */
     private List<Integer> votersOf(ReplicaStatus leader) {
         return Stream.concat(Stream.of(context.self()), leader.members().voters().stream())
                 .distinct()

@@ -77,7 +77,9 @@ final class ShardRecovery {
 
     void start() {
         context.dispatcher()
-                .serve(PlanRecovery.class, (link, asked) -> survey().thenCompose(census -> plan(asked, census)));
+                .serve(
+                        PlanRecovery.class,
+                        (link, asked) -> patiently(() -> survey().thenCompose(census -> plan(asked, census))));
         context.dispatcher()
                 .serve(
                         Recover.class,
@@ -117,6 +119,7 @@ final class ShardRecovery {
                         .toList();
         if (asked.unseen()) {
             previews.requireNoWorse(plan, ofAll);
+            previews.requireLongSilent(plan, census);
             return completedFuture(new Recoveries(plan));
         }
         return previews.announce(plan, ofAll, census).thenApply(told -> new Recoveries(plan));

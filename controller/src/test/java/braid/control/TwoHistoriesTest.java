@@ -197,6 +197,19 @@ class TwoHistoriesTest {
     }
 
     @Test
+    void aSurvivorThatStallsForTwoSecondsIsNotGivenUpEvenWithoutAPreview() {
+        begin(6);
+        cluster.kill(4, 5);
+        cluster.runFor(5_000);
+
+        cluster.host(3).pause();
+        cluster.world.schedule(2_000_000, cluster.host(3)::resume);
+        cluster.await(cluster.connect(2).admin().recoverAll());
+
+        assertThat(cluster.readAll("orders")).containsExactlyInAnyOrderElementsOf(kept);
+    }
+
+    @Test
     void aSecondPreviewLetsTheOperatorGiveUpMore() {
         begin(3);
         cluster.kill(2);

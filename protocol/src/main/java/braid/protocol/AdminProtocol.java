@@ -188,7 +188,7 @@ public final class AdminProtocol implements Vocabulary.Protocol {
      * @param missing the nodes that are down or have lost their replica, and may have had more
      * @param lastStamp with {@code lastTerm}, where that log ends
      * @param voters the nodes that hold the shard afterwards, before it is given more
-     * @param other null if no second voter has a log
+     * @param other null if no second voter has a log, or the missing nodes may have been a majority even so
      * @param recoveries how many the cluster had had before the preview
      */
     public record Recovered(

@@ -32,19 +32,20 @@ final class Caller implements Callers.Caller {
 
     private static final int READER_BYTES = 512 << 10;
 
-    /** A feed may be dropped, and another made with its name. A table is for good. */
+    /** A feed may be dropped, and another made with its name. A table lasts as long as the catalog's epoch. */
     private static final long FEED_MICROS = 1_000_000;
 
     /** Kafka's limit. A longer name is not passed on, since a request can have thousands. */
     private static final int MAX_NAME_CHARS = 249;
 
-    private record Known(Feed feed, long at) {}
+    private record Known(Feed feed, long at, long epoch) {}
 
     final BraidClient client;
     final Outbox outbox;
     final PlainSessions sessions;
     final String owner;
 
+    private final FrontendContext context;
     private final Loop loop;
     private final BatchSender sender;
     private final String nodeAddress;
@@ -56,6 +57,7 @@ final class Caller implements Callers.Caller {
     private final Map<Describe, CompletableFuture<Feed>> describing = new HashMap<>();
 
     Caller(FrontendContext context, String token, String owner) {
+        this.context = context;
         this.owner = owner;
         this.loop = context.loop();
         this.nodeAddress = context.nodeAddress();
@@ -74,7 +76,10 @@ final class Caller implements Callers.Caller {
     /** Finds the feed behind a topic. */
     CompletableFuture<Feed> topic(String name) {
         Known known = topics.get(name);
-        if (known != null && (known.feed.isTable() || loop.nowMicros() - known.at < FEED_MICROS)) {
+        long epoch = context.catalogEpoch();
+        if (known != null
+                && known.epoch == epoch
+                && (known.feed.isTable() || loop.nowMicros() - known.at < FEED_MICROS)) {
             return CompletableFuture.completedFuture(known.feed);
         }
         topics.remove(name);
@@ -83,7 +88,7 @@ final class Caller implements Callers.Caller {
                 throw new BraidException(
                         ErrorCode.INVALID_ARGUMENT, "'" + name + "' is a prefix feed, which has no Kafka topic.");
             }
-            topics.put(name, new Known(feed, loop.nowMicros()));
+            topics.put(name, new Known(feed, loop.nowMicros(), epoch));
             return feed;
         });
     }

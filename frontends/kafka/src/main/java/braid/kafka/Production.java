@@ -193,7 +193,8 @@ final class Production {
                                 batch.producerEpoch(),
                                 batch.baseSequence(),
                                 decoded.count(),
-                                decoded.changes()));
+                                decoded.changes(),
+                                table.identity()));
     }
 
     private void refuse(String topic, PartitionProduceResponse answer, BraidException why) {

@@ -71,6 +71,11 @@ public final class FrontendContext {
         return shared.node.context().self();
     }
 
+    /** Returns a number that changes when a forced recovery may have lost tables. */
+    public long catalogEpoch() {
+        return shared.node.context().catalog().epoch();
+    }
+
     /** Returns where this node's own services are, on {@link #network()}. */
     public String nodeAddress() {
         Address listen = Settings.listenIn(shared.configuration);

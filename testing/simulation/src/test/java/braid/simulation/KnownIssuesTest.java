@@ -21,6 +21,7 @@ import braid.wire.Bytes;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 
 /** The README's known issues that need simulated time or messages. The others are in testing/known-issues. */
 class KnownIssuesTest extends Story {
@@ -76,7 +77,7 @@ class KnownIssuesTest extends Story {
         assertThat(seen).as(SYMPTOM).doesNotContain("newer");
     }
 
-    @ExpectedToFail
+    @Test
     void aCursorOfLostChangesIsRefusedAfterManyTerms() {
         start(new Plan(6, 2, keeping(Duration.ofSeconds(20)), SMALL), 20, 2);
         cluster.createTable("busy", 20, "");
