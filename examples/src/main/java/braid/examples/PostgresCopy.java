@@ -26,15 +26,19 @@ public final class PostgresCopy {
     private static final Duration SESSION = Duration.ofSeconds(3);
     private static final Duration IDLE_SAVES_APART = Duration.ofMinutes(1);
 
-    /** A deleted key keeps its row, with no value. */
+    /** A deleted key keeps its row, with no value. A key may be too long for a B-tree, so that has its hash. */
     private static final String SCHEMA = """
-            CREATE TABLE IF NOT EXISTS braid_rows (
-                table_name text, key bytea, value bytea, changes bigint NOT NULL, PRIMARY KEY (table_name, key))
+            DO $$ BEGIN IF to_regclass('braid_rows_unique') IS NULL THEN
+                CREATE TABLE IF NOT EXISTS braid_rows (table_name text, key bytea, value bytea, changes bigint NOT NULL);
+                ALTER TABLE braid_rows DROP CONSTRAINT IF EXISTS braid_rows_pkey;
+                CREATE UNIQUE INDEX braid_rows_unique ON braid_rows (table_name, sha256(key));
+                CREATE INDEX ON braid_rows USING hash (key);
+            END IF; END $$
             """;
 
     private static final String APPLY = """
             INSERT INTO braid_rows AS r VALUES (?, ?, ?, 1)
-            ON CONFLICT (table_name, key) DO UPDATE SET value = excluded.value, changes = r.changes + 1
+            ON CONFLICT (table_name, sha256(key)) DO UPDATE SET value = excluded.value, changes = r.changes + 1
             """;
 
     private PostgresCopy() {}

@@ -7,6 +7,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import org.jspecify.annotations.Nullable;
 
 /** A group's cursors in PostgreSQL: a row for each stream, which only the holder of the highest epoch can advance. */
@@ -21,6 +22,14 @@ final class PostgresCursors implements CursorStore {
             ON CONFLICT (group_name, stream) DO UPDATE SET epoch = greatest(c.epoch, excluded.epoch)
             RETURNING cursor
             """;
+
+    /** A session that froze while it sent a statement is not idle, so no timeout of the server's ends it. */
+    private static final String END_EARLIER_HOLDER = """
+            SELECT pg_terminate_backend(pid) FROM pg_stat_activity, braid_cursors AS c
+            WHERE group_name = ? AND stream = ? AND epoch < ? AND backend_xid = c.xmax
+            """;
+
+    private static final String LOCK_TIMED_OUT = "55P03";
     private static final String ADVANCE =
             "UPDATE braid_cursors SET cursor = ? WHERE group_name = ? AND stream = ? AND epoch = ?";
 
@@ -35,17 +44,39 @@ final class PostgresCursors implements CursorStore {
     /** The row's lock makes this wait for an earlier holder's open transaction, so the cursor is that holder's last. */
     @Override
     public @Nullable Cursor gained(int stream, long epoch) {
-        try (PreparedStatement claim = database.prepareStatement(CLAIM)) {
-            claim.setString(1, group);
-            claim.setInt(2, stream);
-            claim.setLong(3, epoch);
-            try (ResultSet row = claim.executeQuery()) {
-                String cursor = row.next() ? row.getString(1) : null;
-                database.commit();
-                return cursor == null ? null : Cursor.parse(cursor);
-            }
+        try {
+            String cursor = claim(stream, epoch);
+            return cursor == null ? null : Cursor.parse(cursor);
         } catch (SQLException e) {
             throw new IllegalStateException("Cannot claim stream " + stream, e);
+        }
+    }
+
+    private @Nullable String claim(int stream, long epoch) throws SQLException {
+        while (true) {
+            try (Statement sql = database.createStatement()) {
+                sql.execute("SET LOCAL lock_timeout = '3s'");
+                return commitQuery(CLAIM, stream, epoch);
+            } catch (SQLException e) {
+                if (!LOCK_TIMED_OUT.equals(e.getSQLState())) {
+                    throw e;
+                }
+                database.rollback();
+                var unused = commitQuery(END_EARLIER_HOLDER, stream, epoch);
+            }
+        }
+    }
+
+    private @Nullable String commitQuery(String text, int stream, long epoch) throws SQLException {
+        try (PreparedStatement query = database.prepareStatement(text)) {
+            query.setString(1, group);
+            query.setInt(2, stream);
+            query.setLong(3, epoch);
+            try (ResultSet row = query.executeQuery()) {
+                String value = row.next() ? row.getString(1) : null;
+                database.commit();
+                return value;
+            }
         }
     }
 

@@ -11,6 +11,8 @@ import braid.client.GroupWorker;
 import braid.client.Start;
 import braid.local.ClusterPlan;
 import braid.local.LocalCluster;
+import braid.model.Limits;
+import braid.wire.Bytes;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -22,6 +24,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import org.junit.jupiter.api.AfterAll;
@@ -139,6 +142,41 @@ class ExamplesTest {
                             .isOne();
                 }
             }
+        }
+    }
+
+    @Test
+    void aSessionThatFrozeWithTheCursorsRowDoesNotKeepItsSuccessorOut(@TempDir Path folder) throws Exception {
+        startPostgres(folder);
+        try (Connection successor = postgres.connect();
+                Connection frozen = postgres.connect();
+                Statement sql = frozen.createStatement()) {
+            PostgresCopy.prepare(successor);
+            frozen.setAutoCommit(false);
+            assertThat(new PostgresCursors(frozen, "copy").gained(0, 1)).isNull();
+            // It has no timeout for idle transactions, as none applies in the middle of a batch.
+            sql.execute("UPDATE braid_cursors SET cursor = 'never committed'");
+
+            assertThat(new PostgresCursors(successor, "copy").gained(0, 2)).isNull();
+        }
+    }
+
+    @Test
+    void theLongestKeyIsCopiedAlsoIntoATableThatHasAPrimaryKey(@TempDir Path folder) throws Exception {
+        startPostgres(folder);
+        byte[] key = new byte[Limits.KEY_BYTES];
+        new Random(1).nextBytes(key);
+        braid.admin().createTable("long", 1).join();
+        braid.writer().put("long", Bytes.of(key), Bytes.utf8("value")).join();
+        try (Connection database = postgres.connect();
+                Statement sql = database.createStatement()) {
+            sql.execute("""
+                    CREATE TABLE braid_rows (
+                        table_name text, key bytea, value bytea, changes bigint NOT NULL, PRIMARY KEY (table_name, key))""");
+            Process copy = launch(PostgresCopy.class, cluster.servers(), "long", "long", postgres.url());
+            await(() -> !copy.isAlive() || count(database, "SELECT count(*) FROM braid_rows") > 0);
+
+            assertThat(count(database, "SELECT count(*) FROM braid_rows")).isOne();
         }
     }
 
