@@ -129,8 +129,23 @@ public final class Leaders {
 
     /** Sends a request to a shard's leader, trying for a few seconds. The request must be safe to repeat. */
     public <R extends Message> CompletableFuture<R> call(ToShard<R> request) {
-        CompletableFuture<R> answer =
-                Futures.retrying(loop, CALL_MICROS, () -> !peers.isCutOff(), () -> callOnce(request));
+        return call(request, () -> {});
+    }
+
+    /** The same for a caller that has no other node to go to. If this one reaches no replica, it looks for one that does. */
+    public <R extends Message> CompletableFuture<R> callByAnyWay(ToShard<R> request) {
+        return call(request, () -> {
+            if (of(request.shard()) == UNKNOWN) {
+                seekDetour(request.shard());
+            }
+        });
+    }
+
+    private <R extends Message> CompletableFuture<R> call(ToShard<R> request, Runnable beforeAttempt) {
+        CompletableFuture<R> answer = Futures.retrying(loop, CALL_MICROS, () -> !peers.isCutOff(), () -> {
+            beforeAttempt.run();
+            return callOnce(request);
+        });
         openCalls++;
         return answer.whenComplete((reply, error) -> openCalls--)
                 .exceptionallyCompose(error -> CompletableFuture.failedFuture(

@@ -129,6 +129,7 @@ final class Intake {
     /** The shards that this leader has told of the intake. */
     private final BitSet introduced = new BitSet();
 
+    private CompletableFuture<?> introductions = CompletableFuture.completedFuture(null);
     private Producers producers;
     private Head head;
     private long waitingBytes;
@@ -213,6 +214,7 @@ final class Intake {
     void close() {
         closed = true;
         tidier.cancel();
+        introductions.completeExceptionally(moved()); // A round that waits for them must not keep its producers here.
         refuseAll(moved());
     }
 
@@ -338,9 +340,10 @@ final class Intake {
         producers.takeChanges(puts, uptime());
         long lastNumber = number + round.batches.size();
         committing = true;
+        introductions = introduceTo(round.batches);
         Futures.whenDone(
                 context.loop(),
-                introduceTo(round.batches),
+                introductions,
                 done -> commit(puts, lastNumber, head.recoveries, submissions, () -> forward(round, submissions)),
                 refusal -> startOver(submissions, refusal));
     }

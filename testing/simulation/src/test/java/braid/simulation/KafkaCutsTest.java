@@ -2,8 +2,15 @@ package braid.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.client.BraidClient;
+import braid.model.ChangeFormat;
+import braid.protocol.KafkaProtocol.Outcome;
+import braid.protocol.KafkaProtocol.Produce;
+import braid.protocol.KafkaProtocol.ProducerBatch;
 import braid.simulation.PartialCutsTest.Cut;
 import braid.simulation.check.Write;
+import braid.wire.ByteWriter;
+import braid.wire.Bytes;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -50,6 +57,32 @@ final class KafkaCutsTest extends Story {
                     .as("the longest wait around " + node.name())
                     .isLessThan(LIMIT_MICROS);
         }
+    }
+
+    /** An intake must tell each shard of itself before its first round for it, and here cannot reach them all. */
+    @ParameterizedTest
+    @EnumSource(names = {"FROM_BOTH_FOLLOWERS", "FROM_ALL_BUT_FOLLOWERS"})
+    void anIntakesFirstRoundDoesNotWaitLong(Cut cut) {
+        start(6, 12, 2_000, 2);
+        pass(8);
+        ByteWriter records = new ByteWriter();
+        for (int shard = 0; shard < 12; shard++) {
+            ChangeFormat.write(records, Bytes.utf8(keyIn(shard)), Bytes.utf8("value"), List.of());
+        }
+        var batch = new ProducerBatch(cluster.createTable("notes", 2_000, "").id(), 0, 1, 0, 0, 12, records.view());
+        BraidClient frontend = BraidClient.builder()
+                .servers(node(cut == Cut.FROM_BOTH_FOLLOWERS ? 3 : 1).address())
+                .loop(cluster.operatorHost.loop(), cluster.operatorHost.network())
+                .build();
+        assertThat(leaderOf(0)).isSameAs(node(0));
+
+        cut.begin(cluster, node(0));
+        var answer = frontend.call(new Produce(0, List.of(batch)));
+        world.runFor(LIMIT_MICROS);
+
+        assertThat(answer).isCompleted();
+        assertThat(answer.join().outcomes()).containsExactly(new Outcome(null));
+        network.heal();
     }
 
     @Test
