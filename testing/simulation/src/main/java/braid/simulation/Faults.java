@@ -54,7 +54,8 @@ final class Faults {
         OLD_DISK,
         FLIPPED_BIT,
         DESTROYED_NODE,
-        CLIENT_TROUBLE
+        CLIENT_TROUBLE,
+        STRANDED_FRONTEND
     }
 
     /** Within seconds of a death, restarting a second node rightly stops their common shards. {@link Outage} waits for that. */
@@ -68,6 +69,9 @@ final class Faults {
             Kind.EMPTY_DISK,
             Kind.OLD_DISK,
             Kind.FLIPPED_BIT);
+
+    /** Long enough for a node's HTTP and Kafka clients to give up on it, and to write on elsewhere. */
+    private static final long LONGEST_STRANDING_MICROS = 7_000_000;
 
     private static final Set<Kind> DATA_LOSSES =
             EnumSet.of(Kind.EMPTY_DISK, Kind.OLD_DISK, Kind.FLIPPED_BIT, Kind.DESTROYED_NODE);
@@ -152,6 +156,7 @@ final class Faults {
     private void strike(Kind kind) {
         SimNode node = victim(kind);
         long micros = random.nextLong(1, 1L << random.nextInt(longestLog2 - 5, longestLog2));
+        micros += kind == Kind.STRANDED_FRONTEND ? random.nextLong(1_000_000, LONGEST_STRANDING_MICROS) : 0;
         log.accept("%s: %s for %d ms".formatted(kind, node.name(), micros / 1000));
         count++;
         takeBackups();
@@ -271,6 +276,10 @@ final class Faults {
                         random.nextBoolean() ? node::restart : () -> {});
             case DESTROYED_NODE -> mayDestroy() ? until(node::destroy, () -> {}) : until(host::pause, host::resume);
             case CLIENT_TROUBLE -> troubleClient(cluster.pick(clients));
+            case STRANDED_FRONTEND ->
+                random.nextBoolean()
+                        ? until(host::pause, host::resume)
+                        : until(() -> cluster.nodes.forEach(each -> network.cut(host.name(), each.name())), reconnect);
         };
     }
 
