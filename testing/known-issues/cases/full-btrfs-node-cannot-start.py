@@ -15,5 +15,5 @@ for start in range(3):
     need('node 2 to serve or to end', lambda: c.death(2) or c.call('/health', via=2)[0] == 200)
     if not until(lambda: c.death(2), 3):
         verdict(False, 'the full node started again')
-assert (cause := c.nodes[2].lines('No space left')), c.death(2)
+assert (cause := c.nodes[2].lines('FullException')), c.death(2)
 verdict(True, f'the node ended at each of three starts: {cause[0]}')
