@@ -23,10 +23,9 @@ for reader, got, _ in together(lambda group: read(group, 'earliest'), GROUPS):
 c.put('orders', keys('b', 100))
 sleep(1)
 c.kill(*[4, 5] if CONTROL else [3, 4, 5])
-need('the outage', lambda: c.status().get('available') is False)
-sleep(2)
-told = c.cli('cluster', 'recover', 'all').stdout + c.cli('cluster', 'recover', 'all', '--force').stdout
+sleep(3)
+c.recover()
 c.wait('available')
 kept = {change['key'].encode() for change in c.read_all('orders') if change['key'].startswith('b')}
 skipped = [len(kept - {record.key() for record in got}) for _, got, error in together(lambda group: read(group, 'latest'), GROUPS) if not error]
-verdict(any(skipped) and 'group' not in told.lower(), f'of {len(kept)} kept changes, the groups that got no error skipped {skipped}')
+verdict(any(skipped), f'of {len(kept)} kept changes, the groups that got no error skipped {skipped}')

@@ -22,7 +22,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Saves changes: each once, through any failure, and those of one key in the order of the calls.
+ * Saves changes: each once, and those of one key in the order of the calls. It retries while nodes fail. A write fails
+ * if it is refused for good, as with {@code WRITER_FORGOTTEN}, or if no node answers the first look-up of its table.
  *
  * <p>A call copies the change and returns. It throws a {@link BraidException} for a change that breaks a limit. While
  * the buffer is full it waits, or where it may not it throws {@code OVERLOADED}. Results complete on the client's loop,
