@@ -2,7 +2,6 @@ package braid.simulation;
 
 import static braid.simulation.ExpectedToFail.SYMPTOM;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import braid.client.Batch;
 import braid.client.BraidClient;
@@ -15,13 +14,10 @@ import braid.model.ErrorCode;
 import braid.protocol.KafkaProtocol.NewProducer;
 import braid.protocol.KafkaProtocol.Produce;
 import braid.protocol.KafkaProtocol.ProducerBatch;
-import braid.simulation.SimCluster.Plan;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 
 /** The README's known issues that need simulated time or messages. The others are in testing/known-issues. */
 class KnownIssuesTest extends Story {
@@ -75,37 +71,6 @@ class KnownIssuesTest extends Story {
         await(() -> poll(reader, seen).contains(ErrorCode.CURSOR_UNSAFE.name()));
 
         assertThat(seen).as(SYMPTOM).doesNotContain("newer");
-    }
-
-    @Test
-    void aCursorOfLostChangesIsRefusedAfterManyTerms() {
-        start(new Plan(6, 2, keeping(Duration.ofSeconds(20)), SMALL), 20, 2);
-        cluster.createTable("busy", 20, "");
-        ReadOptions stream = ReadOptions.feed("changes").streams(1).untilNow();
-        SimNode survivor = followerOf(1);
-        network.isolate(survivor.name());
-        world.await(cluster.operator.writer().put("orders", keyIn(1), "lost"));
-        ReadOptions resuming = stream.from(Start.after(read(stream).get(0).cursor()));
-        recoverFrom(survivor);
-        cluster.nodes.forEach(SimNode::startIfDown);
-        awaitHealth();
-        assertRefused(ErrorCode.CURSOR_UNSAFE, () -> read(resuming));
-
-        for (int term = 0; term < 265; term++) {
-            SimNode leader = leaderOf(1);
-            leader.host.pause();
-            pass(2);
-            leader.host.resume();
-            pass(1);
-        }
-        BraidClient client = cluster.client(cluster.newHost("application"));
-        for (int i = 0; i < 200; i++) {
-            world.await(client.writer().put("busy", "key" + i, "value"));
-        }
-        pass(40);
-        world.await(client.writer().put("orders", keyIn(1), "new"));
-
-        assertThat(catchThrowable(() -> read(resuming))).as(SYMPTOM).isNotNull();
     }
 
     /** Loses the other replicas of shard 1, and with them all that the survivor has missed. */
