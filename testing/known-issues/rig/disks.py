@@ -4,9 +4,9 @@ import contextlib
 from .base import *
 
 
-def small_disk(n, megabytes, *options):
+def small_disk(n, megabytes):
     os.mkdir(f'disk{n}')
-    sh('mount', '-t', 'tmpfs', '-o', ','.join([f'size={megabytes}m', *options]), 'tmpfs', f'disk{n}')
+    sh('mount', '-t', 'tmpfs', '-o', f'size={megabytes}m', 'tmpfs', f'disk{n}')
 
 
 def is_full(n):
