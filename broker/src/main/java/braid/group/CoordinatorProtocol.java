@@ -9,7 +9,7 @@ import braid.wire.Tag;
 import braid.wire.Vocabulary;
 import org.jspecify.annotations.Nullable;
 
-/** How a client's request gets from the node that it asked to the leader of a group's shard. Tags 200 to 209. */
+/** How a client's request gets from the node that it asked to the leader of a group's shard. Tags 200 and 201. */
 public final class CoordinatorProtocol implements Vocabulary.Protocol {
     /**
      * Answered as the request itself is.

@@ -22,6 +22,7 @@ import braid.wire.Message;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
@@ -29,6 +30,16 @@ import java.util.function.ToIntFunction;
 
 /** The right that each of a client's messages needs. One that is not listed here is refused by every node. */
 final class Rights {
+    private static final Set<Class<?>> FOR_AN_OUTAGE = Set.of(
+            SecurityProtocol.WhoAmI.class,
+            AdminProtocol.GetStatus.class,
+            AdminProtocol.CheckReady.class,
+            StatsProtocol.GetStats.class,
+            MonitorProtocol.GetOverview.class,
+            MonitorProtocol.Diagnose.class,
+            AdminProtocol.PlanRecovery.class,
+            AdminProtocol.Recover.class);
+
     private final Catalog catalog;
     private final Map<Class<?>, BiFunction<Token, Message, CompletableFuture<Void>>> rules = new HashMap<>();
 
@@ -94,6 +105,11 @@ final class Rights {
         } catch (BraidException refusal) {
             return CompletableFuture.failedFuture(refusal);
         }
+    }
+
+    /** Returns whether operators need a message to understand or end an outage of the catalog. */
+    static boolean isForAnOutage(Message message) {
+        return FOR_AN_OUTAGE.contains(message.getClass());
     }
 
     /** Throws unless a client with enough rights may send messages of this type. */

@@ -42,7 +42,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Guards a secured node. A client's token is looked up once, at its greeting, in this node's copy of the catalog, so
- * known tokens work while the catalog is down. Each change of the copy ends the links whose token it revokes.
+ * known tokens work while the catalog is down, for as long as the {@link Lease} lasts. Each change of the copy ends the links whose token it revokes.
  */
 final class TokenGuard implements Access {
     private record Client(Token token, Writes writes) {}
@@ -50,6 +50,7 @@ final class TokenGuard implements Access {
     private final NodeContext context;
     private final Tokens tokens;
     private final Rights rights;
+    private final Lease lease;
     private final Map<Link, Client> clients = new LinkedHashMap<>();
     private long refusals;
 
@@ -57,6 +58,7 @@ final class TokenGuard implements Access {
         this.context = context;
         this.tokens = tokens;
         this.rights = new Rights(context.catalog());
+        this.lease = new Lease(context, why -> List.copyOf(clients.keySet()).forEach(link -> link.refuse(why)));
     }
 
     static TokenGuard start(NodeContext context, Security security) {
@@ -71,6 +73,7 @@ final class TokenGuard implements Access {
     @Override
     public void manageWith(Editor editor) {
         tokens.serve(editor);
+        tokens.declareFirst(context);
     }
 
     @Override
@@ -99,7 +102,7 @@ final class TokenGuard implements Access {
             return;
         }
         Client client = clientOf(link);
-        CompletableFuture<Void> check = rights.check(client.token, message);
+        CompletableFuture<Void> check = check(client.token, message);
         if (check.isDone() && !check.isCompletedExceptionally()) {
             handler.accept(message instanceof Write write ? client.writes.screen(link, write) : message);
             return;
@@ -118,7 +121,7 @@ final class TokenGuard implements Access {
             return handler.apply(request);
         }
         Client client = clientOf(link);
-        return rights.check(client.token, request)
+        return check(client.token, request)
                 .thenCompose(allowed -> confirm(link, request))
                 .thenCompose(allowed -> request instanceof Produce produce
                         ? client.writes.screen(produce, handler).thenApply(Message.class::cast)
@@ -143,6 +146,12 @@ final class TokenGuard implements Access {
     @Override
     public @Nullable Token tokenOf(Link link) {
         return link.node() == LinkProtocol.CLIENT ? clientOf(link).token : null;
+    }
+
+    private CompletableFuture<Void> check(Token token, Message message) {
+        return lease.isHeld() || Rights.isForAnOutage(message)
+                ? rights.check(token, message)
+                : CompletableFuture.failedFuture(lease.lapsed());
     }
 
     /** What the frontends read for all their callers together is no tenant's. */

@@ -2,15 +2,18 @@ package braid.access;
 
 import static braid.protocol.Arguments.require;
 
+import braid.access.AccessProtocol.DeclareFirstToken;
 import braid.catalog.Catalog;
 import braid.catalog.Kind;
 import braid.control.Draft;
 import braid.control.Editor;
+import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Right;
 import braid.model.Right.Level;
 import braid.model.Token;
+import braid.peer.NodeContext;
 import braid.protocol.SecurityProtocol.CreateToken;
 import braid.protocol.SecurityProtocol.ListTokens;
 import braid.protocol.SecurityProtocol.RevokeToken;
@@ -22,6 +25,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +35,9 @@ final class Tokens {
     /** By hash. */
     private static final Kind<Token> TOKEN = new Kind<>("token/", Token.class);
 
+    /** By node. Hosts that were set up apart have different first tokens, and a list or a revocation must cover all. */
+    private static final Kind<DeclareFirstToken> FIRST = new Kind<>("first-token/", DeclareFirstToken.class);
+
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9_][A-Za-z0-9_.@-]{0,63}");
     private static final Pattern NAMES = Pattern.compile("\\*|[A-Za-z0-9_.-]{1,128}\\*?");
     private static final Pattern HASH = Pattern.compile("[0-9a-f]{64}");
@@ -38,6 +45,7 @@ final class Tokens {
     private static final int MAX_BYTES = 512 << 10;
 
     private static final long FORGETTING_MICROS = 300_000_000;
+    private static final long DECLARING_MICROS = 500_000;
 
     private final Catalog catalog;
     private final Security security;
@@ -59,7 +67,42 @@ final class Tokens {
                 request -> editor.order(
                         subject(request.name()), request.ticket(), draft -> revoke(draft, request.name())));
         editor.serve(ListTokens.class, request -> editor.decide(draft -> new TokenList(all())));
+        editor.serve(DeclareFirstToken.class, first -> editor.edit(draft -> draft.put(FIRST, first.node(), first)));
         editor.whileLeading(FORGETTING_MICROS, () -> forgetRevoked(editor));
+        editor.whileLeading(FORGETTING_MICROS, () -> forgetRemovedNodes(editor));
+    }
+
+    /** Sees to it, from now on, that the catalog knows this node's first token. */
+    void declareFirst(NodeContext context) {
+        DeclareFirstToken own =
+                new DeclareFirstToken(context.self(), security.first().hash());
+        Runnable again = () -> context.loop().schedule(DECLARING_MICROS, () -> declareFirst(context));
+        if (own.equals(catalog.get(FIRST, own.node())) || !isMember(own.node())) {
+            again.run();
+        } else {
+            Futures.whenDone(context.loop(), context.leaders().call(own), done -> again.run(), refusal -> again.run());
+        }
+    }
+
+    private CompletableFuture<?> forgetRemovedNodes(Editor editor) {
+        List<DeclareFirstToken> gone = catalog.all(FIRST, "").stream()
+                .filter(first -> !isMember(first.node()))
+                .toList();
+        return gone.isEmpty()
+                ? CompletableFuture.completedFuture(null)
+                : editor.edit(draft -> gone.forEach(first -> draft.remove(FIRST, first.node())));
+    }
+
+    private boolean isMember(int node) {
+        return catalog.members().stream().anyMatch(member -> member.node() == node);
+    }
+
+    private Stream<Token> firstTokens() {
+        Token own = security.first();
+        Stream<Token> declared = catalog.all(FIRST, "").stream()
+                .filter(first -> isMember(first.node()))
+                .map(first -> new Token(own.name(), own.owner(), first.hash(), own.rights(), false));
+        return Stream.concat(Stream.of(own), declared).distinct();
     }
 
     /** A first token is in the nodes' own files, so only its record here keeps it revoked. */
@@ -83,10 +126,12 @@ final class Tokens {
         if (stored != null) {
             return stored;
         }
-        if (hash.equals(security.first().hash())) {
-            return security.first();
-        }
-        return hash.equals(security.frontends().hash()) ? security.frontends() : null;
+        return hash.equals(security.frontends().hash())
+                ? security.frontends()
+                : firstTokens()
+                        .filter(first -> first.hash().equals(hash))
+                        .findAny()
+                        .orElse(null);
     }
 
     boolean isOfFrontends(Token token) {
@@ -95,9 +140,7 @@ final class Tokens {
 
     private List<Token> all() {
         List<Token> tokens = new ArrayList<>(catalog.all(TOKEN, ""));
-        if (catalog.get(TOKEN, security.first().hash()) == null) {
-            tokens.add(security.first());
-        }
+        firstTokens().filter(first -> catalog.get(TOKEN, first.hash()) == null).forEach(tokens::add);
         tokens.sort(Comparator.comparing(Token::name));
         return tokens;
     }

@@ -76,6 +76,50 @@ final class LaggingNodeTest {
         assertThat(world.await(admin.tokens().list())).extracting(Token::name).containsExactly("first", "leaver");
     }
 
+    @Test
+    void aNodeThatStaysCutOffServesNoTokenAfterAMinuteButStillShowsItsStatus() {
+        world.await(admin.admin().createTable("orders", 10));
+        BraidClient leaver = connect(3, create("leaver"));
+        world.runFor(Duration.ofMinutes(2));
+        cutOff();
+        world.await(admin.tokens().revoke("leaver"));
+        assertThat(outcome(leaver.describe("orders"))).isEqualTo("OK");
+
+        world.runFor(Duration.ofMinutes(1));
+        assertThat(outcome(leaver.describe("orders"))).isEqualTo("UNAVAILABLE");
+        assertThat(outcome(connect(3, first).admin().status())).isEqualTo("OK");
+
+        world.network().heal();
+        assertThat(outcome(connect(3, first).describe("orders"))).isEqualTo("OK");
+    }
+
+    @Test
+    void aNodeThatStartsCutOffServesNoTokenFromItsDisk() throws IOException {
+        world.await(admin.admin().createTable("orders", 10));
+        String leaver = create("leaver");
+        world.host("db3").kill();
+        world.await(admin.tokens().revoke("leaver"));
+        cutOff();
+        restart(3, first);
+
+        assertThat(outcome(connect(3, leaver).describe("orders"))).isEqualTo("UNAVAILABLE");
+    }
+
+    @Test
+    void aHostsOwnFirstTokenIsListedAndEndsWithTheOthers() throws IOException {
+        BraidClient heir = connect(0, create("heir"));
+        String other = Secrets.newToken();
+        world.host("db3").kill();
+        restart(3, other);
+        world.runFor(Duration.ofSeconds(3));
+        assertThat(world.await(heir.tokens().list())).extracting(Token::name).containsExactly("first", "first", "heir");
+        assertThat(outcome(connect(3, first).call(new WhoAmI()))).isEqualTo("OK");
+
+        world.await(heir.tokens().revoke("first"));
+        world.runFor(Duration.ofSeconds(1));
+        assertThat(outcome(connect(3, other).call(new WhoAmI()))).isEqualTo("UNAUTHENTICATED");
+    }
+
     static NodeConfig configOf(int node, int nodes) {
         String address = "db" + node + ":1";
         return new NodeConfig(
@@ -96,6 +140,11 @@ final class LaggingNodeTest {
         String secret = world.await(admin.tokens().create(name, name, EVERYTHING));
         world.runFor(Duration.ofSeconds(1));
         return secret;
+    }
+
+    private void restart(int node, String firstToken) throws IOException {
+        world.host("db" + node).restart();
+        Node.start(world.host("db" + node), configOf(node, 4), Security.of(Token.hashOf(firstToken), "none"));
     }
 
     private void cutOff() {

@@ -53,7 +53,14 @@ final class SecurityCommand {
             List<String> kept = hosts.stream()
                     .filter(host -> Files.exists(authority.host(host).key()))
                     .toList();
+            boolean anotherFirstToken = authority.exists() && Files.notExists(authority.firstToken());
             authority.provide(hosts, aliases);
+            if (anotherFirstToken) {
+                terminal()
+                        .err()
+                        .println("The folder had no first.token, so this made a new one. It has every right once one of"
+                                + " these hosts starts, until 'braid token revoke first'.");
+            }
             if (!aliases.isEmpty() && !kept.isEmpty()) {
                 terminal()
                         .err()
