@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import braid.catalog.Catalog;
 import braid.link.Futures;
 import braid.model.BraidException;
+import braid.model.Cursor;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Layout;
@@ -17,17 +18,48 @@ import braid.shard.Lineages;
 import braid.shard.ShardProtocol.Epoch;
 import braid.shard.ShardProtocol.ReadEpoch;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** Refuses a cursor whose reader may have seen changes that a forced recovery or a restore has given up. */
-final class CursorCheck {
+public final class CursorCheck {
     private final Catalog catalog;
     private final Leaders leaders;
 
-    CursorCheck(Catalog catalog, Leaders leaders) {
+    public CursorCheck(Catalog catalog, Leaders leaders) {
         this.catalog = catalog;
         this.leaders = leaders;
+    }
+
+    /** Fails as a read from any of these cursors would for a lost history. Those of no known feed are left to others. */
+    public CompletableFuture<Void> confirmAll(List<Cursor> cursors) {
+        if (cursors.isEmpty()) {
+            return completedFuture(null);
+        }
+        leaders.requireRoom();
+        return catalog.refresh().thenCompose(fresh -> {
+            Map<Long, Feed> feeds = new HashMap<>();
+            catalog.feeds().forEach(feed -> feeds.put(feed.identity(), feed));
+            CompletableFuture<Void> all = completedFuture(null);
+            // One after another, since each may ask every shard.
+            for (Cursor cursor : cursors) {
+                Feed feed = feeds.get(cursor.feedIdentity());
+                all = feed == null ? all : all.thenCompose(sound -> confirm(feed, cursor));
+            }
+            return all;
+        });
+    }
+
+    private CompletableFuture<Void> confirm(Feed feed, Cursor cursor) {
+        View view = new View(feed.id(), feed.identity(), cursor.stream(), cursor.firstLayout());
+        Lineage lineage = cursor.lineage().at(cursor.position());
+        if (!view.existsIn(feed) || lineage.recoveries() < 0) {
+            throw new BraidException(ErrorCode.CURSOR_FOREIGN, "A cursor is not from a stream of its feed.");
+        }
+        requireOutsideRecoveries(feed, view, cursor.position(), lineage);
+        return lineage.hasEpoch() ? confirm(view, cursor.position(), lineage) : completedFuture(null);
     }
 
     /**

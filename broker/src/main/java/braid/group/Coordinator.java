@@ -105,6 +105,10 @@ final class Coordinator {
         return reply;
     }
 
+    boolean hasMember(long member) {
+        return sessions.has(member);
+    }
+
     /** Makes every worker report now. */
     void askForReports() {
         sessions.answerParked(sync -> true);
@@ -175,7 +179,7 @@ final class Coordinator {
 
     private GroupRecord share(GroupRecord group) {
         Feed feed = context.catalog().feed(group.feed().id());
-        return feed == null || group.kind() == Kind.KAFKA ? group : Sharing.apply(group, feed, shard.closedStamp());
+        return feed == null || group.kind() == Kind.KAFKA ? group : Sharing.apply(group, feed, shard.nextStamp() - 1);
     }
 
     /**
@@ -226,7 +230,14 @@ final class Coordinator {
         if (stopped || group == null) {
             throw moved();
         }
-        return Replies.to(member, group, register.revision(), reports, sessions.mayInherit(group, member), committed);
+        return Replies.to(
+                member,
+                group,
+                register.revision(),
+                reports,
+                sessions.mayInherit(group, member),
+                committed,
+                Losses.logEndOf(shard));
     }
 
     /** A worker can see a resize before this node's copy of the catalog does. */

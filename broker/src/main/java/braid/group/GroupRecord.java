@@ -43,7 +43,7 @@ record GroupRecord(
      *
      * @param holder the member that may read it
      * @param heir the member that should; it gets the stream once the holder has let go
-     * @param epoch of the last grant: the stamp that the shard had closed just before
+     * @param epoch of the last grant: just below the stamp of the write that made it
      * @param leaderEpoch with {@code recoveries} and {@code earliestAt}, the position's {@link Lineage}
      */
     record Seat(

@@ -6,6 +6,7 @@ import braid.group.GroupRecord.Seat;
 import braid.model.Cursor;
 import braid.model.HandOff;
 import braid.protocol.GroupProtocol.Grant;
+import braid.protocol.GroupProtocol.LogEnd;
 import braid.protocol.GroupProtocol.Report;
 import braid.protocol.GroupProtocol.Sync;
 import braid.protocol.GroupProtocol.Synced;
@@ -19,7 +20,13 @@ final class Replies {
 
     /** Returns a member's streams, and the hand-offs that they may pass. */
     static Synced to(
-            long member, GroupRecord stored, long revision, Reports reports, boolean mayInherit, boolean committed) {
+            long member,
+            GroupRecord stored,
+            long revision,
+            Reports reports,
+            boolean mayInherit,
+            boolean committed,
+            LogEnd logEnd) {
         List<Grant> grants = new ArrayList<>();
         boolean moreToCome = mayInherit;
         for (int stream = 0; stream < stored.seats().size(); stream++) {
@@ -30,7 +37,7 @@ final class Replies {
             }
             moreToCome |= seat.heir() == member && seat.isRevoked();
         }
-        return new Synced(revision, grants, stored.seats().size(), moreToCome, committed);
+        return new Synced(revision, grants, stored.seats().size(), moreToCome, committed, logEnd);
     }
 
     /** Returns whether a reply would tell a worker something that its request shows it does not know. */

@@ -38,11 +38,13 @@ final class Requests {
     private final NodeContext context;
     private final Shards shards;
     private final Coordinators coordinators;
+    private final Losses losses;
 
     Requests(NodeContext context, Shards shards, Coordinators coordinators) {
         this.context = context;
         this.shards = shards;
         this.coordinators = coordinators;
+        this.losses = new Losses(context);
     }
 
     void start() {
@@ -72,10 +74,13 @@ final class Requests {
             CompletableFuture<?> current = seek.cursors().isEmpty()
                     ? CompletableFuture.completedFuture(null)
                     : context.catalog().refresh();
-            return current.thenCompose(fresh -> seek(coordinators.of(shards.led(shard.id()), name), seek, permit));
+            return current.thenCompose(fresh -> losses.check(seek.given()))
+                    .thenCompose(fresh -> seek(coordinators.of(shards.led(shard.id()), name), seek, permit));
         }
         if (request instanceof Sync sync) {
-            return coordinator.sync(sync);
+            return losses.check(shard, sync, coordinator.hasMember(sync.member()))
+                    .thenCompose(sound ->
+                            coordinators.of(shards.led(shard.id()), name).sync(sync));
         } else if (request instanceof DropGroup drop) {
             return drop(coordinator, drop, permit);
         } else if (request instanceof GetGroupTicket) {

@@ -25,8 +25,9 @@ final class Statuses {
         if (stored.kind() == Kind.KAFKA) {
             return new GroupStatus(stored.summary(name), ofKafka(stored.kafka(), catalog));
         }
-        GroupRecord group = reports.applyTo(stored);
-        Feed feed = catalog.feed(group.feed().id());
+        Feed feed = catalog.feed(stored.feed().id());
+        // The record of a group without workers is not written when its feed gains streams.
+        GroupRecord group = reports.applyTo(feed == null ? stored : stored.withSeats(stored.seatsFor(feed)));
         List<StreamStatus> streams = new ArrayList<>();
         for (int stream = 0; stream < group.seats().size(); stream++) {
             Member holder = group.member(group.seats().get(stream).holder());

@@ -38,6 +38,11 @@ public final class LogMarks {
         return Math.max(Stamps.NONE, starts.last().after() + 1);
     }
 
+    /** Returns the id of the term in which a stamp was closed. */
+    public int epochAt(long stamp) {
+        return (int) epochs.at(stamp).value();
+    }
+
     /** Returns where the log ended when all its replicas last started from their disks. */
     public long coldStartAfter() {
         return coldStartAfter;

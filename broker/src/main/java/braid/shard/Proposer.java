@@ -285,7 +285,7 @@ final class Proposer {
         return batch.changes().length() + BATCH_OVERHEAD_BYTES;
     }
 
-    private long nextStamp() {
+    long nextStamp() {
         return Math.max(replica.lastStamp() + 1, leading.tickStamp());
     }
 }

@@ -132,6 +132,11 @@ public final class Shard implements StateMachine {
                 : CompletableFuture.failedFuture(shards.leading.notLeader(id()));
     }
 
+    /** Returns the stamp of a command that is submitted now. It follows the clock, also while the shard is idle. */
+    public long nextStamp() {
+        return proposer.nextStamp();
+    }
+
     /** Sets registers, all or none; {@code CONFLICT} if one is not as expected. */
     public CompletableFuture<Long> update(List<Registers.Put> puts) {
         return submit(new Update(puts));

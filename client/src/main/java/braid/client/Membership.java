@@ -4,9 +4,12 @@ import braid.host.Loop;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.model.Lineage;
+import braid.model.Stamps;
 import braid.protocol.GroupProtocol.GetGroupTicket;
 import braid.protocol.GroupProtocol.Join;
 import braid.protocol.GroupProtocol.Kind;
+import braid.protocol.GroupProtocol.LogEnd;
 import braid.protocol.GroupProtocol.Member;
 import braid.protocol.GroupProtocol.Purpose;
 import braid.protocol.GroupProtocol.Sync;
@@ -30,6 +33,7 @@ final class Membership {
     private Route route;
     private Member member;
     private long revision;
+    private LogEnd logEnd = new LogEnd(Stamps.NONE, Lineage.UNKNOWN_EPOCH);
     /** Only the answer to the latest request leads to another. */
     private long latest;
 
@@ -104,8 +108,8 @@ final class Membership {
         boolean leaseRunsOut = leaseEnd < loop.nowMicros() + member.sessionMillis() * 1000L / 2;
         Purpose purpose =
                 leaving ? Purpose.LEAVE : commits.isEmpty() && !leaseRunsOut ? Purpose.LISTEN : Purpose.COMMIT;
-        Sync sync =
-                new Sync(options.group, member.id(), purpose, revision, holdings.streamsKnown(), holdings.reports());
+        Sync sync = new Sync(
+                options.group, member.id(), purpose, revision, holdings.streamsKnown(), holdings.reports(), logEnd);
         // The reports say nothing of a stream that is known to be gone.
         List<Commit> hopeless = commits.stream()
                 .filter(commit -> holdings.isAnyFenced(commit.held))
@@ -143,6 +147,7 @@ final class Membership {
             return; // Overtaken by a later answer.
         }
         revision = synced.revision();
+        logEnd = synced.logEnd();
         boolean hadLease = hasLease();
         boolean news = holdings.apply(synced);
         leaseEnd = Math.max(leaseEnd, sentAt + member.sessionMillis() * 1000L);

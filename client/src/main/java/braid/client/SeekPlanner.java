@@ -102,7 +102,7 @@ final class SeekPlanner {
     }
 
     private SeekGroup request(Feed feed, @Nullable Located all, List<Cursor> moved) {
-        return new SeekGroup(group.name(), feed.identity(), all, moved, List.of(), preview, GroupTicket.NONE);
+        return new SeekGroup(group.name(), feed.identity(), all, moved, List.of(), cursors, preview, GroupTicket.NONE);
     }
 
     private CompletableFuture<SeekGroup> planOffsets() {
@@ -123,6 +123,7 @@ final class SeekPlanner {
                         null,
                         List.of(),
                         byTopic.stream().flatMap(List::stream).toList(),
+                        cursors,
                         preview,
                         GroupTicket.NONE));
     }

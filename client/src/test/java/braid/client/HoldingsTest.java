@@ -10,6 +10,7 @@ import braid.model.Page;
 import braid.model.PageReader;
 import braid.model.Position;
 import braid.protocol.GroupProtocol.Grant;
+import braid.protocol.GroupProtocol.LogEnd;
 import braid.protocol.GroupProtocol.Synced;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -18,7 +19,7 @@ class HoldingsTest {
     @Test
     void aStreamReportsItsArrivalWhileItWaitsSoThatACycleCannotDeadlock() {
         Holdings holdings = new Holdings(2);
-        holdings.apply(new Synced(1, List.of(grant(0)), 2, false, true));
+        holdings.apply(new Synced(1, List.of(grant(0)), 2, false, true, new LogEnd(1, 1)));
         holdings.onOpened(holdings.nextChore().holding(), null, grant(0).start());
         Page page = Page.of(new HandOff(1, 7, List.of(1), 2, false), Lineage.NONE);
 

@@ -20,6 +20,7 @@ import braid.protocol.AdminProtocol.Stalled;
 import braid.protocol.GroupProtocol.Choice;
 import braid.protocol.GroupProtocol.GroupTicket;
 import braid.protocol.GroupProtocol.Join;
+import braid.protocol.GroupProtocol.JoinedAfter;
 import braid.protocol.GroupProtocol.KafkaGroup;
 import braid.protocol.GroupProtocol.KafkaMember;
 import braid.protocol.GroupProtocol.KafkaOffset;
@@ -101,7 +102,8 @@ final class HiddenFeedsTest {
 
         BraidClient stranger = readerOf("orders");
         assertThat(isForbidden(stranger.groups().show("billing"))).isTrue();
-        assertThat(isForbidden(stranger.call(new Sync("billing", member.id(), Purpose.LEAVE, 0, 0, List.of()))))
+        assertThat(isForbidden(stranger.call(
+                        new Sync("billing", member.id(), Purpose.LEAVE, 0, 0, List.of(), new JoinedAfter(0)))))
                 .isTrue();
         assertThat(world.await(reader.groups().show("billing")).group().workers())
                 .containsExactly("worker");

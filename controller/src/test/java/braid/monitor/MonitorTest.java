@@ -114,6 +114,17 @@ final class MonitorTest {
     }
 
     @Test
+    void theLagOfAStoppedGroupCountsTheStreamsThatItsFeedHasGainedSince() {
+        ward.world.await(ward.work(ward.hire("search", "indexer", 0, 1, 2, 3)).leave());
+        ward.runFor(2);
+        ward.world.await(ward.client.admin().resize("changes", 8));
+        ward.write(400);
+        ward.runFor(20);
+
+        assertThat(ward.ask(new GetOverview()).groups().get(0).changes()).isEqualTo(400);
+    }
+
+    @Test
     void measuringLagAddsNothingToAShardsLog() {
         ward.hire("search", "stuck", 0, 1, 2, 3);
         ward.write(400);

@@ -98,10 +98,23 @@ public final class GroupProtocol implements Vocabulary.Protocol {
      *
      * @param revision the highest that the worker has been told
      * @param streams how many streams the worker knows the feed to have had
+     * @param known if the group has gone back since, the answer may be {@code CURSOR_UNSAFE}
      */
     @Tag(181)
-    public record Sync(String group, long member, Purpose purpose, long revision, int streams, List<Report> reports)
+    public record Sync(
+            String group, long member, Purpose purpose, long revision, int streams, List<Report> reports, Known known)
             implements Request<Synced>, ToGroup {}
+
+    /** What a worker knows of its group's history, by which it learns that a restore or a recovery took some back. */
+    public sealed interface Known {}
+
+    /** The end of the log of the group's shard, and the id of its term. The worker's reports show what it has seen. */
+    @Tag(196)
+    public record LogEnd(long stamp, int epoch) implements Known {}
+
+    /** How many recoveries there had been when a worker joined that keeps no cursors. */
+    @Tag(197)
+    public record JoinedAfter(int recoveries) implements Known {}
 
     /**
      * One stream that a worker knows it was granted.
@@ -135,7 +148,8 @@ public final class GroupProtocol implements Vocabulary.Protocol {
      * @param committed for a commit or a leave, whether every report was taken
      */
     @Tag(182)
-    public record Synced(long revision, List<Grant> grants, int streams, boolean moreToCome, boolean committed)
+    public record Synced(
+            long revision, List<Grant> grants, int streams, boolean moreToCome, boolean committed, LogEnd logEnd)
             implements Message {}
 
     /**
@@ -168,6 +182,7 @@ public final class GroupProtocol implements Vocabulary.Protocol {
      *
      * @param all if not null, where every stream goes that has no cursor here
      * @param offsets for a Kafka group, which takes nothing else
+     * @param given the cursors from which the others were worked out. None may be of a lost history.
      */
     @Tag(186)
     public record SeekGroup(
@@ -176,11 +191,12 @@ public final class GroupProtocol implements Vocabulary.Protocol {
             @Nullable Located all,
             List<Cursor> cursors,
             List<KafkaOffset> offsets,
+            List<Cursor> given,
             boolean preview,
             GroupTicket ticket)
             implements Request<GroupStatus>, ToGroup {
         public SeekGroup with(GroupTicket other) {
-            return new SeekGroup(group, feedIdentity, all, cursors, offsets, preview, other);
+            return new SeekGroup(group, feedIdentity, all, cursors, offsets, given, preview, other);
         }
     }
 

@@ -22,6 +22,7 @@ import braid.model.ErrorCode;
 import braid.model.HandOff;
 import braid.model.Position;
 import braid.model.View;
+import braid.protocol.ReadProtocol.Describe;
 import braid.server.Values;
 import java.time.Duration;
 import java.util.List;
@@ -112,15 +113,16 @@ final class ReadRoutes {
         Start start = Starts.withoutCursor(body.optionalText("from").orElse("earliest"))
                 .orElseThrow(() -> Exchange.invalid("A new group starts at earliest, latest or a time."));
         Duration session = body.optionalText("session").map(Values::duration).orElse(DEFAULT_SESSION);
-        Worker worker = new Worker(exchange, exchange.name(), site.loop.random().nextLong(1, Long.MAX_VALUE));
         Optional<String> name = body.optionalText("name");
         if (session.toMillis() < MIN_SESSION_MILLIS || session.toMillis() > MAX_SESSION_MILLIS) {
             throw Exchange.invalid("A session lasts from 2s to 1h.");
         }
         Groups groups = exchange.groups();
-        exchange.reply(CREATED, exchange.client().describe(feed).thenCompose(described -> {
+        exchange.reply(CREATED, exchange.client().call(new Describe(feed)).thenCompose(described -> {
+            Worker worker =
+                    new Worker(exchange, exchange.name(), Worker.newId(site.loop.random(), described.recoveries()));
             Supplier<CompletableFuture<Map<String, String>>> join =
-                    () -> worker.join(described, name, (int) session.toMillis());
+                    () -> worker.join(described.feed(), name, (int) session.toMillis());
             return join.get()
                     .exceptionallyCompose(failure -> Futures.isRefusal(failure, ErrorCode.NOT_FOUND)
                             ? tryStart(exchange, ReadOptions.feed(feed).from(start))

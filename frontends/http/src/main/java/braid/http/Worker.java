@@ -10,6 +10,7 @@ import braid.model.Stamps;
 import braid.protocol.GroupProtocol.Choice;
 import braid.protocol.GroupProtocol.Grant;
 import braid.protocol.GroupProtocol.Join;
+import braid.protocol.GroupProtocol.JoinedAfter;
 import braid.protocol.GroupProtocol.Kind;
 import braid.protocol.GroupProtocol.Member;
 import braid.protocol.GroupProtocol.Purpose;
@@ -25,6 +26,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 
 /**
@@ -40,6 +42,9 @@ final class Worker {
 
     /** A loop's readers share one link, which breaks for all of them beyond 16,384 subscriptions. Others have one each. */
     private static final int MOST_STREAMS_ON_A_LOOP = 6_000;
+
+    /** The bits of a negative id that count recoveries. Other ids do not say. */
+    private static final long RECOVERIES = 0xFFFF;
 
     /** What a page has after its changes. */
     private record PageEnding(Commit commit, boolean finished) {}
@@ -57,6 +62,11 @@ final class Worker {
         this.exchange = exchange;
         this.group = group;
         this.id = id;
+    }
+
+    /** Returns a new id. It is all that a worker keeps, so it carries the cluster's count of recoveries. */
+    static long newId(RandomGenerator random, int recoveries) {
+        return ((random.nextLong() | Long.MIN_VALUE) & ~RECOVERIES) | recoveries;
     }
 
     static long parseId(String text) {
@@ -168,9 +178,17 @@ final class Worker {
                 }));
     }
 
-    /** It names no revision, since a worker that asks before each page cannot be ahead of its coordinator. */
+    /** It names no revision, since a worker asks before each page. */
     private CompletableFuture<Synced> sync(Purpose purpose, List<Report> reports) {
-        return exchange.client().call(new Sync(group, id, purpose, 0, 0, reports));
+        return exchange.client()
+                .call(new Sync(
+                        group,
+                        id,
+                        purpose,
+                        0,
+                        0,
+                        reports,
+                        new JoinedAfter(id < 0 ? (int) (id & RECOVERIES) : Integer.MAX_VALUE)));
     }
 
     private static Map<Integer, Long> epochs(Synced synced) {

@@ -302,25 +302,6 @@ class LostHistoryTest extends Story {
         pass(1);
     }
 
-    private List<SimDisk.Image> backUp() {
-        cluster.nodes.forEach(node -> node.host.kill());
-        List<SimDisk.Image> copies =
-                cluster.nodes.stream().map(node -> node.host.disk().copy()).toList();
-        cluster.nodes.forEach(SimNode::restart);
-        awaitHealth();
-        return copies;
-    }
-
-    private void restore(List<SimDisk.Image> copies, Duration clockOffset) {
-        cluster.nodes.forEach(node -> node.host.kill());
-        for (SimNode node : cluster.nodes) {
-            node.host.disk().restore(copies.get(node.id()));
-            node.setClockOffset(clockOffset);
-            node.restart();
-        }
-        awaitHealth();
-    }
-
     private Cursor cursorAtHandOff(Start start) {
         try (Reader reader = world.await(
                 client.openReader(ReadOptions.feed("changes").streams(1).from(start)))) {

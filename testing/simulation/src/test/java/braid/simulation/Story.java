@@ -21,6 +21,7 @@ import braid.protocol.AdminProtocol.Shape;
 import braid.protocol.AdminProtocol.Span;
 import braid.simulation.SimCluster.Plan;
 import braid.simulation.check.Write;
+import braid.testing.SimDisk;
 import braid.testing.SimHost;
 import braid.testing.SimNetwork;
 import braid.testing.World;
@@ -212,6 +213,25 @@ abstract class Story {
                 .filter(node -> node != leader)
                 .findFirst()
                 .orElseThrow();
+    }
+
+    List<SimDisk.Image> backUp() {
+        cluster.nodes.forEach(node -> node.host.kill());
+        List<SimDisk.Image> copies =
+                cluster.nodes.stream().map(node -> node.host.disk().copy()).toList();
+        cluster.nodes.forEach(SimNode::restart);
+        awaitHealth();
+        return copies;
+    }
+
+    void restore(List<SimDisk.Image> copies, Duration clockOffset) {
+        cluster.nodes.forEach(node -> node.host.kill());
+        for (SimNode node : cluster.nodes) {
+            node.host.disk().restore(copies.get(node.id()));
+            node.setClockOffset(clockOffset);
+            node.restart();
+        }
+        awaitHealth();
     }
 
     /** Cuts a node off from the other nodes, but not from clients. */

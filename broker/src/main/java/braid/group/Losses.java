@@ -1,0 +1,77 @@
+package braid.group;
+
+import static braid.protocol.Arguments.require;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import braid.catalog.Catalog;
+import braid.fanout.CursorCheck;
+import braid.model.BraidException;
+import braid.model.Cursor;
+import braid.model.ErrorCode;
+import braid.model.Limits;
+import braid.peer.NodeContext;
+import braid.protocol.GroupProtocol.JoinedAfter;
+import braid.protocol.GroupProtocol.LogEnd;
+import braid.protocol.GroupProtocol.Report;
+import braid.protocol.GroupProtocol.Sync;
+import braid.shard.Shard;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Finds the workers that may have processed changes which a restore or a forced recovery gave up. Their group's
+ * checkpoints cannot show that, if they went back too.
+ */
+final class Losses {
+    private final Catalog catalog;
+    private final CursorCheck cursors;
+
+    Losses(NodeContext context) {
+        this.catalog = context.catalog();
+        this.cursors = new CursorCheck(catalog, context.leaders());
+    }
+
+    static LogEnd logEndOf(Shard shard) {
+        return new LogEnd(shard.closedStamp(), shard.marks().epochAt(shard.closedStamp()));
+    }
+
+    CompletableFuture<Void> check(List<Cursor> given) {
+        require(given.size() <= Limits.STREAMS, "At most %d cursors can be given.", Limits.STREAMS);
+        return cursors.confirmAll(given);
+    }
+
+    /** Fails with {@code CURSOR_UNSAFE} for such a worker. It asks nobody while there is no sign of a loss. */
+    CompletableFuture<Void> check(Shard shard, Sync sync, boolean isMember) {
+        if (sync.known() instanceof JoinedAfter joined) {
+            // One that is fenced joins anew, and would then count a recovery of which this node has yet to hear.
+            CompletableFuture<?> current =
+                    isMember ? completedFuture(null) : catalog.refresh().handle((fresh, down) -> down == null);
+            return current.thenRun(() -> requireNoRecovery(shard, joined));
+        }
+        LogEnd known = (LogEnd) sync.known();
+        List<Cursor> done = sync.reports().stream()
+                .map(Report::done)
+                .filter(Objects::nonNull)
+                .toList();
+        // Any start of all replicas may be a restore, from a backup that was taken after the last answer.
+        boolean mayHaveGoneBack = known.stamp() <= shard.marks().coldStartAfter()
+                || known.stamp() > shard.closedStamp()
+                || shard.marks().epochAt(known.stamp()) != known.epoch();
+        // A member's readers check its cursors. One that is fenced is about to drop them.
+        boolean dropsOldCursors = !isMember
+                && done.stream()
+                        .anyMatch(cursor ->
+                                cursor.recoveries() != catalog.recoveries().size());
+        return mayHaveGoneBack || dropsOldCursors ? check(done) : completedFuture(null);
+    }
+
+    private void requireNoRecovery(Shard shard, JoinedAfter joined) {
+        if (catalog.wasRecoveredSince(joined.recoveries(), shard.id())) {
+            throw new BraidException(
+                    ErrorCode.CURSOR_UNSAFE,
+                    "Since this worker joined, a restore or a forced recovery may have taken back its group's checkpoints,"
+                            + " and changes that it has processed. Check your copy, then join anew.");
+        }
+    }
+}

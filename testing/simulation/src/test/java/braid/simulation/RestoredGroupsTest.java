@@ -1,0 +1,184 @@
+package braid.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.client.Batch;
+import braid.client.BraidClient;
+import braid.client.Change;
+import braid.client.GroupOptions;
+import braid.client.GroupWorker;
+import braid.client.ReadOptions;
+import braid.client.Start;
+import braid.model.Cursor;
+import braid.model.ErrorCode;
+import braid.protocol.GroupProtocol.Choice;
+import braid.protocol.GroupProtocol.Join;
+import braid.protocol.GroupProtocol.JoinedAfter;
+import braid.protocol.GroupProtocol.Kind;
+import braid.protocol.GroupProtocol.Member;
+import braid.protocol.GroupProtocol.Purpose;
+import braid.protocol.GroupProtocol.Sync;
+import braid.testing.SimDisk;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What becomes of a group and its workers when a restore takes back changes and checkpoints together. */
+final class RestoredGroupsTest extends Story {
+    private static final String GROUP = "team";
+
+    private final List<String> processed = new ArrayList<>();
+    private BraidClient client;
+
+    @BeforeEach
+    void startCluster() {
+        start(3, 3, 20, 1);
+        client = cluster.client(cluster.newHost("application"));
+        put("kept");
+    }
+
+    /** The worker is not polled until the coordinator has heard it, so its readers' own refusal cannot come first. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aWorkerThatHasProcessedLostChangesIsToldAndLeavesTheBackupsCheckpoints(boolean hasCommitted) {
+        GroupWorker worker = join();
+        process(worker, "kept");
+        world.await(worker.commit());
+        List<SimDisk.Image> backup = backUp();
+        put("lost");
+        process(worker, "lost");
+        if (hasCommitted) {
+            world.await(worker.commit());
+        }
+
+        restore(backup);
+        assertRefused(ErrorCode.CURSOR_UNSAFE, () -> {
+            world.await(worker.commit());
+            process(worker, "nothing");
+        });
+        world.await(worker.leave().handle((left, refusal) -> true));
+
+        put("new");
+        process(join(), "new");
+        assertThat(processed).containsExactly("kept", "lost", "new");
+    }
+
+    @Test
+    void aWorkerThatHasProcessedNothingThatWasLostGoesOn() {
+        GroupWorker worker = join();
+        process(worker, "kept");
+        world.await(worker.commit());
+
+        restore(backUp());
+        put("new");
+        process(worker, "new");
+    }
+
+    @Test
+    void anHttpWorkerIsToldOfARecordedRestoreButNotOfARestart() {
+        SimHttp http = new SimHttp(cluster, "http-worker");
+        String read = "GET /v1/feeds/changes/changes?wait=1s&group=team&worker=";
+        String joining = "POST /v1/groups/team/workers";
+        String id =
+                call(http, joining, "{\"feed\":\"changes\"}").required("worker").asText();
+        List<SimDisk.Image> backup = backUp();
+        assertThat(SimHttp.errorIn(call(http, read + id, ""))).isNull();
+
+        restore(backup);
+        world.await(cluster.operator.admin().recordRestore());
+        pass(1);
+        assertThat(SimHttp.errorIn(call(http, read + id, ""))).isEqualTo(ErrorCode.CURSOR_UNSAFE);
+
+        String next =
+                call(http, joining, "{\"feed\":\"changes\"}").required("worker").asText();
+        assertThat(SimHttp.errorIn(call(http, read + next, ""))).isNull();
+    }
+
+    @Test
+    void aSeekTakesNoCursorOfTheLostHistory() {
+        world.await(client.groups().checkpoints(GROUP, "changes", Start.earliest()));
+        Cursor kept = lastCursorOfTheWholeFeed();
+        List<SimDisk.Image> backup = backUp();
+        put("lost");
+        Cursor lost = lastCursorOfTheWholeFeed();
+        restore(backup);
+        put("new");
+
+        assertRefused(ErrorCode.CURSOR_UNSAFE, () -> world.await(client.groups().seek(GROUP, Start.after(lost))));
+        world.await(client.groups().seek(GROUP, Start.after(kept)));
+        process(join(), "new");
+        assertThat(processed).containsExactly("new");
+    }
+
+    /** The grant is the first write of the group's shard after the restore. */
+    @Test
+    void aGrantAfterARestoreHasAHigherEpochThanAllBefore() {
+        world.await(client.groups().checkpoints(GROUP, "changes", Start.earliest()));
+        long first = enter(1, 5_000);
+        enter(2, 600_000);
+        List<SimDisk.Image> backup = backUp();
+        pass(10);
+        leave(2);
+        long lost = enter(3, 600_000);
+        assertThat(lost).isGreaterThan(first);
+
+        restore(backup);
+        pass(10);
+        Sync sync = new Sync(GROUP, 2, Purpose.COMMIT, 0, 0, List.of(), new JoinedAfter(0));
+        assertThat(world.await(client.call(sync)).grants().get(0).epoch()).isGreaterThan(lost);
+    }
+
+    /** Returns the epoch of the new member's grant, or 0. */
+    private long enter(long id, int sessionMillis) {
+        Member member = new Member(id, "worker", Choice.AUTOMATIC, sessionMillis);
+        return world
+                .await(client.groups()
+                        .change(GROUP, ticket -> new Join(GROUP, changes.id(), Kind.CHECKPOINTS, member, null, ticket)))
+                .grants()
+                .stream()
+                .mapToLong(grant -> grant.epoch())
+                .sum();
+    }
+
+    private void leave(long id) {
+        world.await(client.call(new Sync(GROUP, id, Purpose.LEAVE, 0, 0, List.of(), new JoinedAfter(0))));
+    }
+
+    private GroupWorker join() {
+        return world.await(client.joinAsync(GroupOptions.of(GROUP, "changes").startingAt(Start.earliest())));
+    }
+
+    private void process(GroupWorker worker, String last) {
+        await(() -> {
+            for (Batch batch = worker.poll(); batch != null; batch = worker.poll()) {
+                batch.changes().forEach(change -> processed.add(change.valueText()));
+            }
+            return processed.contains(last);
+        });
+    }
+
+    private void put(String value) {
+        world.await(cluster.client(cluster.newHost("writer")).writer().put("orders", "key", value));
+    }
+
+    private Cursor lastCursorOfTheWholeFeed() {
+        List<Change> all = read(ReadOptions.feed("changes").untilNow());
+        return all.get(all.size() - 1).cursor();
+    }
+
+    private JsonNode call(SimHttp http, String request, String body) {
+        CompletableFuture<JsonNode> answer = new CompletableFuture<>();
+        http.call(request, body, answer::complete);
+        return world.await(answer);
+    }
+
+    private void restore(List<SimDisk.Image> backup) {
+        restore(backup, Duration.ZERO);
+    }
+}
