@@ -31,6 +31,7 @@ final class Coordinator {
     final String name;
     final GroupRegister register;
     final Reports reports = new Reports();
+    final KafkaWatch kafkaWatch = new KafkaWatch();
     final Shard shard;
     private final NodeContext context;
     private final Passes passes;
@@ -120,8 +121,10 @@ final class Coordinator {
             return;
         }
         sessions.tick(group);
+        kafkaWatch.tick();
         if (register.wasRefused()
                 || sessions.isAnyOverdue()
+                || kafkaWatch.isOverdue(group)
                 || (++ticksSinceWrite >= CHECKPOINT_TICKS && isWorthACheckpoint(group))) {
             writeIfChanged();
         }
@@ -171,7 +174,7 @@ final class Coordinator {
     /** Brings a draft up to date with the reports, the silent members and the feed. */
     private @Nullable GroupRecord tidy(@Nullable GroupRecord draft) {
         if (draft == null || draft.kind() == Kind.KAFKA) {
-            return draft;
+            return draft == null ? null : kafkaWatch.removeIfOverdue(draft);
         }
         GroupRecord shared = share(sessions.removeExpired(reports.applyTo(draft)));
         return share(sessions.vacateOverstayed(shared));

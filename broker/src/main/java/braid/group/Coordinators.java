@@ -50,7 +50,7 @@ final class Coordinators implements Shards.Observer {
     }
 
     private void tick() {
-        byGroup.values().removeIf(Coordinator::isIdle);
+        byGroup.values().removeIf(each -> each.isIdle() && !KafkaWatch.hasMembers(each.register.stored()));
         byGroup.values().forEach(Coordinator::tick);
         if (byGroup.isEmpty() && ticker != null) {
             ticker.cancel();

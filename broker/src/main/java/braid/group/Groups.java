@@ -16,6 +16,7 @@ import braid.protocol.GroupProtocol.GroupList;
 import braid.protocol.GroupProtocol.GroupStatus;
 import braid.protocol.GroupProtocol.GroupSummary;
 import braid.protocol.GroupProtocol.Join;
+import braid.protocol.GroupProtocol.KeepKafkaGroup;
 import braid.protocol.GroupProtocol.ListGroups;
 import braid.protocol.GroupProtocol.ReadKafkaGroup;
 import braid.protocol.GroupProtocol.SeekGroup;
@@ -56,6 +57,7 @@ public final class Groups {
         groups.pass(Advance.class);
         groups.pass(ReadKafkaGroup.class);
         groups.pass(WriteKafkaGroup.class);
+        groups.pass(KeepKafkaGroup.class);
         groups.passAndMeasure(ShowGroup.class);
         groups.passAndMeasure(SeekGroup.class);
         groups.passAndMeasure(DropGroup.class);

@@ -3,6 +3,9 @@ package braid.group;
 import braid.catalog.Catalog;
 import braid.group.CoordinatorProtocol.Forward;
 import braid.group.CoordinatorProtocol.ListInShard;
+import braid.link.LinkProtocol.Done;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Stamps;
 import braid.peer.NodeContext;
@@ -14,6 +17,7 @@ import braid.protocol.GroupProtocol.GroupList;
 import braid.protocol.GroupProtocol.GroupStatus;
 import braid.protocol.GroupProtocol.Join;
 import braid.protocol.GroupProtocol.KafkaGroup;
+import braid.protocol.GroupProtocol.KeepKafkaGroup;
 import braid.protocol.GroupProtocol.Kind;
 import braid.protocol.GroupProtocol.ReadKafkaGroup;
 import braid.protocol.GroupProtocol.SeekGroup;
@@ -85,6 +89,8 @@ final class Requests {
             return drop(coordinator, drop, permit);
         } else if (request instanceof GetGroupTicket) {
             return read(coordinator, permit, group -> coordinator.ticket());
+        } else if (request instanceof KeepKafkaGroup) {
+            return keepKafka(coordinator, permit);
         } else if (request instanceof ReadKafkaGroup) {
             return read(coordinator, permit, group -> kafkaOf(group, name));
         } else if (request instanceof WriteKafkaGroup write) {
@@ -128,12 +134,26 @@ final class Requests {
                     GroupRecord next = Edits.writeKafka(
                             group, write.group(), write.value(), permit.owner(), coordinator.shard.closedStamp());
                     written.add(next.kafka());
+                    coordinator.kafkaWatch.onHeard();
                     if (group == null) {
                         permit.checkNew(next);
                     }
                     return group == null ? coordinator.ifInTime(write.ticket(), null, next) : next;
                 })
                 .thenApply(done -> written.get(0));
+    }
+
+    private static CompletableFuture<Done> keepKafka(Coordinator coordinator, Permit permit) {
+        coordinator.kafkaWatch.onHeard();
+        return KafkaWatch.hasMembers(coordinator.register.stored())
+                ? CompletableFuture.completedFuture(new Done())
+                : read(coordinator, permit, group -> {
+                    if (!KafkaWatch.hasMembers(group)) {
+                        throw new BraidException(
+                                ErrorCode.FENCED, "Group '" + coordinator.name + "' has lost its members.");
+                    }
+                    return new Done();
+                });
     }
 
     private CompletableFuture<GroupStatus> seek(Coordinator coordinator, SeekGroup seek, Permit permit) {

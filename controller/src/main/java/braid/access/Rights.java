@@ -60,7 +60,7 @@ final class Rights {
         // The coordinator, which knows the group's owner and feeds, checks each of these again.
         forUsersOfGroups(GroupProtocol.Sync.class, GroupProtocol.ShowGroup.class, GroupProtocol.GetGroupTicket.class);
         forUsersOfGroups(GroupProtocol.ReadKafkaGroup.class, GroupProtocol.WriteKafkaGroup.class);
-        forUsersOfGroups(GroupProtocol.DropGroup.class);
+        forUsersOfGroups(GroupProtocol.KeepKafkaGroup.class, GroupProtocol.DropGroup.class);
         byName(GroupProtocol.SeekGroup.class, (token, asked) -> {
             requireUserOfGroups(token);
             asked.offsets().forEach(offset -> require(token, Level.READ, offset.feed()));

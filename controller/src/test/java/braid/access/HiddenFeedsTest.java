@@ -121,7 +121,7 @@ final class HiddenFeedsTest {
 
     @Test
     void onlyAReaderOfItsTopicsMakesAKafkaGroup() {
-        KafkaMember member = new KafkaMember("consumer", List.of(new KafkaPartition("wages", 0)));
+        KafkaMember member = new KafkaMember("consumer", List.of(new KafkaPartition("wages", 0)), 0);
         KafkaGroup group = new KafkaGroup(0, List.of(member), List.of(), Bytes.EMPTY);
         BraidClient monitor = holderOf("monitor", "monitor", Level.SEE, "*");
 

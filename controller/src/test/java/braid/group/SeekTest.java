@@ -181,7 +181,7 @@ class SeekTest {
 
     @Test
     void aKafkaGroupRefusesASeekWhileItHasMembersOrByACursorOfAStreamThatHasMoved() {
-        writeKafkaGroup(List.of(new KafkaMember("till", List.of())), Rig.FEED);
+        writeKafkaGroup(List.of(new KafkaMember("till", List.of(), 0)), Rig.FEED);
         assertRefused(ErrorCode.CONFLICT, "till", "billing", SeekOptions.to(Start.latest()));
 
         rig.move(0, 1);

@@ -73,7 +73,7 @@ final class KafkaGroupDoctorTest {
                 "billing",
                 new KafkaGroup(
                         ward.ask(new ReadKafkaGroup("billing")).revision(),
-                        List.of(new KafkaMember("till", List.of(new KafkaPartition("topic", 0)))),
+                        List.of(new KafkaMember("till", List.of(new KafkaPartition("topic", 0)), 0)),
                         List.of(new KafkaOffset("topic", 0, offset, "", identity)),
                         Bytes.EMPTY),
                 ward.ask(new GetGroupTicket("billing"))));

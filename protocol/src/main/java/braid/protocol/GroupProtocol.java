@@ -1,5 +1,6 @@
 package braid.protocol;
 
+import braid.link.LinkProtocol.Done;
 import braid.link.Request;
 import braid.model.Cursor;
 import braid.model.HandOff;
@@ -262,11 +263,15 @@ public final class GroupProtocol implements Vocabulary.Protocol {
     public record WriteKafkaGroup(String group, KafkaGroup value, GroupTicket ticket)
             implements Request<KafkaGroup>, ToGroup {}
 
+    /** Says that a frontend is watching over a Kafka group's members. {@code FENCED} if the group has none. */
+    @Tag(198)
+    public record KeepKafkaGroup(String group) implements Request<Done>, ToGroup {}
+
     /**
      * A group of Kafka clients, as the Kafka frontend keeps it.
      *
      * @param revision 0 if there is no such group. None comes twice, also after a drop.
-     * @param state whatever else the frontend needs
+     * @param state whatever else the frontend needs. Its members do not count if {@code members} is empty.
      */
     @Tag(191)
     public record KafkaGroup(long revision, List<KafkaMember> members, List<KafkaOffset> offsets, Bytes state)
@@ -278,7 +283,8 @@ public final class GroupProtocol implements Vocabulary.Protocol {
         }
     }
 
-    public record KafkaMember(String name, List<KafkaPartition> partitions) {}
+    /** {@code sessionMillis} is 0 if it is not known. */
+    public record KafkaMember(String name, List<KafkaPartition> partitions, int sessionMillis) {}
 
     public record KafkaPartition(String feed, int stream) {}
 

@@ -33,7 +33,7 @@ final class Coordinator {
                 groups.remove(key, stored);
                 stored.close();
             } else {
-                stored.group.sweep();
+                stored.sweep();
             }
         });
     }

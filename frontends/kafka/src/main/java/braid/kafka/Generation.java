@@ -22,6 +22,10 @@ record Generation(
                 : Records.decode(Generation.class, state);
     }
 
+    Generation withoutMembers() {
+        return new Generation(number, protocolType, protocol, leader, List.of(), beginnings);
+    }
+
     Bytes encode() {
         return Records.encode(Generation.class, this);
     }

@@ -9,6 +9,7 @@ import braid.protocol.GroupProtocol.GroupTicket;
 import braid.protocol.GroupProtocol.KafkaGroup;
 import braid.protocol.GroupProtocol.KafkaMember;
 import braid.protocol.GroupProtocol.KafkaOffset;
+import braid.protocol.GroupProtocol.KeepKafkaGroup;
 import braid.protocol.GroupProtocol.WriteKafkaGroup;
 import braid.wire.Bytes;
 import java.util.ArrayDeque;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class StoredGroup {
     private static final long WATCH_MICROS = 1_000_000;
+    private static final long KEEP_MICROS = 2_000_000;
     private static final int TOPICS_A_WATCH = 256;
     private static final long MEMBER_OVERHEAD_BYTES = 1024;
 
@@ -45,6 +47,7 @@ final class StoredGroup {
     private List<KafkaMember> members;
     private Bytes state;
     private long nextWatchMicros;
+    private long nextKeepMicros;
 
     /** Whatever changes while a write is under way goes into the next one. */
     private @Nullable CompletableFuture<Void> nextWrite;
@@ -68,7 +71,8 @@ final class StoredGroup {
         this.members = stored.members();
         this.state = stored.state();
         stored.offsets().forEach(this::put);
-        this.group = new Group(loop, Generation.decode(stored.state()), this::save);
+        Generation last = Generation.decode(stored.state());
+        this.group = new Group(loop, members.isEmpty() ? last.withoutMembers() : last, this::save);
         this.memory = newShare.apply(this::close);
         weigh();
     }
@@ -116,6 +120,21 @@ final class StoredGroup {
                     },
                     missing -> {});
         }
+    }
+
+    /** Drops silent members, and tells the cluster that it need not. If it has done so, the group is read again. */
+    void sweep() {
+        group.sweep();
+        if (writing || members.isEmpty() || loop.nowMicros() < nextKeepMicros) {
+            return;
+        }
+        nextKeepMicros = loop.nowMicros() + KEEP_MICROS;
+        long kept = revision;
+        Futures.whenDone(loop, client.call(new KeepKafkaGroup(name)), done -> {}, refusal -> {
+            if (!refusal.isRetryable() && revision == kept && !writing && failure == null) {
+                close();
+            }
+        });
     }
 
     /** Completes once every change so far is stored. */
@@ -167,7 +186,8 @@ final class StoredGroup {
         members = generation.seats().stream()
                 .map(seat -> new KafkaMember(
                         seat.profile().id(),
-                        ConsumerMetadata.partitionsOf(generation.protocolType(), seat.assignment())))
+                        ConsumerMetadata.partitionsOf(generation.protocolType(), seat.assignment()),
+                        seat.profile().sessionMillis()))
                 .toList();
         return write();
     }

@@ -1,0 +1,84 @@
+package braid.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.HeartbeatResponseData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.message.SyncGroupResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A Kafka group has a member for as long as that is heard, whatever becomes of its coordinator. */
+final class KafkaMembersTest extends Story {
+    private static final String GROUP = "billing";
+    private static final int SESSION_MILLIS = 6_000;
+
+    private SimKafkaClient kafka;
+    private int coordinator;
+    private JoinGroupResponseData joined;
+
+    @BeforeEach
+    void join() {
+        start(3, 3, 30, 1);
+        kafka = new SimKafkaClient(cluster, cluster.newHost("consumer"));
+        var find = new FindCoordinatorRequestData().setKey(GROUP);
+        coordinator = world.await(kafka.call(SimNode.kafkaAddressOf(0), find, 3, FindCoordinatorResponseData.class))
+                .nodeId();
+        var join = new JoinGroupRequestData()
+                .setGroupId(GROUP)
+                .setProtocolType("any")
+                .setSessionTimeoutMs(SESSION_MILLIS)
+                .setRebalanceTimeoutMs(SESSION_MILLIS);
+        join.protocols().add(new JoinGroupRequestProtocol().setName("any"));
+        joined = world.await(kafka.call(SimNode.kafkaAddressOf(coordinator), join, 3, JoinGroupResponseData.class));
+        var sync = new SyncGroupRequestData()
+                .setGroupId(GROUP)
+                .setMemberId(joined.memberId())
+                .setGenerationId(joined.generationId());
+        world.await(kafka.call(SimNode.kafkaAddressOf(coordinator), sync, 3, SyncGroupResponseData.class));
+    }
+
+    @Test
+    void aMemberThatDiesWithItsCoordinatorDropsOut() {
+        node(coordinator).host.kill();
+        node(coordinator).restart();
+        awaitHealth();
+        assertThat(workers()).hasSize(1);
+
+        pass(20);
+        assertThat(workers()).isEmpty();
+        assertThat(heartbeat()).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+        world.await(cluster.operator.groups().drop(GROUP));
+    }
+
+    @Test
+    void aMemberThatOnlySendsHeartbeatsStays() {
+        for (int beat = 0; beat < 20; beat++) {
+            pass(2);
+            assertThat(heartbeat()).isEqualTo(Errors.NONE);
+        }
+        assertThat(workers()).hasSize(1);
+    }
+
+    private Errors heartbeat() {
+        var beat = new HeartbeatRequestData()
+                .setGroupId(GROUP)
+                .setMemberId(joined.memberId())
+                .setGenerationId(joined.generationId());
+        return Errors.forCode(
+                world.await(kafka.call(SimNode.kafkaAddressOf(coordinator), beat, 3, HeartbeatResponseData.class))
+                        .errorCode());
+    }
+
+    private List<String> workers() {
+        return world.await(cluster.operator.groups().show(GROUP)).group().workers();
+    }
+}
