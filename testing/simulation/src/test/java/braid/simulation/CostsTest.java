@@ -53,17 +53,24 @@ class CostsTest extends Story {
         start(3, 3, 100_000, 3);
         team().fromLatest().open();
         List<Long> files = new ArrayList<>();
+        List<Long> bytes = new ArrayList<>();
         List<Long> tasks = new ArrayList<>();
         for (int keys : List.of(10, 5_000)) {
-            long filesBefore = files();
+            long filesBefore = filesBesideJournals();
+            long bytesBefore = sum(node -> node.host.disk().usedBytes());
             save(5_000, i -> "key" + i % keys);
             pass(15);
-            files.add(files() - filesBefore);
+            files.add(filesBesideJournals() - filesBefore);
+            bytes.add(sum(node -> node.host.disk().usedBytes()) - bytesBefore);
             long tasksBefore = world.tasksScheduled();
             pass(10);
             tasks.add(world.tasksScheduled() - tasksBefore);
         }
         assertThat(files.get(1)).isLessThanOrEqualTo(2 * files.get(0));
+        // A checkpoint has up to 10 bytes for each partition, and a journal up to 24 times the bytes of its checkpoints.
+        assertThat((bytes.get(1) - bytes.get(0)) / 3 / 5_000)
+                .as("bytes for a partition on a node")
+                .isLessThan(24 * 10);
         assertThat(tasks.get(1)).isCloseTo(tasks.get(0), withinPercentage(20));
     }
 
@@ -165,8 +172,9 @@ class CostsTest extends Story {
         assertThat(sum(node -> node.counter("merged_changes_total")) - once).isLessThan(10 * once);
     }
 
-    private long files() {
-        return sum(node -> node.host.disk().list("").size());
+    private long filesBesideJournals() {
+        return sum(node -> node.host.disk().list("").size()
+                - node.host.disk().list("journal").size());
     }
 
     private void fillHistory(int hundreds) {
