@@ -19,4 +19,4 @@ up for less than that time is saved in the first run too. Only a shared number w
 **Cost.** About 10 bytes in each batch and each answer, in protocol 5. One more round trip for a session's first batch after a change of leader, and for a batch that
 waits over 0.5 s on its way. After a writer has failed some writes, its next ones to that shard wait up to 0.5 s.
 
-**Test.** `LateWritesTest`: `aDeadWritersBatchInAPausedProxyIsNotSavedBehindItsSuccessors`, and the cases with an idempotent producer.
+**Test.** `LateWritesTest`: `aDeadWritersBatchThatWaitsInAProxyIsNotSavedBehindItsSuccessors`, and the cases with an idempotent producer.

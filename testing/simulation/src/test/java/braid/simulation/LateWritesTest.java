@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.compress.Compression;
@@ -56,27 +57,25 @@ final class LateWritesTest extends Story {
         cluster.createTable("notes", 30, "");
     }
 
+    /** What the proxies send on is held up, as if each were paused with it in hand. */
     @Test
-    void aDeadWritersBatchInAPausedProxyIsNotSavedBehindItsSuccessors() {
+    void aDeadWritersBatchThatWaitsInAProxyIsNotSavedBehindItsSuccessors() {
         startCluster(3, 3);
-        for (SimNode paused : cluster.nodes) {
-            SimHost host = cluster.newHost("first");
-            BraidClient first = cluster.client(host);
-            BraidClient second = cluster.client(cluster.newHost("second"));
-            putAll(first, "placed").forEach(world::await);
-            putAll(second, "placed").forEach(world::await);
-            pass(20);
+        SimHost host = cluster.newHost("first");
+        BraidClient first = cluster.client(host);
+        putAll(first, "placed").forEach(world::await);
 
-            paused.host.pause();
-            var unused = putAll(first, "paid");
-            world.runFor(50_000);
-            host.crash();
-            world.runFor(Deadlines.LIFE_MICROS);
-            putAll(second, "shipped").forEach(world::await);
-            paused.host.resume();
+        List<Runnable> heldUp = holdUpWritesFrom(sender -> !sender.equals(host.name()));
+        var unused = putAll(first, "paid");
+        world.runFor(50_000);
+        host.crash();
+        network.intercept(null);
+        world.runFor(Deadlines.LIFE_MICROS);
+        putAll(cluster.client(cluster.newHost("second")), "shipped").forEach(world::await);
+        assertThat(heldUp).isNotEmpty();
+        heldUp.forEach(Runnable::run);
 
-            assertAllEndShipped();
-        }
+        assertAllEndShipped();
     }
 
     @Test
@@ -109,14 +108,7 @@ final class LateWritesTest extends Story {
         startCluster(3, 3);
         Client first = clientThatHasWritten(Way.HTTP, 2);
         Client second = clientThatHasWritten(Way.HTTP, 0);
-        List<Runnable> heldUp = new ArrayList<>();
-        network.intercept((from, to, envelope, wire) -> {
-            if (envelope.message() instanceof WriteProtocol.Write && from.equals(node(2).name())) {
-                heldUp.add(() -> wire.accept(envelope, 0L));
-            } else {
-                wire.accept(envelope, 0L);
-            }
-        });
+        List<Runnable> heldUp = holdUpWritesFrom(node(2).name()::equals);
 
         CompletableFuture<Boolean> paid = first.put("paid");
         world.runFor(9_900_000);
@@ -245,6 +237,19 @@ final class LateWritesTest extends Story {
         List.of(7, 8).forEach(id -> node(id).host.resume());
 
         assertThat(world.await(paid)).isFalse();
+    }
+
+    /** Returns a list that fills with the means to let each go on. */
+    private List<Runnable> holdUpWritesFrom(Predicate<String> senders) {
+        List<Runnable> heldUp = new ArrayList<>();
+        network.intercept((from, to, envelope, wire) -> {
+            if (envelope.message() instanceof WriteProtocol.Write && senders.test(from)) {
+                heldUp.add(() -> wire.accept(envelope, 0L));
+            } else {
+                wire.accept(envelope, 0L);
+            }
+        });
+        return heldUp;
     }
 
     private void recover(int shard) {
