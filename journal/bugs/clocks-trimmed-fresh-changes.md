@@ -17,4 +17,5 @@ for each restart. After the upgrade it is kept longer once, by the age of the no
 sector every 200th of the retention, also when idle, and more often just after a start.
 
 **Test.** `RetentionTest.norDoAllClocksTogether` and the two after it. The simulation has the fault `BAD_TIME_SOURCE`, and its checker
-allows nothing for clocks any more. `EarliestTest` and `PruningTest` had set clocks to move a trim; one now waits, and the other holds back the wishes.
+allows nothing for clocks any more: with ages by the wall clock, 7 of 400 runs fail.
+`EarliestTest` and `PruningTest` had set clocks to move a trim; one now waits, and the other holds back the wishes.
