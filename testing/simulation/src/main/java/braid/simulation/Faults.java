@@ -346,11 +346,6 @@ final class Faults {
 
     private void replaceDisk(SimDisk.@Nullable Image backup) {
         unlucky.host.crash();
-        if (cluster.nodes.stream()
-                .limit(3)
-                .allMatch(founder -> founder == unlucky || founder.isKeptDown() || founder.leaving)) {
-            return; // It could not find the cluster until an operator had listed a living node among the founders.
-        }
         if (backup == null) {
             unlucky.host.disk().wipe();
         } else {
