@@ -67,7 +67,8 @@ class CostsTest extends Story {
             tasks.add(world.tasksScheduled() - tasksBefore);
         }
         assertThat(files.get(1)).isLessThanOrEqualTo(2 * files.get(0));
-        // A checkpoint has up to 10 bytes for each partition, and a journal up to 24 times the bytes of its checkpoints.
+        // A checkpoint has up to 10 bytes for each partition, and a journal up to 24 times the bytes of its
+        // checkpoints.
         assertThat((bytes.get(1) - bytes.get(0)) / 3 / 5_000)
                 .as("bytes for a partition on a node")
                 .isLessThan(24 * 10);

@@ -6,6 +6,8 @@ import braid.client.BraidClient;
 import braid.host.faults.FaultProtocol.Cut;
 import braid.local.LocalCluster;
 import braid.protocol.AdminProtocol.ShardStatus;
+import braid.protocol.MonitorProtocol.Ailment;
+import braid.protocol.MonitorProtocol.Diagnose;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -194,19 +196,30 @@ final class Faults {
         }
     }
 
-    /** A leader's clock jumps while it runs, and is put right once readers have seen its stamps. */
+    /** A leader's clock jumps while it runs, and is put right a while after the doctor has seen that. No change may show it. */
     private void stepClockAheadAndBack(int node, int millis) throws IOException {
         hosts.setClockError(node, Duration.ZERO);
         kill(List.of(node), 0);
         heal();
         scene.allowClockError(CLOCK_AHEAD);
         hosts.setClockError(node, CLOCK_AHEAD);
-        long tomorrow = System.currentTimeMillis() + Duration.ofDays(1).toMillis();
-        if (!Scene.await(PATIENCE, () -> scene.latestTime.get() > tomorrow)) {
-            scene.trouble("faults", "no change shows the wrong clock of node " + node + "; is faketime installed?");
+        if (!Scene.await(PATIENCE, () -> hasWrongClock(node))) {
+            scene.trouble("faults", "the doctor misses the wrong clock of node " + node + "; is faketime installed?");
         }
         Scene.sleep(1_000 + millis);
         hosts.setClockError(node, Duration.ZERO);
+        if (scene.latestTime.get()
+                > System.currentTimeMillis() + Duration.ofDays(1).toMillis()) {
+            scene.trouble("faults", "a change is dated by the wrong clock of node " + node);
+        }
+    }
+
+    private boolean hasWrongClock(int node) {
+        try (BraidClient client = scene.login.connect(cluster.servers(), PATIENCE)) {
+            return client.await(client.call(new Diagnose())).findings().stream()
+                    .anyMatch(finding -> finding.ailment() == Ailment.CLOCK_SKEW
+                            && finding.subject().equals("node " + node));
+        }
     }
 
     private void flood() {
