@@ -106,6 +106,18 @@ final class LaggingNodeTest {
     }
 
     @Test
+    void anOperatorRecoversTheCatalogOfNodesThatServeNoToken() {
+        world.await(admin.admin().createTable("orders", 10));
+        world.host("db1").kill();
+        world.host("db2").kill();
+        world.runFor(Duration.ofMinutes(2));
+        assertThat(outcome(admin.describe("orders"))).isEqualTo("UNAVAILABLE");
+
+        world.await(admin.admin().recoverAll());
+        assertThat(outcome(admin.describe("orders"))).isEqualTo("OK");
+    }
+
+    @Test
     void aHostsOwnFirstTokenIsListedAndEndsWithTheOthers() throws IOException {
         BraidClient heir = connect(0, create("heir"));
         String other = Secrets.newToken();
