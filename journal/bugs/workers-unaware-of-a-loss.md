@@ -11,11 +11,14 @@ or fenced it, upon which it dropped them and joined anew. An HTTP worker keeps n
 **Fix.** A Java worker repeats where the log of its group's shard ended at the last answer. If the log no longer has that point, or all its
 replicas have restarted since, or the worker is about to be fenced with cursors from before a recovery, the coordinator first checks its cursors as a read would. An HTTP worker's
 id carries the count of recoveries. It gets `CURSOR_UNSAFE` after a recorded restore, or a recovery of its group's shard.
+Its first commit under a grant from before a restart of all replicas is checked too.
 
 **Cost.** Two messages have a new field. After a restart of all nodes, a running Java worker waits until the catalog and all its streams' shards
 are up. An HTTP worker gets that error even if it had seen nothing that was lost.
 
-**Left.** An HTTP worker is told only once the restore is recorded, since its requests are the same after a restart. If it commits a lost
-page before that, the group is unsafe until a seek. A Kafka consumer that joins anew before it fetches resumes from the older offsets, untold.
+**Left.** An HTTP worker that has committed all its pages is told only once the restore is recorded, since its requests are the same after a
+restart. A lost cursor that a consumer commits without a worker makes its group unsafe until a seek.
+A Kafka consumer that joins anew before it fetches resumes from the older offsets, untold: it sends nothing that differs from a restart, and an
+error for every member would stop those that lost nothing.
 
 **Test.** `RestoredGroupsTest`.

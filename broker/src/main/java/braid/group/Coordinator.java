@@ -35,7 +35,7 @@ final class Coordinator {
     final Shard shard;
     private final NodeContext context;
     private final Passes passes;
-    private final Sessions sessions = new Sessions(member -> answer(member, true));
+    final Sessions sessions = new Sessions(member -> answer(member, true));
     private int ticksSinceWrite;
     private boolean refreshing;
     private boolean stopped;
@@ -104,10 +104,6 @@ final class Coordinator {
         CompletableFuture<Synced> reply = sessions.park(sync);
         react();
         return reply;
-    }
-
-    boolean hasMember(long member) {
-        return sessions.has(member);
     }
 
     /** Makes every worker report now. */

@@ -42,12 +42,15 @@ final class Losses {
     }
 
     /** Fails with {@code CURSOR_UNSAFE} for such a worker. It asks nobody while there is no sign of a loss. */
-    CompletableFuture<Void> check(Shard shard, Sync sync, boolean isMember) {
+    CompletableFuture<Void> check(Coordinator coordinator, Sync sync) {
+        Shard shard = coordinator.shard;
+        boolean isMember = coordinator.sessions.has(sync.member());
         if (sync.known() instanceof JoinedAfter joined) {
             // One that is fenced joins anew, and would then count a recovery of which this node has yet to hear.
             CompletableFuture<?> current =
                     isMember ? completedFuture(null) : catalog.refresh().handle((fresh, down) -> down == null);
-            return current.thenRun(() -> requireNoRecovery(shard, joined));
+            return current.thenRun(() -> requireNoRecovery(shard, joined))
+                    .thenCompose(none -> checkFirstCommit(coordinator, sync));
         }
         LogEnd known = (LogEnd) sync.known();
         List<Cursor> done = sync.reports().stream()
@@ -64,6 +67,23 @@ final class Losses {
                         .anyMatch(cursor ->
                                 cursor.recoveries() != catalog.recoveries().size());
         return mayHaveGoneBack || dropsOldCursors ? check(done) : completedFuture(null);
+    }
+
+    /** Under a grant from before all replicas restarted, a commit may be of a page that was read before a restore. */
+    private CompletableFuture<Void> checkFirstCommit(Coordinator coordinator, Sync sync) {
+        GroupRecord group = coordinator.register.stored();
+        if (group == null || !coordinator.sessions.isUnchecked(sync.member())) {
+            return completedFuture(null);
+        }
+        Edits.checkReports(group, sync);
+        List<Cursor> doubted = sync.reports().stream()
+                .filter(report -> report.epoch() <= coordinator.shard.marks().coldStartAfter())
+                .map(Report::done)
+                .filter(done -> done != null && !done.equals(group.checkpoint(done.stream())))
+                .toList();
+        return doubted.isEmpty()
+                ? completedFuture(null)
+                : check(doubted).thenRun(() -> coordinator.sessions.onChecked(sync.member()));
     }
 
     private void requireNoRecovery(Shard shard, JoinedAfter joined) {

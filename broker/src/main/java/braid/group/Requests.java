@@ -82,7 +82,7 @@ final class Requests {
                     .thenCompose(fresh -> seek(coordinators.of(shards.led(shard.id()), name), seek, permit));
         }
         if (request instanceof Sync sync) {
-            return losses.check(shard, sync, coordinator.hasMember(sync.member()))
+            return losses.check(coordinator, sync)
                     .thenCompose(sound ->
                             coordinators.of(shards.led(shard.id()), name).sync(sync));
         } else if (request instanceof DropGroup drop) {

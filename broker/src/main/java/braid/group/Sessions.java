@@ -50,6 +50,19 @@ final class Sessions {
         return byMember.containsKey(member);
     }
 
+    /** Returns whether this is a member whose cursors {@link Losses} has not checked in this session. */
+    boolean isUnchecked(long member) {
+        Session session = byMember.get(member);
+        return session != null && !session.checked;
+    }
+
+    void onChecked(long member) {
+        Session session = byMember.get(member);
+        if (session != null) {
+            session.checked = true;
+        }
+    }
+
     /** Starts a session for each new member, and ends those of the members that have gone. */
     void match(@Nullable GroupRecord group, Supplier<BraidException> expelled) {
         for (long member : List.copyOf(byMember.keySet())) {
@@ -155,6 +168,7 @@ final class Sessions {
         long lastRequest;
         int silentTicks;
         int contestedTicks;
+        boolean checked;
 
         @Nullable
         Parked parked;

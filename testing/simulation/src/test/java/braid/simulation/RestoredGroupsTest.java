@@ -101,6 +101,25 @@ final class RestoredGroupsTest extends Story {
     }
 
     @Test
+    void anHttpWorkerCannotCommitAPageOfTheLostHistory() {
+        SimHttp http = new SimHttp(cluster, "http-worker");
+        String id = call(http, "POST /v1/groups/team/workers", "{\"feed\":\"changes\"}")
+                .required("worker")
+                .asText();
+        String read = "GET /v1/feeds/changes/changes?wait=1s&group=team&worker=" + id;
+        String commit = "POST /v1/groups/team/checkpoints";
+        String kept = call(http, read, "").required("commit").toString();
+        List<SimDisk.Image> backup = backUp();
+        assertThat(SimHttp.errorIn(call(http, commit, kept))).isNull();
+        put("lost");
+        String lost = call(http, read, "").required("commit").toString();
+
+        restore(backup);
+        assertThat(SimHttp.errorIn(call(http, commit, lost))).isEqualTo(ErrorCode.CURSOR_UNSAFE);
+        assertThat(call(http, read, "").required("changes").toString()).contains("kept");
+    }
+
+    @Test
     void aSeekTakesNoCursorOfTheLostHistory() {
         world.await(client.groups().checkpoints(GROUP, "changes", Start.earliest()));
         Cursor kept = lastCursorOfTheWholeFeed();
