@@ -3,6 +3,7 @@ package braid.fanout;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
+import braid.catalog.HandOffIndexes;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.Cursor;
@@ -27,10 +28,12 @@ import java.util.concurrent.CompletableFuture;
 public final class CursorCheck {
     private final Catalog catalog;
     private final Leaders leaders;
+    private final HandOffIndexes handOffs;
 
     public CursorCheck(Catalog catalog, Leaders leaders) {
         this.catalog = catalog;
         this.leaders = leaders;
+        this.handOffs = new HandOffIndexes(catalog);
     }
 
     /** Fails as a read from any of these cursors would for a lost history. Those of no known feed are left to others. */
@@ -112,7 +115,7 @@ public final class CursorCheck {
                     .thenAccept(epochs -> {
                         int sum =
                                 Lineage.sum(epochs.stream().mapToInt(Epoch::id).toArray());
-                        if (Lineage.conflict(view.epochAt(feed, position, sum), lineage.leaderEpoch())) {
+                        if (Lineage.conflict(view.epochAt(handOffs.of(feed), position, sum), lineage.leaderEpoch())) {
                             throw Lineages.unsafe(stamp);
                         }
                         if (sum == Lineage.UNKNOWN_EPOCH) { // A shard has forgotten it, so the cursor's vouches for

@@ -37,11 +37,13 @@ import org.jspecify.annotations.Nullable;
 /** Takes clients' requests about groups, on any node, and passes each to its group's coordinator. */
 public final class Groups {
     private final NodeContext context;
+    private final Measurings measurings;
     private final Function<Link, @Nullable Token> tokens;
 
     private Groups(NodeContext context, Function<Link, @Nullable Token> tokens) {
         this.tokens = tokens;
         this.context = context;
+        this.measurings = new Measurings(context.loop(), context.host().heapBytes());
     }
 
     /** Starts; {@code tokens} gives the caller of each request, as {@link Forward} has it. */
@@ -76,7 +78,7 @@ public final class Groups {
     private <Q extends Request<GroupStatus> & ToGroup> void passAndMeasure(Class<Q> type) {
         context.dispatcher().serve(type, (link, request) -> {
             context.leaders().requireRoom();
-            return this.<GroupStatus, Q>forward(link, request).thenCompose(new LagMeter(context)::measure);
+            return measurings.run(() -> this.<GroupStatus, Q>forward(link, request), new LagMeter(context)::measure);
         });
     }
 

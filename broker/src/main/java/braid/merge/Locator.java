@@ -73,7 +73,9 @@ public final class Locator {
                 .toList();
         BitSet shards = new BitSet();
         for (Layout layout : request.firstLayout() ? feed.layouts().subList(0, 1) : feed.keptLayouts()) {
-            markShards(feed, views, layout, stream -> shards);
+            if (shards.cardinality() < feed.shards()) {
+                markShards(feed, views, layout, stream -> shards);
+            }
         }
         if (request.streams().isEmpty()) {
             feed.homes().forEach(shards::set);

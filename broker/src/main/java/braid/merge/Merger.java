@@ -177,7 +177,7 @@ public final class Merger implements PageSource {
             context.loop().execute(() -> fail(feed.behindHorizon(view.stream())));
             return;
         }
-        handOff = view.followsLayouts() ? feed.nextHandOff(view.stream(), position) : null;
+        handOff = view.followsLayouts() ? mergers.handOffs.of(feed).next(view.stream(), position) : null;
         if (isAtHandOff()) {
             advanceSoon();
             return;
@@ -195,7 +195,7 @@ public final class Merger implements PageSource {
 
     private void openSubscriptions() {
         SortedMap<Integer, PartitionSet> partitions = view.partitionsAt(feed, end());
-        lastHandOff = view.handOffBelow(feed, end());
+        lastHandOff = view.handOffBelow(mergers.handOffs.of(feed), end());
         long earliestAt = lineage.at(position).earliestAt();
         int window = Math.max(MIN_SUBSCRIPTION_BYTES, SUBSCRIPTION_BYTES_IN_ALL / partitions.size());
         partitions.forEach((shard, set) -> {

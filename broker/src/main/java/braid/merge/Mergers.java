@@ -1,5 +1,6 @@
 package braid.merge;
 
+import braid.catalog.HandOffIndexes;
 import braid.model.Feed;
 import braid.model.Page;
 import braid.model.Position;
@@ -15,6 +16,7 @@ import java.util.Set;
 public final class Mergers {
     final NodeContext context;
     final Openings openings;
+    final HandOffIndexes handOffs;
     final IncomingSubscriptions incomingSubscriptions;
     final LargeEntries largeEntries;
     private final Set<Merger> running = new LinkedHashSet<>();
@@ -25,6 +27,7 @@ public final class Mergers {
         this.context = context;
         this.incomingSubscriptions = incomingSubscriptions;
         this.openings = new Openings(context.loop());
+        this.handOffs = new HandOffIndexes(context.catalog());
         this.largeEntries = new LargeEntries(context.host().heapBytes() / 16);
         context.dispatcher()
                 .on(

@@ -31,6 +31,7 @@ final class Inbox {
                     batches.add(batch);
                     bytes += batch.page().weight();
                     waiting++;
+                    waitingBytes += batch.page().weight();
                     offer();
                 }
             }
@@ -58,6 +59,9 @@ final class Inbox {
             synchronized (Inbox.this) {
                 removed = true;
                 waiting -= batches.size();
+                waitingBytes -= batches.stream()
+                        .mapToLong(batch -> batch.page().weight())
+                        .sum();
                 batches.clear();
                 turns.remove(this);
             }
@@ -74,6 +78,7 @@ final class Inbox {
         private Batch take() {
             Batch batch = batches.remove();
             waiting--;
+            waitingBytes -= batch.page().weight();
             bytes -= batch.page().weight();
             bytesUntilRoom -= batch.page().weight();
             if (bytesUntilRoom <= 0) {
@@ -93,6 +98,7 @@ final class Inbox {
     private final ArrayDeque<Slot> turns = new ArrayDeque<>();
     private Runnable onReady = () -> {};
     private int waiting;
+    private long waitingBytes;
     /** Whether the consumer found nothing, and has not been told of anything since. */
     private boolean asleep;
 
@@ -166,6 +172,10 @@ final class Inbox {
     synchronized void complete() {
         complete = true;
         nudge();
+    }
+
+    synchronized long waitingBytes() {
+        return waitingBytes;
     }
 
     synchronized boolean isFinished() {

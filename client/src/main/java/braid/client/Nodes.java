@@ -42,6 +42,8 @@ final class Nodes {
         }
     }
 
+    private final SharedFeeds feeds = new SharedFeeds();
+
     final Loop loop;
     final long timeoutMicros;
     final String zone;
@@ -177,7 +179,7 @@ final class Nodes {
         Futures.whenDone(
                 loop,
                 route.hasAlternative() ? link.callUntilDoubted(request) : link.call(request),
-                result::complete,
+                reply -> result.complete(feeds.shareIn(reply)),
                 refusal -> {
                     BraidException answer = link.answers() || !refusal.isRetryable() ? refusal : lastAnswer;
                     if (refusal.isRetryable() && loop.nowMicros() < deadline) {

@@ -48,6 +48,11 @@ public final class Reader implements Source {
         return intake.lastStamp;
     }
 
+    /** Returns about how much memory the batches take that have arrived and have not been polled. */
+    public long bufferedBytes() {
+        return intake.inbox.waitingBytes();
+    }
+
     @Override
     public @Nullable Batch poll(Duration timeout) {
         return intake.inbox.await(this, timeout);

@@ -9,6 +9,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -143,13 +144,20 @@ public record Feed(
 
     /** Returns the first of a stream's hand-offs that a reader at this position has not passed. */
     public @Nullable HandOff nextHandOff(int stream, Position position) {
+        return nextHandOff(stream, position, layout -> true);
+    }
+
+    /** Does the same, but looks only at the layouts that may have changed the stream, by their place among the kept. */
+    @Nullable
+    HandOff nextHandOff(int stream, Position position, IntPredicate mayChange) {
         HandOff next = handOffAtHorizon(stream)
                 .filter(handOff -> position.isBefore(Position.passed(handOff.stamp())))
                 .findFirst()
                 .orElse(null);
         List<Layout> kept = keptLayouts();
         for (int i = 1; next == null && i < kept.size(); i++) {
-            if (position.isBefore(Position.passed(kept.get(i).since()))) {
+            if (mayChange.test(i)
+                    && position.isBefore(Position.passed(kept.get(i).since()))) {
                 next = kept.get(i).handOffFrom(kept.get(i - 1), stream);
             }
         }
@@ -158,9 +166,15 @@ public record Feed(
 
     /** Returns the stamp of a stream's last hand-off below a stamp, or {@link Stamps#NONE}. Dropping layouts keeps it. */
     public long lastHandOffBelow(int stream, long stamp) {
+        return lastHandOffBelow(stream, stamp, layout -> true);
+    }
+
+    long lastHandOffBelow(int stream, long stamp, IntPredicate mayChange) {
         List<Layout> kept = keptLayouts();
         for (int i = kept.size() - 1; i > 0; i--) {
-            if (kept.get(i).since() < stamp && kept.get(i).handOffFrom(kept.get(i - 1), stream) != null) {
+            if (kept.get(i).since() < stamp
+                    && mayChange.test(i)
+                    && kept.get(i).handOffFrom(kept.get(i - 1), stream) != null) {
                 return kept.get(i).since();
             }
         }

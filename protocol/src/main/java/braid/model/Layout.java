@@ -73,13 +73,15 @@ public record Layout(long version, long since, int streams, long[] starts, int[]
     public BitSet streamsChangedFrom(Layout earlier) {
         BitSet changed = new BitSet();
         changed.set(Math.min(streams, earlier.streams), Math.max(streams, earlier.streams));
-        for (long[] slots : List.of(starts, earlier.starts)) {
-            for (long slot : slots) {
-                if (streamOf(slot) != earlier.streamOf(slot)) {
-                    changed.set(streamOf(slot));
-                    changed.set(earlier.streamOf(slot));
-                }
+        for (int range = 0, before = 0; range < starts.length; ) {
+            if (owners[range] != earlier.owners[before]) {
+                changed.set(owners[range]);
+                changed.set(earlier.owners[before]);
             }
+            long end = limitOf(range);
+            long endBefore = earlier.limitOf(before);
+            range += end <= endBefore ? 1 : 0;
+            before += endBefore <= end ? 1 : 0;
         }
         return changed;
     }
@@ -89,7 +91,7 @@ public record Layout(long version, long since, int streams, long[] starts, int[]
         TreeSet<Integer> others = new TreeSet<>();
         for (int range = 0; range < starts.length; range++) {
             if (owners[range] == stream) {
-                long end = range + 1 < starts.length ? starts[range + 1] : Long.MAX_VALUE;
+                long end = limitOf(range);
                 for (int at = other.rangeOf(starts[range]); at < other.starts.length && other.starts[at] < end; at++) {
                     others.add(other.owners[at]);
                 }
@@ -97,6 +99,11 @@ public record Layout(long version, long since, int streams, long[] starts, int[]
         }
         others.remove(stream);
         return others;
+    }
+
+    /** Like {@link #endOf}, but the last range has no end. */
+    private long limitOf(int range) {
+        return range + 1 < starts.length ? starts[range + 1] : Long.MAX_VALUE;
     }
 
     private int rangeOf(long slot) {

@@ -54,12 +54,12 @@ public record View(int feed, long identity, int stream, boolean firstLayout) {
     }
 
     /** Returns the stamp of the hand-off that gave this view the partitions that it has at a stamp, if any did. */
-    public long handOffBelow(Feed of, long stamp) {
-        return followsLayouts() ? of.lastHandOffBelow(stream, stamp) : Stamps.NONE;
+    public long handOffBelow(HandOffIndex of, long stamp) {
+        return followsLayouts() ? of.lastBelow(stream, stamp) : Stamps.NONE;
     }
 
     /** Returns the epoch at a position, from the sum of its shards' epochs at the position's stamp. */
-    public int epochAt(Feed of, Position position, int shards) {
+    public int epochAt(HandOffIndex of, Position position, int shards) {
         long stamp = position.stamp();
         boolean passed = position.equals(Position.passed(stamp));
         return Lineage.withHandOffs(

@@ -11,6 +11,7 @@ import braid.model.ErrorCode;
 import braid.server.Attendance;
 import braid.wire.Bytes;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufOutputStream;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
@@ -29,6 +30,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.io.IOException;
+import java.io.OutputStreamWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -204,7 +206,11 @@ final class Exchange {
 
     /** Answers with a result as JSON, when it comes. */
     void reply(HttpResponseStatus status, CompletableFuture<?> result) {
-        when(result, value -> reply(status, JSON, (Json.write(value) + "\n").getBytes(UTF_8)));
+        when(result, value -> {
+            if (!ended) {
+                finishWith(whole(status, JSON, jsonOf(value)));
+            }
+        });
     }
 
     void reply(HttpResponseStatus status, String type, byte[] content) {
@@ -330,6 +336,17 @@ final class Exchange {
             endListeners.clear();
             onWritable = () -> {};
             onRefusal = this::fail;
+        }
+    }
+
+    /** Writes straight into the socket's buffer, since the text of a large answer and its copies would fill a small heap. */
+    private ByteBuf jsonOf(Object value) throws IOException {
+        ByteBuf content = channel.alloc().directBuffer();
+        try {
+            Json.mapper().writeValue(new OutputStreamWriter(new ByteBufOutputStream(content), UTF_8), value);
+            return content.writeByte('\n').retain();
+        } finally {
+            content.release();
         }
     }
 

@@ -137,15 +137,19 @@ final class Readout {
             answer.progress(place());
             held.onProgress();
         }
-        // While a batch waits here, each subscription may fill its credit and send one page more.
         held.set(answer.unsentBytes()
-                + (batch == null
-                        ? 0
-                        : query.bufferBytes()
-                                + (places.size() + 1L) * batch.page().weight()));
+                + (batch == null ? 0 : heldWith(batch.page().weight())));
         if (batch != null && exchange.isWritable()) {
             exchange.resume();
         }
+    }
+
+    /**
+     * While a batch waits for the socket, its stream may fill its credit and send one page more. Several streams are read
+     * only for a page, which waits for no socket, so what they have sent is counted anew in each turn.
+     */
+    private long heldWith(long batchBytes) {
+        return batchBytes + Math.max(query.bufferBytes() + batchBytes, reader.bufferedBytes());
     }
 
     private boolean hasBatch() {
@@ -224,7 +228,10 @@ final class Readout {
     }
 
     private void onEvicted() throws IOException {
-        answer.fail(new BraidException(
+        if (group != null) {
+            group.onFull();
+        }
+        onRefusal(new BraidException(
                 ErrorCode.OVERLOADED,
                 "This node is short of memory for its readers, and this one had waited longest. Resume from your last cursor.",
                 RESUME_AFTER_MILLIS));

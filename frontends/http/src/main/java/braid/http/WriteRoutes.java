@@ -17,6 +17,7 @@ import braid.server.Errand;
 import braid.server.Parts.Numbers;
 import braid.server.PlainSessions;
 import braid.server.Values;
+import braid.wire.Bytes;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
@@ -59,10 +60,30 @@ final class WriteRoutes {
                     "Idempotency-Key would have no effect. For safe retries, give a writer and a number.");
         }
         String account = exchange.name() + " " + MemoryBudget.tokenOf(exchange.channel());
-        if (!site.budget.admits(account, exchange.body().length())) {
+        Bytes body = exchange.body();
+        long reserved = 2L * body.length() + mostChangesIn(body) * CHANGE_OVERHEAD_BYTES;
+        if (!site.budget.tryAddWork(account, body.length(), reserved)) {
             throw new BraidException(
                     ErrorCode.OVERLOADED, "This node has too many unsaved writes. Try later, or another node.", 1000);
         }
+        try {
+            save(exchange, account, writer, number);
+        } finally {
+            site.budget.addWork(account, -reserved);
+        }
+    }
+
+    private static long mostChangesIn(Bytes body) {
+        int lines = 1;
+        for (int i = 0; i < body.length(); i++) {
+            lines += body.array()[body.offset() + i] == '\n' ? 1 : 0;
+        }
+        return Math.min(lines, MAX_CHANGES);
+    }
+
+    /** Counts the changes as they turn out to be, until they are saved or refused and the answer is made. */
+    private void save(Exchange exchange, String account, Optional<WriterId> writer, Optional<Integer> number)
+            throws IOException {
         List<ChangeInput> changes = ChangeLines.readAll(exchange.body(), MAX_CHANGES);
         if (changes.isEmpty()) {
             throw Exchange.invalid(
@@ -77,7 +98,9 @@ final class WriteRoutes {
                 .mapToLong(change -> 2L * change.bytes() + CHANGE_OVERHEAD_BYTES)
                 .sum();
         site.budget.addWork(account, bytes);
-        var unused = saved.whenComplete((all, failure) -> site.budget.addWork(account, -bytes));
+        exchange.onEnd(() -> {
+            var unused = saved.whenComplete((all, failure) -> site.budget.addWork(account, -bytes));
+        });
         exchange.reply(
                 HttpResponseStatus.OK,
                 saved.thenApply(all -> new Written(

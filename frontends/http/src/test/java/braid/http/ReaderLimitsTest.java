@@ -1,6 +1,7 @@
 package braid.http;
 
 import static braid.model.ErrorCode.OVERLOADED;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.BraidClient;
@@ -10,6 +11,7 @@ import braid.local.ClusterPlan;
 import braid.model.BraidException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -75,6 +77,30 @@ final class ReaderLimitsTest extends FrontendFixture {
         assertThat(values(curl.get("/v1/feeds/shared/changes?group=late&worker=" + late)
                         .ok()))
                 .containsExactly("0");
+    }
+
+    @Test
+    void aWorkerOfManyStreamsGetsALargePageOfOne() {
+        createWideTable("scans");
+        Random random = new Random(1);
+        String value =
+                random.ints(600_000, 'a', 'z' + 1).mapToObj(Character::toString).collect(joining());
+        curl.post(
+                        "/v1/tables/scans/changes",
+                        IntStream.range(0, 2)
+                                .mapToObj(i -> "{\"key\": \"k\", \"value\": \""
+                                        + value.substring(i * 300_000, (i + 1) * 300_000) + "\"}")
+                                .collect(joining("\n")))
+                .ok();
+        String worker = curl.post("/v1/groups/archive/workers", "{\"feed\": \"scans\"}")
+                .ok()
+                .get("worker")
+                .asText();
+
+        assertThat(values(curl.get("/v1/feeds/scans/changes?wait=1m&group=archive&worker=" + worker)
+                        .ok()))
+                .first()
+                .isEqualTo(value.substring(0, 300_000));
     }
 
     private void createWideTable(String name) {

@@ -30,6 +30,7 @@ final class Cache {
     final Broker broker;
     final Loop loop;
     final Encoder encoder = new Encoder();
+    final ReadAheads readAheads;
 
     private final MemoryBudget budget;
     private final Map<Key, Partition> partitions = new LinkedHashMap<>();
@@ -46,6 +47,7 @@ final class Cache {
         this.broker = broker;
         this.loop = broker.loop;
         this.budget = broker.budget;
+        this.readAheads = new ReadAheads(loop, budget.limit());
     }
 
     Partition partition(Claim claim) {
@@ -90,6 +92,11 @@ final class Cache {
         return extra.add(filler);
     }
 
+    /** Returns whether a filler is counted as a further one of its partition. */
+    boolean isFurther(Filler filler) {
+        return extra.contains(filler);
+    }
+
     void forget(Filler filler) {
         extra.remove(filler);
     }
@@ -101,6 +108,7 @@ final class Cache {
                 .toList()
                 .forEach(Filler::close);
         turnedAway.clear();
+        readAheads.sweep();
         shrink();
         partitions.values().removeIf(partition -> !partition.sweep());
     }

@@ -36,6 +36,7 @@ final class Filler {
 
     private final Loop loop;
     private final Encoder encoder;
+    private final ReadAheads readAheads;
     private final long openedFor;
     private final ArrayDeque<Batch> queue = new ArrayDeque<>();
     private long queuedBytes;
@@ -43,6 +44,7 @@ final class Filler {
     /** The position before the queue's first change. At first it may be below {@link #openedFor}. */
     private long position;
 
+    private long startStamp;
     private long usedAt;
     private long servingSince = Long.MAX_VALUE;
     private @Nullable Reader reader;
@@ -53,6 +55,7 @@ final class Filler {
         this.partition = partition;
         this.loop = partition.cache.loop;
         this.encoder = partition.cache.encoder;
+        this.readAheads = partition.cache.readAheads;
         this.openedFor = position;
         this.position = position;
         this.usedAt = loop.nowMicros();
@@ -61,10 +64,26 @@ final class Filler {
     void open() {
         Futures.whenDone(
                 loop,
-                partition.find(Goal.OFFSET, openedFor).thenCompose(start -> {
+                partition.find(Goal.OFFSET, openedFor),
+                start -> {
                     position = start.changes();
-                    return partition.cache.broker.own.read(partition.feed, partition.stream, start.stamp());
-                }),
+                    startStamp = start.stamp();
+                    if (closed) {
+                        return;
+                    }
+                    if (openedFor < partition.end() && !partition.cache.isFurther(this)) {
+                        readAheads.await(this);
+                    } else {
+                        read();
+                    }
+                },
+                this::fail);
+    }
+
+    void read() {
+        Futures.whenDone(
+                loop,
+                partition.cache.broker.own.read(partition.feed, partition.stream, startStamp),
                 opened -> {
                     reader = opened;
                     if (closed) {
@@ -95,6 +114,11 @@ final class Filler {
         return usedAt < loop.nowMicros() - Partition.IDLE_MICROS;
     }
 
+    /** Returns whether its stream cannot be read now. */
+    boolean isObstructed() {
+        return failure != null || (reader != null && reader.obstacle() != null);
+    }
+
     boolean hasHadItsTurn() {
         return servingSince < loop.nowMicros() - TURN_MICROS;
     }
@@ -117,8 +141,16 @@ final class Filler {
         return true;
     }
 
+    /** Gives up its queue. The partition's end then tells the next filler that it starts behind. */
+    void fallBehind() {
+        partition.onEnd(position
+                + queue.stream().mapToLong(batch -> batch.page().changes()).sum());
+        close();
+    }
+
     void close() {
         closed = true;
+        readAheads.forget(this);
         partition.forget(this);
         if (reader != null) {
             reader.close();
@@ -137,6 +169,10 @@ final class Filler {
             }
         } catch (BraidException refusal) {
             fail(refusal);
+        }
+        if (!closed) {
+            long counted = partition.cache.isFurther(this) ? 0 : queuedBytes;
+            readAheads.onQueue(this, counted, queue.isEmpty() && position >= partition.end());
         }
         if (queuedBytes > before) {
             partition.onMore(hasRoom() && position >= openedFor ? queuedBytes - before : Integer.MAX_VALUE);

@@ -194,8 +194,25 @@ public final class MemoryBudget {
         addWork(bytes);
     }
 
+    /**
+     * Counts a write as {@link #addWork(String, long)} does if it is admitted, in one step, so that threads cannot each
+     * admit one into the same room. One that takes much of the budget also leaves room for what connections hold, such as
+     * the answer to the one before it.
+     *
+     * @param requestBytes what its connection holds of it
+     */
+    public synchronized boolean tryAddWork(String account, long requestBytes, long bytes) {
+        long others = used() - requestBytes;
+        boolean admitted =
+                admits(account, requestBytes) && (bytes <= limit / 4 || others + bytes <= limit || others < limit / 8);
+        if (admitted) {
+            addWork(account, bytes);
+        }
+        return admitted;
+    }
+
     /** Like {@link #admits(long)}, but an account has only its share of the room, and for its small writes too. */
-    public boolean admits(String account, long requestBytes) {
+    boolean admits(String account, long requestBytes) {
         return workByAccount.heldBy(account) == 0
                 ? work.get() < limit / 2
                 : workByAccount.admits(account) && admits(requestBytes);

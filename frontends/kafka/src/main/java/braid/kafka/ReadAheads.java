@@ -1,0 +1,108 @@
+package braid.kafka;
+
+import static java.util.Objects.requireNonNull;
+
+import braid.host.Loop;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Bounds what the first fillers of all partitions read ahead of their consumers. One that starts behind needs a place
+ * before it reads, and they take turns, topic by topic. One that is live needs none, but their queues share a limit: beyond
+ * it the longest is closed, and comes back as one that is behind.
+ */
+final class ReadAheads {
+    /** A filler that is behind makes its merger and its flows hold about as much again as it does. */
+    private static final long PLACE_BYTES = 2 * Filler.BYTES;
+
+    private final Loop loop;
+    private final long places;
+    private final long mostLiveBytes;
+    private final Set<Filler> placed = new LinkedHashSet<>();
+    /** By feed. The first feed has the next turn. */
+    private final Map<Integer, Set<Filler>> waiting = new LinkedHashMap<>();
+
+    private final Map<Filler, Long> liveQueues = new LinkedHashMap<>();
+    private long liveBytes;
+    private boolean settling;
+
+    ReadAheads(Loop loop, long budgetBytes) {
+        this.loop = loop;
+        this.places = Math.max(1, budgetBytes / 2 / PLACE_BYTES);
+        this.mostLiveBytes = budgetBytes / 4;
+    }
+
+    /** Has a filler {@linkplain Filler#read read} once it has a place. */
+    void await(Filler filler) {
+        waiting.computeIfAbsent(filler.partition.feed.id(), feed -> new LinkedHashSet<>())
+                .add(filler);
+        settleSoon();
+    }
+
+    /** Hears of a filler's queue. One that has given out all that is known to exist needs its place no more. */
+    void onQueue(Filler filler, long bytes, boolean caughtUp) {
+        if (placed.contains(filler)) {
+            if (caughtUp) {
+                forget(filler);
+            }
+            return;
+        }
+        Long before = bytes == 0 ? liveQueues.remove(filler) : liveQueues.put(filler, bytes);
+        liveBytes += bytes - (before == null ? 0 : before);
+        if (liveBytes > mostLiveBytes) {
+            settleSoon();
+        }
+    }
+
+    void forget(Filler filler) {
+        if (placed.remove(filler)) {
+            settleSoon();
+        }
+        waiting.computeIfPresent(
+                filler.partition.feed.id(), (feed, line) -> line.remove(filler) && line.isEmpty() ? null : line);
+        onQueue(filler, 0, false);
+    }
+
+    /** Ends the turns that others are waiting for. */
+    void sweep() {
+        List<Filler> done = placed.stream()
+                .filter(filler -> filler.hasHadItsTurn() || filler.isObstructed())
+                .limit(waiting.values().stream().mapToLong(Set::size).sum())
+                .toList();
+        done.forEach(Filler::close);
+    }
+
+    /** Not at once, since a fetch may be going through the fillers. */
+    private void settleSoon() {
+        if (!settling) {
+            settling = true;
+            loop.execute(this::settle);
+        }
+    }
+
+    private void settle() {
+        settling = false;
+        while (liveBytes > mostLiveBytes) {
+            liveQueues.entrySet().stream()
+                    .max(Comparator.comparingLong(Map.Entry::getValue))
+                    .orElseThrow()
+                    .getKey()
+                    .fallBehind();
+        }
+        while (placed.size() < places && !waiting.isEmpty()) {
+            int feed = waiting.keySet().iterator().next();
+            Set<Filler> line = requireNonNull(waiting.remove(feed));
+            Filler next = line.iterator().next();
+            line.remove(next);
+            if (!line.isEmpty()) {
+                waiting.put(feed, line);
+            }
+            placed.add(next);
+            next.read();
+        }
+    }
+}
