@@ -35,7 +35,7 @@ public final class Control {
         reconciler.start();
         new ReplicaDisposer(context, shards.replicas(), catalog, surveyor, spreader).start();
         new ShardFinder(context, shards, catalog, surveyor).start(editor);
-        new Lookout(context, catalog, spreader).start();
+        new Lookout(context, catalog, shards.replicas(), spreader).start();
         new FailureDetector(context, shards.replicas(), catalog).start();
         new SlowCheck(context, shards).start(editor);
         new ShardRecovery(context, shards, catalog, editor, surveyor, spreader).start();
