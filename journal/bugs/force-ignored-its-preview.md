@@ -13,6 +13,7 @@ give up more. A token to be typed again would have broken every script that runs
 
 The audit then lost a shard on a busy machine with no preview at all: its only survivor stalled for 0.7 s and missed both surveys. So an unseen plan gives a node up
 only after it has been tried in vain for 3 s.
+The simulation also found a plan that its own check refused: among equal replicas both preferred a node, but not the same one. Now that decides only the survivor.
 
 **Cost.** One more message to each node for a preview. `--force` can take up to 3 s longer.
 

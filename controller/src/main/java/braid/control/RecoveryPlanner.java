@@ -112,9 +112,11 @@ final class RecoveryPlanner {
             }
         }
         missing.removeIf(node -> found.containsKey(node) && found.get(node).lastIndex() > 0);
+        // Only the survivor may depend on the preference, or the check of a plan would come to other voters.
+        ReplicaStatus top = found.values().stream().max(BY_LOG).orElse(null);
         List<Integer> ranked = found.keySet().stream()
                 .sorted(Comparator.<Integer, ReplicaStatus>comparing(found::get, BY_LOG.reversed())
-                        .thenComparing(node -> node != preferred))
+                        .thenComparing(node -> node != preferred || BY_LOG.compare(found.get(node), top) < 0))
                 .toList();
         int survivor = ranked.isEmpty() ? preferred : ranked.get(0);
         ReplicaStatus best = found.get(survivor);

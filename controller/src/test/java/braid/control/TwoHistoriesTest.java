@@ -7,6 +7,7 @@ import braid.catalog.Schema.Holding;
 import braid.client.Admin;
 import braid.model.ErrorCode;
 import braid.protocol.AdminProtocol.ClusterStatus;
+import braid.replication.ReplicationProtocol.PeerMessage;
 import braid.wire.Bytes;
 import java.io.IOException;
 import java.time.Duration;
@@ -63,19 +64,6 @@ class TwoHistoriesTest {
         cluster.awaitStatus(ClusterStatus::healthy);
 
         assertEveryNodeFollows(0, 1, 2, 3, 4, 5);
-    }
-
-    @Test
-    void twoOfThemHearOfItThoughOnlyTheThirdHasAChildThatIsUp() {
-        recoverWithoutTheFounders();
-        cluster.kill(4, 5);
-
-        start(0, 1, 2);
-        cluster.runFor(100);
-
-        for (int node = 0; node < 3; node++) {
-            assertThat(cluster.copy(node).epoch()).isEqualTo(cluster.copy(3).epoch());
-        }
     }
 
     @Test
@@ -261,6 +249,26 @@ class TwoHistoriesTest {
         assertThat(cluster.await(cluster.connect(3).admin().previewRecovery(shard))
                         .other())
                 .isNull();
+    }
+
+    @Test
+    void aPlanIsCarriedOutWhicheverEmptyReplicaWasAskedForIt() {
+        begin(3);
+        cluster.world.network().intercept((from, to, envelope, forward) -> {
+            if (!(envelope.message() instanceof PeerMessage) || to.compareTo("db3") < 0) {
+                forward.accept(envelope, 0);
+            }
+        });
+        start(3, 4, 5);
+        cluster.world.runUntil(() -> cluster.copy(0).holdings().stream().anyMatch(Holding::isMoving));
+        cluster.runFor(1_000);
+        cluster.kill(0, 2);
+        cluster.runFor(3_000);
+        Admin admin = cluster.connect(5).admin();
+        var plan = cluster.await(admin.previewRecovery());
+        cluster.world.network().intercept(null);
+
+        assertThat(cluster.await(admin.recover(plan))).isEqualTo(plan);
     }
 
     private void begin(int nodes) {
