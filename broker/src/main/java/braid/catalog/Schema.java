@@ -28,6 +28,9 @@ public final class Schema {
     /** By feed id. */
     public static final Kind<Definition> FEED = new Kind<>("feed/", Definition.class);
 
+    /** By a hash of the names of dropped feeds, so that there are never many. */
+    public static final Kind<UsedEras> USED_ERAS = new Kind<>("eras/", UsedEras.class);
+
     /** By feed id and version, each on its own, so that a move sends only its own layout. */
     public static final Kind<Committed> LAYOUT = new Kind<>("layout/", Committed.class);
 
@@ -56,6 +59,9 @@ public final class Schema {
 
     /** The recovery or restore with this number may have undone a change of the settings, so nothing is trimmed. */
     public record Doubt(int recovery) {}
+
+    /** The Kafka offsets of the dropped feeds with such names were all of lower eras than this. */
+    public record UsedEras(int count) {}
 
     /** The ids of the removed nodes, which are never reused. */
     public record Retired(List<Integer> nodes) {}
@@ -154,19 +160,23 @@ public final class Schema {
         }
     }
 
-    /** A table or feed without its layouts, and the ticket of the request that made it. */
-    public record Definition(Feed feed, long ticket) {
-        public static Definition of(Feed feed, long ticket) {
-            return new Definition(feed.withLayouts(List.of()), ticket);
+    /**
+     * A table or feed without its layouts, and the ticket of the request that made it.
+     *
+     * @param firstEra of its Kafka offsets, which thus differ from those of any dropped feed of its name
+     */
+    public record Definition(Feed feed, long ticket, int firstEra) {
+        public static Definition of(Feed feed, long ticket, int firstEra) {
+            return new Definition(feed.withLayouts(List.of()), ticket, firstEra);
         }
 
         /** Returns this definition as it is once a proposal has been decided. */
         public Definition settling(long proposal, List<Integer> homes) {
-            return new Definition(feed.withSettled(proposal, homes), ticket);
+            return new Definition(feed.withSettled(proposal, homes), ticket, firstEra);
         }
 
         public Definition prunedLike(Feed pruned) {
-            return new Definition(feed.withHorizons(pruned.oldestKept(), pruned.horizons()), ticket);
+            return new Definition(feed.withHorizons(pruned.oldestKept(), pruned.horizons()), ticket, firstEra);
         }
     }
 

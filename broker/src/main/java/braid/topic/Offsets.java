@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
 import braid.catalog.Catalog.Recovery;
+import braid.catalog.Schema;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -26,6 +27,7 @@ import braid.shard.ShardProtocol.Earliest;
 import braid.shard.ShardProtocol.Stamped;
 import braid.topic.TopicProtocol.FindTimestamp;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
@@ -71,7 +73,15 @@ final class Offsets {
         CompletableFuture<?> current = namesEra ? catalog.refresh().exceptionally(down -> null) : completedFuture(null);
         return current.thenCompose(known -> catalog.requireFeed(request.feed()))
                 .thenCompose(feed -> new Offsets(context.leaders(), eraStarts, feed, request.stream())
-                        .find(request, List.copyOf(catalog.recoveries())));
+                        .find(request, firstEraOf(feed, catalog), List.copyOf(catalog.recoveries())));
+    }
+
+    private static int firstEraOf(Feed feed, Catalog catalog) {
+        Schema.Definition definition = catalog.get(Schema.FEED, feed.id());
+        if (definition == null) {
+            throw new BraidException(ErrorCode.NOT_FOUND, "Feed '%s' has been dropped.".formatted(feed.name()));
+        }
+        return definition.firstEra();
     }
 
     static CompletableFuture<Offset> claim(NodeContext context, EraStarts eraStarts, ClaimOffset claim) {
@@ -85,7 +95,7 @@ final class Offsets {
     }
 
     /** The recoveries were listed before anything is counted. A list that is out of date makes an offset unsafe. */
-    private CompletableFuture<Offset> find(FindOffset request, List<Recovery> recoveries) {
+    private CompletableFuture<Offset> find(FindOffset request, int firstEra, List<Recovery> recoveries) {
         CompletableFuture<Point> found = switch (request.goal()) {
             case EARLIEST -> earliest(true);
             case LATEST -> latest();
@@ -95,10 +105,11 @@ final class Offsets {
             case OFFSET -> within((first, last) -> near(request.given(), first, last));
             case POSITION -> within((first, last) -> after(request.position(), first, last));
         };
-        List<CompletableFuture<Long>> eras = recoveries.stream()
+        // The eras of dropped feeds of this name have kept nothing.
+        List<CompletableFuture<Long>> eras = new ArrayList<>(Collections.nCopies(firstEra, completedFuture(0L)));
+        recoveries.stream()
                 .filter(recovery -> partitions.keySet().stream().anyMatch(recovery::concerns))
-                .map(recovery -> keptBy(recovery, recoveries))
-                .toList();
+                .forEach(recovery -> eras.add(keptBy(recovery, recoveries)));
         return found.thenCombine(
                 Futures.all(eras), (point, kept) -> new Offset(point.changes, point.stamp, recoveries.size(), kept));
     }

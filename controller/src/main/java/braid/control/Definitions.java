@@ -42,6 +42,11 @@ final class Definitions {
     /** The catalog must fit in a shard's registers, with room to spare for the changes that keep it alive. */
     private static final long MAX_CATALOG_BYTES = 4 << 20;
 
+    private static final int NAME_HASHES = 1 << 14;
+
+    /** A Kafka offset has room for 9,223 eras, and each forced recovery may take one. */
+    private static final int MAX_FIRST_ERA = 8_000;
+
     private final NodeContext context;
     private final CatalogCopy catalog;
     private final Editor editor;
@@ -98,8 +103,10 @@ final class Definitions {
                         ErrorCode.UNAVAILABLE, "The cluster is still forming. See 'braid cluster status'.", 100);
             }
             checkRoom(catalog);
+            int firstEra = usedEras(name);
+            require(firstEra <= MAX_FIRST_ERA, "The name '%s' has been used too often. Choose another.", name);
             Feed feed = maker.apply(draft);
-            draft.put(Schema.FEED, feed.id(), Definition.of(feed, ticket));
+            draft.put(Schema.FEED, feed.id(), Definition.of(feed, ticket, firstEra));
             draft.put(Schema.LAYOUT, Committed.name(feed.id(), 0), new Committed(feed.layout(), 0));
             editor.orders().check(draft, Orders.feed(name), ticket);
             return new Created(feed);
@@ -205,10 +212,23 @@ final class Definitions {
         Feed feed = catalog.feed(id);
         if (feed != null) {
             require(!feed.isTable(), "'%s' is a table. Its own feed lasts as long as it does.", feed.name());
+            int lastEra = requireNonNull(catalog.get(Schema.FEED, id)).firstEra()
+                    + catalog.recoveries().size();
+            int used = Math.max(usedEras(feed.name()), lastEra + 1);
+            draft.put(Schema.USED_ERAS, hashOf(feed.name()), new Schema.UsedEras(used));
             draft.remove(Schema.FEED, id);
             editor.orders().close(draft, Orders.feed(feed.name()));
             feed.layouts().forEach(layout -> draft.remove(Schema.LAYOUT, Committed.name(id, layout.version())));
         }
+    }
+
+    private int usedEras(String name) {
+        Schema.UsedEras used = catalog.get(Schema.USED_ERAS, hashOf(name));
+        return used == null ? 0 : used.count();
+    }
+
+    private static int hashOf(String name) {
+        return Math.floorMod(Bytes.utf8(name).checksum(), NAME_HASHES);
     }
 
     static void checkRoom(CatalogCopy catalog) {

@@ -12,7 +12,7 @@ import java.util.List;
  *
  * <p>The two are equal until a forced recovery gives up changes. Others then take their positions, so those get offsets
  * of a new era, far above. An offset of an old era beyond what was kept thus names nothing, and is refused wherever its
- * reader stored it.
+ * reader stored it. A feed with the name of a dropped one begins in a new era too. Offset 0 is every feed's beginning.
  *
  * @param recoveries how many forced recoveries the cluster had had
  * @param eras the position at which each era but the first begins
@@ -47,8 +47,9 @@ public record Numbering(int recoveries, List<Long> eras) {
             if (position > eras.get(later)) {
                 throw new BraidException(
                         ErrorCode.CURSOR_UNSAFE,
-                        "Offset " + offset + " is from before a forced recovery, which may have lost changes that "
-                                + "this reader has seen. Check your copy, then seek to a time or to the beginning.");
+                        "Offset " + offset
+                                + " is from before a forced recovery, which may have lost changes that this reader has"
+                                + " seen, or of a dropped feed of this name. Check your copy, then seek to a time or to the beginning.");
             }
         }
         return position;

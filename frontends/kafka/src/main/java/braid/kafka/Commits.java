@@ -150,9 +150,17 @@ final class Commits {
                     List<KafkaOffset> traced = offsets.stream()
                             .map(offset -> withOrigin(call, stored, offset))
                             .toList();
-                    return stored.commit(traced)
-                            .thenApply(
-                                    done -> traced.equals(offsets) ? Errors.NONE : onDroppedFeed(call, stored.group));
+                    if (traced.equals(offsets)) {
+                        return stored.commit(offsets).thenApply(done -> Errors.NONE);
+                    }
+                    // An offset of a dropped feed sends the group to the new one's beginning, unless it has got
+                    // further.
+                    List<KafkaOffset> stale = traced.stream()
+                            .filter(offset -> !offsets.contains(offset))
+                            .filter(offset -> stored.identityOf(new TopicPartition(offset.feed(), offset.stream()))
+                                    .isEmpty())
+                            .toList();
+                    return stored.commit(stale).thenApply(done -> onDroppedFeed(call, stored.group));
                 },
                 error -> error);
     }

@@ -6,6 +6,8 @@ import braid.model.BraidException;
 import braid.model.ChangeFormat;
 import braid.model.ErrorCode;
 import braid.model.Feed;
+import braid.model.Layout;
+import braid.model.Table;
 import braid.protocol.KafkaProtocol;
 import braid.protocol.KafkaProtocol.ProducerBatch;
 import braid.wire.ByteReader;
@@ -36,6 +38,8 @@ final class Decoder {
 
     private static final int MAX_RECORDS = 150_000;
 
+    private static final int NO_PARTITION = -1;
+
     private final Decompressor decompressor = new Decompressor(MAX_BYTES);
     private final ChangeFormat change = new ChangeFormat();
     private final ByteWriter headers = new ByteWriter();
@@ -43,9 +47,10 @@ final class Decoder {
 
     /** Decodes what a producer sent for a partition of a table's topic. */
     Decoded decode(@Nullable BaseRecords records, Feed table, int partition) {
-        return decode(
-                records,
-                table.tables().get(0).partitionWithoutKey(table.layouts().get(0), partition));
+        Table own = table.tables().get(0);
+        Layout first = table.layouts().get(0);
+        int withoutKey = own.partitionWithoutKey(first, partition);
+        return decode(records, first.streamOf(own.slotOf(withoutKey)) == partition ? withoutKey : NO_PARTITION);
     }
 
     Decoded decode(@Nullable BaseRecords records, int partitionWithoutKey) {
@@ -58,7 +63,12 @@ final class Decoder {
             ByteWriter changes = new ByteWriter(body.length() + body.length() / 8);
             int count = 0;
             for (ByteReader in = body.reader(); in.hasRemaining(); count++) {
-                add(present(field(in)).reader(), batch.baseTimestamp(), partitionWithoutKey, changes);
+                try {
+                    add(present(field(in)).reader(), batch.baseTimestamp(), partitionWithoutKey, changes);
+                } catch (BraidException refusal) {
+                    // The Java client would split a batch of several, without end if the others are small.
+                    throw count == 0 && !in.hasRemaining() ? refusal : invalid(refusal.getMessage());
+                }
                 if (!fits(batch, count + 1, changes.size())) {
                     throw tooLarge(batch);
                 }
@@ -133,6 +143,10 @@ final class Decoder {
         readHeaders(record);
         if (record.hasRemaining()) {
             throw new MalformedException("A record is longer than its fields");
+        }
+        if (key == null && partitionWithoutKey == NO_PARTITION) {
+            throw invalid("The table has fewer partitions than streams, and none in this one for records without a key."
+                    + " Give them keys, or write to a table with more partitions.");
         }
         int start = changes.size();
         ChangeFormat.writeRecord(

@@ -2,17 +2,23 @@ package braid.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import braid.kafka.Decoder.Decoded;
 import braid.model.BraidException;
 import braid.model.ChangeFormat;
 import braid.model.ErrorCode;
+import braid.model.Feed;
+import braid.model.Table;
 import braid.wire.Bytes;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.CompressionType;
@@ -75,6 +81,26 @@ class DecoderTest {
     }
 
     @Test
+    void oversizedValueFailsItsBatchForGoodAndNotSoThatItIsSplit() {
+        SimpleRecord large = new SimpleRecord(new byte[1], new byte[1_100_000]);
+        SimpleRecord small = new SimpleRecord(new byte[1], new byte[1]);
+        assertThat(refusalOf(large)).isEqualTo(ErrorCode.TOO_LARGE);
+        assertThat(refusalOf(large, small)).isEqualTo(ErrorCode.INVALID_ARGUMENT);
+        assertThat(refusalOf(small, large)).isEqualTo(ErrorCode.INVALID_ARGUMENT);
+    }
+
+    @Test
+    void recordWithoutAKeyIsRefusedWhereItWouldBeReadInAnotherPartition() {
+        Feed topic = Feed.create(1, 1, "events", List.of(Table.create(1, "events", 2, "", 12, 8)), List.of(), 8);
+        MemoryRecords keyless = MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[1]));
+        MemoryRecords keyed = MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[1], new byte[1]));
+        assertThat(IntStream.range(0, 8))
+                .allMatch(partition -> decoder.decode(keyed, topic, partition).count() == 1)
+                .filteredOn(partition -> catchThrowable(() -> decoder.decode(keyless, topic, partition)) == null)
+                .hasSize(2);
+    }
+
+    @Test
     void retryWithNewTimestampsHasTheSameChecksum() {
         assertThat(checksumOf(1, "value"))
                 .isEqualTo(checksumOf(1L << 40, "value"))
@@ -110,6 +136,12 @@ class DecoderTest {
                 .hasMessageContaining("Lower batch.size")
                 .isInstanceOfSatisfying(
                         BraidException.class, why -> assertThat(why.code()).isEqualTo(code));
+    }
+
+    private ErrorCode refusalOf(SimpleRecord... records) {
+        MemoryRecords batch = MemoryRecords.withIdempotentRecords(Compression.NONE, 1, (short) 0, 0, records);
+        return catchThrowableOfType(BraidException.class, () -> decoder.decode(batch, 0))
+                .code();
     }
 
     private int checksumOf(long timestamp, String value) {

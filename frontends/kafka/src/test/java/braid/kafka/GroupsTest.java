@@ -7,6 +7,7 @@ import braid.client.GroupOptions;
 import braid.client.Start;
 import braid.protocol.GroupProtocol.GroupStatus;
 import braid.protocol.GroupProtocol.Kind;
+import braid.protocol.KafkaProtocol;
 import braid.protocol.KafkaProtocol.Brokers;
 import braid.protocol.KafkaProtocol.FindBrokers;
 import java.io.IOException;
@@ -172,7 +173,7 @@ class GroupsTest extends ClusterFixture {
         try (var consumer = member("again", "again")) {
             assertThat(TestCluster.take(consumer, 1))
                     .map(ConsumerRecord::offset)
-                    .startsWith(0L);
+                    .startsWith(KafkaProtocol.ERA_OFFSETS);
         }
     }
 

@@ -1,5 +1,6 @@
 package braid.kafka;
 
+import static braid.protocol.KafkaProtocol.ERA_OFFSETS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -120,10 +121,43 @@ class ResumingTest extends ClusterFixture {
                     "a refusal", () -> catchThrowable(() -> consumer.commitSync(stale)) instanceof KafkaException);
         }
         try (var consumer = member("remade", "remade")) {
-            assertThat(offsets(consumer, 30)).isEqualTo(range(0, 30));
+            assertThat(offsets(consumer, 30)).isEqualTo(range(ERA_OFFSETS, ERA_OFFSETS + 30));
             consumer.commitSync();
             assertThat(consumer.committed(Set.of(partition)).get(partition).offset())
-                    .isEqualTo(30);
+                    .isEqualTo(ERA_OFFSETS + 30);
+        }
+    }
+
+    @Test
+    void offsetThatAProgramKeptIsRefusedInEveryLaterFeedOfTheName() throws IOException {
+        tableWithTenRecords("base");
+        createFeed("kept", "base", 1);
+        for (int era = 1; era <= 2; era++) {
+            replaceFeed("kept", "base", 1);
+            try (Wire wire = new Wire(cluster.nodes.kafkaAddress(era))) {
+                assertThat(errorOf(wire, "kept", (era - 1) * ERA_OFFSETS + 5))
+                        .isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED);
+                assertThat(errorOf(wire, "kept", era * ERA_OFFSETS + 5)).isEqualTo(Errors.NONE);
+            }
+        }
+    }
+
+    @Test
+    void refusedCommitLeavesTheGroupWhereItIsInTheNewFeed() {
+        TopicPartition partition = new TopicPartition("renewed", 0);
+        tableWithTenRecords("under");
+        createFeed("renewed", "under", 1);
+        try (var tool = cluster.consumer("group.id", "renewed", "enable.auto.commit", false)) {
+            var stale = Map.of(partition, new OffsetAndMetadata(5));
+            tool.commitSync(stale);
+            replaceFeed("renewed", "under", 1);
+            try (var consumer = member("renewed", "renewed")) {
+                TestCluster.take(consumer, 10);
+                consumer.commitSync();
+            }
+            assertThatThrownBy(() -> tool.commitSync(stale)).hasMessageContaining("not within the range");
+            assertThat(tool.committed(Set.of(partition)).get(partition).offset())
+                    .isEqualTo(ERA_OFFSETS + 10);
         }
     }
 
@@ -147,7 +181,7 @@ class ResumingTest extends ClusterFixture {
             assertThat(answer).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
         }
         try (var consumer = member("outlived", "outlived")) {
-            assertThat(offsets(consumer, 30)).isEqualTo(range(0, 30));
+            assertThat(offsets(consumer, 30)).isEqualTo(range(ERA_OFFSETS, ERA_OFFSETS + 30));
         }
     }
 
@@ -303,6 +337,15 @@ class ResumingTest extends ClusterFixture {
                 }
             }
         }
+    }
+
+    /** A node may take a moment to learn of a new feed. */
+    private static Errors errorOf(Wire wire, String topic, long offset) throws IOException {
+        Errors error;
+        do {
+            error = Errors.forCode(wire.fetch(topic, offset, 1).errorCode());
+        } while (error == Errors.UNKNOWN_TOPIC_OR_PARTITION);
+        return error;
     }
 
     private TopicPartition tableWithTenRecords(String name) {
