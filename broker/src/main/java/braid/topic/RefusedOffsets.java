@@ -21,6 +21,7 @@ import java.util.function.Supplier;
 /**
  * The offsets that consumers were refused as not of their partitions. One that went on asking for its offset would skip
  * all before it once the topic had grown, so the refusal is stored, and holds on every node until it asks for another.
+ * Only the connection that was refused can show that, since other consumers may go by the same name.
  */
 final class RefusedOffsets {
     /** A shard has a fixed number of registers for them, where a new refusal displaces whichever had its place. */
@@ -45,9 +46,9 @@ final class RefusedOffsets {
                         .formatted(own.offset));
             }
             return end.get().thenCompose(found -> {
-                String why = faultOf(claim, feed, found);
+                String why = Numbering.of(found).faultOf(claim.offset(), found.changes());
                 Put put = new Put(key, Put.ANY, why.isEmpty() ? null : Records.encode(Refusal.class, own));
-                CompletableFuture<?> stored = why.isEmpty() && earlier.isEmpty()
+                CompletableFuture<?> stored = why.isEmpty() && (earlier.isEmpty() || !claim.wasRefused())
                         ? completedFuture(null)
                         : leaders.call(new UpdateRegisters(shard, List.of(put)));
                 return stored.thenApply(done -> {
@@ -58,13 +59,6 @@ final class RefusedOffsets {
                 });
             });
         });
-    }
-
-    private static String faultOf(ClaimOffset claim, Feed feed, Offset end) {
-        if (claim.offset() > 0 && claim.identity() != feed.identity()) {
-            return "The feed was dropped, and another has its name. Read that from offset 0, or restart the consumer.";
-        }
-        return Numbering.of(end).faultOf(claim.offset(), end.changes());
     }
 
     private static BraidException foreign(String why) {

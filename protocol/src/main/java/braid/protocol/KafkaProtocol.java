@@ -112,11 +112,11 @@ public final class KafkaProtocol implements Vocabulary.Protocol {
      * Asks for the {@link Goal#LATEST} point on behalf of a consumer that wants to read from a Kafka offset. One that is
      * not of this partition gets {@code CURSOR_FOREIGN}, and again from any node until that consumer claims another.
      *
-     * @param identity of the feed in which the consumer got the offset
-     * @param reader the same whenever this consumer asks
+     * @param reader the same whenever this consumer asks, and for others of its host and {@code client.id}
+     * @param wasRefused whether this very consumer has had the error, so that another offset is its answer to that
      */
     @Tag(219)
-    public record ClaimOffset(int feed, int stream, long offset, long identity, long reader)
+    public record ClaimOffset(int feed, int stream, long offset, long reader, boolean wasRefused)
             implements Request<Offset> {}
 
     @Tag(215)

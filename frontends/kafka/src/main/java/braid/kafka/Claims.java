@@ -12,7 +12,9 @@ import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.KafkaProtocol.Offset;
 import braid.protocol.Numbering;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -35,8 +37,10 @@ final class Claims {
     private final Map<TopicPartition, CompletableFuture<Claim>> fetched = new HashMap<>();
     private final Map<TopicPartition, Claim> committed = new HashMap<>();
 
-    // The identities of the feeds that the client's fetches and its commits are of, which may have been dropped since.
-    private final Map<TopicPartition, Long> sources = new HashMap<>();
+    /** The partitions in which the client was last told that its offset is beyond the end. */
+    private final Set<TopicPartition> refused = new HashSet<>();
+
+    /** The identities of the feeds that the client's commits are of, which may have been dropped since. */
     private final Map<TopicPartition, Long> origins = new HashMap<>();
 
     /** Returns a claim whose end is at or above an offset, or a refusal, which stays until it is forgotten. */
@@ -94,11 +98,16 @@ final class Claims {
     }
 
     private CompletableFuture<Claim> ask(Call<?> call, Feed feed, TopicPartition name, long offset) {
-        long origin = offset > 0 ? sources.getOrDefault(name, feed.identity()) : feed.identity();
-        sources.put(name, origin);
         return call.caller()
                 .client
-                .call(new ClaimOffset(feed.id(), name.partition(), offset, origin, call.client()))
+                .call(new ClaimOffset(feed.id(), name.partition(), offset, call.client(), refused.contains(name)))
+                .whenComplete((end, failure) -> {
+                    if (failure == null) {
+                        refused.remove(name);
+                    } else if (Futures.isRefusal(failure, ErrorCode.CURSOR_FOREIGN)) {
+                        refused.add(name);
+                    }
+                })
                 .thenApply(end -> new Claim(feed, name.partition(), end));
     }
 

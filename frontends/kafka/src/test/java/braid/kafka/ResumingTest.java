@@ -93,6 +93,31 @@ class ResumingTest extends ClusterFixture {
     }
 
     @Test
+    void seekBeyondTheEndStaysAnErrorThoughAnotherClientOfTheSameNameReads() throws IOException {
+        tableWithTenRecords("shared");
+        try (Wire wire = new Wire(cluster.nodes.kafkaAddress(0))) {
+            assertThat(errorOf(wire, "shared", 25)).isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED);
+        }
+        cluster.write("shared", 10, 30);
+        try (Wire neighbour = new Wire(cluster.nodes.kafkaAddress(0));
+                Wire restarted = new Wire(cluster.nodes.kafkaAddress(0))) {
+            assertThat(errorOf(neighbour, "shared", 0)).isEqualTo(Errors.NONE);
+            assertThat(errorOf(restarted, "shared", 25)).isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED);
+        }
+    }
+
+    @Test
+    void connectionThatOnceReadADroppedFeedTakesASoundOffsetOfTheNewOne() throws IOException {
+        tableWithTenRecords("beneath");
+        createFeed("passed", "beneath", 1);
+        try (Wire wire = new Wire(cluster.nodes.kafkaAddress(0))) {
+            assertThat(errorOf(wire, "passed", 5)).isEqualTo(Errors.NONE);
+            replaceFeed("passed", "beneath", 1);
+            assertThat(errorOf(wire, "passed", ERA_OFFSETS + 5)).isEqualTo(Errors.NONE);
+        }
+    }
+
+    @Test
     void groupThatKafkajsResetsToTheEarliestStartsThere() throws Exception {
         tableWithTenRecords("rewound");
         String reset = """
