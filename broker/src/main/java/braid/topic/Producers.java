@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Where it cannot tell whether a batch is saved, it <em>fences</em> the producer's epoch: every batch of it fails for
  * good. A stock client reports that, takes the next epoch, and sends the rest of its unanswered batches with new
- * numbers. Those may be saved too, so the next epochs are fenced in turn until none can be left. librdkafka
- * renumbers in every partition after an error in any, so a new epoch that begins with a known batch is always fenced.
+ * numbers. It also does that by itself, after a timeout or an error in any partition. So a new epoch is fenced in turn
+ * if it begins with records that may be saved, which its {@link Traces} tell.
  *
  * <p>Times are the intake's uptime, which no clock's step changes.
  */
@@ -35,7 +35,10 @@ final class Producers {
     private static final String LOST_MARKS = "intake/lost/marks";
 
     /** As many as a producer may have in flight on one connection. */
-    private static final int RECENT_BATCHES = 5;
+    static final int RECENT_BATCHES = 5;
+
+    /** Lets a producer go on whose new records are like its old ones in every byte, timestamps too. */
+    private static final int MAX_REFUSALS = 64;
 
     private static final long[] NONE = {};
     private static final int FEW_MARKS = 1024;
@@ -44,7 +47,7 @@ final class Producers {
     private static final long SWEEP_MICROS = 10_000_000;
 
     /** A producer that has been silent for so long is taken to have no unanswered batch. */
-    private static final long RETRY_MICROS = 900_000_000;
+    static final long RETRY_MICROS = 900_000_000;
 
     /** An id has this bit, which the stamps that were once ids lack, then a count of recoveries, then random bits. */
     private static final long ID_FLAG = 1L << 62;
@@ -56,12 +59,35 @@ final class Producers {
      *
      * @param next the sequence number that is expected
      * @param recent for each of the last batches, its first number and then its checksum
-     * @param fences how many epochs are still to be refused at most, counting this one
-     * @param contents for each of the last batches, a checksum that covers its timestamps too
-     * @param latest the latest timestamp in any batch of the last epoch that was taken
+     * @param fences not 0 if this epoch is refused; above 1, how many batches of which there is no trace are yet to be
+     *     refused, counting this epoch's
+     * @param checksums only from earlier releases: for each of the last batches, a checksum that covers its timestamps too
+     * @param refusals how many epochs in a row have been refused for their traces
      */
     private record Mark(
-            long producer, int epoch, int next, long[] recent, long usedAt, int fences, long[] contents, long latest) {}
+            long producer,
+            int epoch,
+            int next,
+            long[] recent,
+            long usedAt,
+            int fences,
+            long[] checksums,
+            long unusedTimestamp,
+            @Nullable Traces stored,
+            int refusals) {
+        Mark(long producer, int epoch, int next, long[] recent, long usedAt, int fences, Traces traces, int refusals) {
+            this(producer, epoch, next, recent, usedAt, fences, NONE, 0, traces, refusals);
+        }
+
+        Traces traces() {
+            return stored != null ? stored : Traces.ofWholeBatches(checksums);
+        }
+
+        /** Release 0.3.0 encoded some records differently, so its checksums prove nothing. */
+        boolean hasOtherEncoding() {
+            return stored == null && checksums.length == 0;
+        }
+    }
 
     /** A producer whose id counts at least {@code recoveries} began after the loss. */
     private record Loss(long at, int recoveries) {}
@@ -104,8 +130,6 @@ final class Producers {
         String key = MARKS + batch.table() + "/" + batch.stream() + "/" + Long.toString(batch.producer(), 36);
         Mark mark = markOf(key, batch, now);
         int checksum = ChangeFormat.checksumWithoutTimestamps(batch.changes());
-        int content = batch.changes().checksum();
-        long latest = ChangeFormat.latestTimestamp(batch.changes());
         long print = ((long) batch.sequence() << 32) | Integer.toUnsignedLong(checksum);
         if (mark.fences > 0 && batch.epoch() <= mark.epoch) {
             throw fenced();
@@ -118,22 +142,24 @@ final class Producers {
         }
         if (batch.epoch() < mark.epoch || batch.sequence() != (sameEpoch ? mark.next : 0)) {
             if (gaps.isLasting(key, batch, now)) {
-                throw batch.epoch() < mark.epoch ? fenced() : fence(key, batch, mark.contents, fencesFor(mark), now);
+                throw batch.epoch() < mark.epoch ? fenced() : fence(key, batch, mark.fences, 0, now);
             }
             throw new BraidException(
                     ErrorCode.OUT_OF_ORDER,
                     "The batch with epoch %d and sequence number %d is not the producer's next."
                             .formatted(batch.epoch(), batch.sequence()));
         }
-        int fences = (mark.fences > 0 ? mark.fences : fencesFor(mark)) - 1;
-        if (!sameEpoch && fences > 0 && mayHaveTaken(mark, content, latest)) {
-            throw fence(key, batch, mark.contents, fences, now);
+        if (!sameEpoch && mark.refusals < MAX_REFUSALS && mark.traces().mayInclude(batch, now)) {
+            throw fence(key, batch, mark.fences, mark.refusals + 1, now);
         }
+        if (mark.fences > 1) {
+            throw fenceBlindly(key, batch, mark.fences - 1, now);
+        }
+        // A client keeps its records in order. So if a new epoch's first is not saved, none that follows it is.
+        Traces traces = (sameEpoch ? mark.traces() : Traces.NONE).with(batch, now);
         long[] recent = append(sameEpoch ? mark.recent : NONE, print);
-        long[] contents = append(sameEpoch ? mark.contents : NONE, content);
         int next = (batch.sequence() + batch.count()) & Integer.MAX_VALUE;
-        long latestInEpoch = sameEpoch ? Math.max(mark.latest, latest) : latest;
-        put(key, new Mark(batch.producer(), batch.epoch(), next, recent, now, 0, contents, latestInEpoch));
+        put(key, new Mark(batch.producer(), batch.epoch(), next, recent, now, 0, traces, 0));
         return true;
     }
 
@@ -157,27 +183,29 @@ final class Producers {
         Register lostMarks = shard.registers().get(LOST_MARKS);
         if (stored == null) {
             if (isRecent(lostMarks, now) && recoveriesBefore(batch.producer()) < lossIn(lostMarks).recoveries) {
-                throw fence(key, batch, NONE, RECENT_BATCHES, now);
+                throw fenceBlindly(key, batch, RECENT_BATCHES, now);
             }
             boolean goesOn = batch.sequence() > 0 && forgotten.expects(key, batch.epoch(), batch.sequence());
-            return new Mark(batch.producer(), batch.epoch(), goesOn ? batch.sequence() : 0, NONE, now, 0, NONE, 0);
+            return new Mark(
+                    batch.producer(), batch.epoch(), goesOn ? batch.sequence() : 0, NONE, now, 0, Traces.NONE, 0);
         }
         Mark mark = markIn(stored);
         // However late a repeat comes, it must not be called saved.
         boolean repeats = batch.epoch() == mark.epoch && isBefore(batch.sequence(), mark.next);
         if (isAfter(lostMarks, stored) && (repeats || isRecent(lostMarks, now))) {
-            throw fence(key, batch, NONE, RECENT_BATCHES, now);
+            throw fenceBlindly(key, batch, RECENT_BATCHES, now);
         }
         Register lostChanges = shard.registers().get(LOST_CHANGES);
         if (isAfter(lostChanges, stored) && (repeats || isRecent(lostChanges, now))) {
-            throw fence(key, batch, mark.contents, fencesFor(mark), now);
+            throw fence(key, batch, mark.fences, 0, now);
         }
         return mark;
     }
 
     /** Throws unless a batch from before the producer's next is one of its last few. */
     private static void requireRepeat(ProducerBatch batch, long print, Mark mark) {
-        if (Arrays.stream(mark.recent).anyMatch(earlier -> earlier == print)) {
+        int ignoredBits = mark.hasOtherEncoding() ? Integer.SIZE : 0;
+        if (Arrays.stream(mark.recent).anyMatch(earlier -> (earlier ^ print) >>> ignoredBits == 0)) {
             return;
         }
         if (isBefore(batch.sequence(), (int) (mark.recent[0] >>> 32))) {
@@ -193,22 +221,6 @@ final class Producers {
                         .formatted(batch.sequence()));
     }
 
-    /** One epoch for the batch that finds the fence, and one for each that may come again with a new number. */
-    private static int fencesFor(Mark mark) {
-        return mark.contents.length == 0 ? Math.max(mark.fences, 1) : 1 + RECENT_BATCHES;
-    }
-
-    /**
-     * A fenced mark has no contents if they were lost, and then any batch may be one of them. Otherwise they are only the
-     * last few, and a batch that another node has left unanswered may be older. A later timestamp rules that out.
-     */
-    private static boolean mayHaveTaken(Mark mark, int content, long latest) {
-        boolean mayBeOlder = mark.fences > 0 && mark.contents.length == RECENT_BATCHES && latest <= mark.latest;
-        return mayBeOlder
-                || mark.contents.length == 0
-                || Arrays.stream(mark.contents).anyMatch(earlier -> earlier == content);
-    }
-
     private static long[] append(long[] earlier, long last) {
         long[] recent =
                 Arrays.copyOfRange(earlier, Math.max(0, earlier.length + 1 - RECENT_BATCHES), earlier.length + 1);
@@ -216,19 +228,33 @@ final class Producers {
         return recent;
     }
 
-    private BraidException fence(String key, ProducerBatch batch, long[] contents, int fences, long now) {
+    private BraidException fence(String key, ProducerBatch batch, int fences, int refusals, long now) {
+        return fence(key, batch, tracesOf(key), Math.max(fences, 1), refusals, now);
+    }
+
+    /** Refuses a batch that may be saved without a trace. It leaves one now, in case the refusal is lost. */
+    private BraidException fenceBlindly(String key, ProducerBatch batch, int fences, long now) {
+        return fence(key, batch, tracesOf(key).with(batch, now), fences, 0, now);
+    }
+
+    private BraidException fence(String key, ProducerBatch batch, Traces traces, int fences, int refusals, long now) {
         Mark known = find(key);
         int epoch = known == null ? batch.epoch() : Math.max(known.epoch, batch.epoch());
-        put(key, new Mark(batch.producer(), epoch, 0, NONE, now, fences, contents, known == null ? 0 : known.latest));
+        put(key, new Mark(batch.producer(), epoch, 0, NONE, now, fences, traces, refusals));
         return fenced();
+    }
+
+    private Traces tracesOf(String key) {
+        Mark known = find(key);
+        return known == null ? Traces.NONE : known.traces();
     }
 
     private static BraidException fenced() {
         return new BraidException(
                 ErrorCode.WRITER_FORGOTTEN,
-                "The cluster has lost track of this producer, as after a forced recovery or a restore. Its last"
-                        + " acknowledged records may be gone, and this batch may be saved in part. Later ones will be"
-                        + " taken once the producer has a new epoch.");
+                "This batch may be saved already, in whole or in part: the producer has numbered it anew, or the cluster"
+                        + " has lost track of the producer. After a forced recovery or a restore, its last acknowledged"
+                        + " records may be gone. Later ones will be taken once the producer has a new epoch.");
     }
 
     private void put(String key, Mark mark) {

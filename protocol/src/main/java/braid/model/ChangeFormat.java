@@ -103,17 +103,6 @@ public final class ChangeFormat {
         return (int) checksum.getValue();
     }
 
-    /** Returns the latest timestamp among some changes, or 0 if none has one. */
-    public static long latestTimestamp(Bytes changes) {
-        long latest = 0;
-        ChangeFormat change = new ChangeFormat();
-        for (ByteReader in = changes.reader(); in.hasRemaining(); ) {
-            change.read(in);
-            latest = Math.max(latest, change.hasTimestamp() ? change.timestamp : 0);
-        }
-        return latest;
-    }
-
     /** Moves the window onto the reader's next change, and the reader past it. */
     public void read(ByteReader in) {
         array = in.array();

@@ -143,11 +143,20 @@ public final class KafkaProtocol implements Vocabulary.Protocol {
      * @param sequence the producer's number for the first change
      * @param changes {@code count} changes in {@link braid.model.ChangeFormat}
      * @param identity the table's, since a recovery of the catalog may give its id to another; or 0 for any
+     * @param connection a random number for the connection that it came by
      */
     public record ProducerBatch(
-            int table, int stream, long producer, int epoch, int sequence, int count, Bytes changes, long identity) {
+            int table,
+            int stream,
+            long producer,
+            int epoch,
+            int sequence,
+            int count,
+            Bytes changes,
+            long identity,
+            long connection) {
         public ProducerBatch(int table, int stream, long producer, int epoch, int sequence, int count, Bytes changes) {
-            this(table, stream, producer, epoch, sequence, count, changes, 0);
+            this(table, stream, producer, epoch, sequence, count, changes, 0, 0);
         }
 
         /** Returns the room that such a batch takes in an intake, which adds partition ids and a producer's mark. */

@@ -194,7 +194,8 @@ final class Production {
                                 batch.baseSequence(),
                                 decoded.count(),
                                 decoded.changes(),
-                                table.identity()));
+                                table.identity(),
+                                call.connection().id));
     }
 
     private void refuse(String topic, PartitionProduceResponse answer, BraidException why) {

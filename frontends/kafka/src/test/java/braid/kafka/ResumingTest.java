@@ -160,9 +160,9 @@ class ResumingTest extends ClusterFixture {
         for (int era = 1; era <= 2; era++) {
             replaceFeed("kept", "base", 1);
             try (Wire wire = new Wire(cluster.nodes.kafkaAddress(era))) {
+                assertThat(errorOf(wire, "kept", era * ERA_OFFSETS + 5)).isEqualTo(Errors.NONE);
                 assertThat(errorOf(wire, "kept", (era - 1) * ERA_OFFSETS + 5))
                         .isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED);
-                assertThat(errorOf(wire, "kept", era * ERA_OFFSETS + 5)).isEqualTo(Errors.NONE);
             }
         }
     }

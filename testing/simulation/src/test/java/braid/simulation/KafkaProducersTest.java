@@ -35,6 +35,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What becomes of idempotent Kafka producers when a cluster loses or forgets what it knew of them. */
 class KafkaProducersTest {
@@ -100,13 +101,7 @@ class KafkaProducersTest {
         record EarlierMark(long producer, int epoch, int next, long[] recent) {}
         start(1, 3);
         int last = Integer.MAX_VALUE;
-        Bytes mark = Records.encode(EarlierMark.class, new EarlierMark(1, 0, last, new long[] {(last - 1L) << 32}));
-        Put put = new Put("intake/mark/" + orders.id() + "/0/1", Put.ANY, mark);
-        SimNode leader = cluster.leaderOf(0).orElseThrow();
-        leader.host.loop().execute(() -> {
-            var unused = SimCluster.shardOn(leader, 0).update(List.of(put));
-        });
-        world.runFor(Duration.ofSeconds(1));
+        storeMark(Records.encode(EarlierMark.class, new EarlierMark(1, 0, last, new long[] {(last - 1L) << 32})));
 
         assertThat(produce(0, 1, SHARDS - 1, "after")).contains(ErrorCode.OUT_OF_ORDER);
         assertThat(produce(0, 1, last, "across")).isEmpty();
@@ -134,7 +129,8 @@ class KafkaProducersTest {
         start(1, 6);
         long producer = newProducer();
         for (int number = 0; number < 7; number++) {
-            assertThat(produce(0, timedBatch(producer, 0, number, number))).isEmpty();
+            assertThat(produce(0, via(number < 2 ? 1 : 2, timedBatch(producer, 0, number, number))))
+                    .isEmpty();
         }
         recoverFrom(followerOf(1), 1);
 
@@ -142,6 +138,81 @@ class KafkaProducersTest {
         assertThat(produce(0, timedBatch(producer, 1, 0, 1))).contains(ErrorCode.WRITER_FORGOTTEN);
         assertThat(produce(0, timedBatch(producer, 2, 0, 7))).isEmpty();
         assertThat(valuesIn(0)).containsExactly("0", "1", "2", "3", "4", "5", "6", "7");
+    }
+
+    /** librdkafka drops the records that have timed out, and fills the batch up with later ones. */
+    @Test
+    void restOfASavedBatchIsNotSavedAgainInANewEpoch() {
+        start(1, 3);
+        assertThat(produce(0, timedBatch(1, 0, 0, 1, 2, 3))).isEmpty();
+
+        assertThat(produce(0, timedBatch(1, 1, 0, 2, 3, 4))).contains(ErrorCode.WRITER_FORGOTTEN);
+        assertThat(produce(0, timedBatch(1, 2, 0, 5))).isEmpty();
+        assertThat(valuesIn(0)).containsExactly("1", "2", "3", "5");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 6})
+    void batchAtAPausedNodeIsNotSavedAgainInANewEpoch(int laterConnections) {
+        start(1, 3);
+        int sent = 0;
+        assertThat(produce(0, via(1, timedBatch(1, 0, sent++, 0)))).isEmpty();
+        for (; sent <= 10 * laterConnections; sent++) {
+            assertThat(produce(0, via(2 + (sent - 1) / 10, timedBatch(1, 0, sent, sent))))
+                    .isEmpty();
+        }
+
+        assertThat(produce(0, timedBatch(1, 1, 0, 0))).contains(ErrorCode.WRITER_FORGOTTEN);
+        assertThat(produce(0, timedBatch(1, 2, 0, sent))).isEmpty();
+        assertThat(valuesIn(0)).hasSize(sent + 1).doesNotHaveDuplicates();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void batchIsNotSavedAgainThoughManyOfItsRefusalsAreLost(int recoveredShard) {
+        start(1, 6);
+        long producer = newProducer();
+        assertThat(produce(1, timedBatch(producer, 0, 0, 1))).isEmpty();
+        world.runFor(100_000);
+        recoverFrom(followerOf(recoveredShard), recoveredShard);
+
+        for (int epoch = 0; epoch < 20; epoch++) {
+            assertThat(produce(1, timedBatch(producer, epoch, 0, 1))).contains(ErrorCode.WRITER_FORGOTTEN);
+        }
+        assertThat(valuesIn(0)).containsExactly("1");
+    }
+
+    @Test
+    void newEpochWithNewRecordsIsTakenThoughItsTimestampsDoNotRise() {
+        start(1, 3);
+        for (int sent = 0; sent < 10; sent++) {
+            assertThat(produce(0, via(1 + sent / 7, timedBatch(1, 0, sent, 100 + sent))))
+                    .isEmpty();
+        }
+        assertThat(produce(0, timedBatch(1, 1, 0, 50))).isEmpty();
+    }
+
+    @Test
+    void retryIsRecognisedThoughAnEarlierReleaseEncodedItDifferently() {
+        record EarlierMark(long producer, int epoch, int next, long[] recent) {}
+        start(1, 3);
+        storeMark(Records.encode(EarlierMark.class, new EarlierMark(1, 0, SHARDS, new long[] {12345})));
+
+        assertThat(produce(0, 1, 0, "saved before")).isEmpty();
+        assertThat(valuesIn(0)).isEmpty();
+    }
+
+    @Test
+    void batchThatAnEarlierReleaseSavedIsNotSavedAgainInANewEpoch() {
+        record EarlierMark(
+                long producer, int epoch, int next, long[] recent, long at, int fences, long[] contents, long latest) {}
+        start(1, 3);
+        ProducerBatch saved = timedBatch(1, 1, 0, 1, 2);
+        long[] contents = {saved.changes().checksum()};
+        storeMark(Records.encode(EarlierMark.class, new EarlierMark(1, 0, 2, new long[] {12345}, 0, 0, contents, 2)));
+
+        assertThat(produce(0, saved)).contains(ErrorCode.WRITER_FORGOTTEN);
+        assertThat(produce(0, timedBatch(1, 2, 0, 3))).isEmpty();
     }
 
     @Test
@@ -298,6 +369,15 @@ class KafkaProducersTest {
         frontend = cluster.client(cluster.newHost("door"));
     }
 
+    private void storeMark(Bytes mark) {
+        Put put = new Put("intake/mark/" + orders.id() + "/0/1", Put.ANY, mark);
+        SimNode leader = cluster.leaderOf(0).orElseThrow();
+        leader.host.loop().execute(() -> {
+            var unused = SimCluster.shardOn(leader, 0).update(List.of(put));
+        });
+        world.runFor(Duration.ofSeconds(1));
+    }
+
     private void awaitHealth() {
         cluster.await("health", cluster::isHealthy, cluster::toString);
     }
@@ -431,12 +511,27 @@ class KafkaProducersTest {
         return new ProducerBatch(orders.id(), 0, producer, epoch, sequence, SHARDS, changes.view());
     }
 
-    /** Returns a batch of one record, whose value is its timestamp. */
-    private ProducerBatch timedBatch(long producer, int epoch, int sequence, long timestamp) {
+    /** Returns a batch of records whose values are their timestamps. */
+    private ProducerBatch timedBatch(long producer, int epoch, int sequence, long... timestamps) {
         ByteWriter changes = new ByteWriter();
-        Bytes value = Bytes.utf8(Long.toString(timestamp));
-        ChangeFormat.writeRecord(changes, Bytes.utf8(keyIn(0)), 0, value, Bytes.EMPTY, Bytes.EMPTY, timestamp);
-        return new ProducerBatch(orders.id(), 0, producer, epoch, sequence, 1, changes.view());
+        for (long timestamp : timestamps) {
+            Bytes value = Bytes.utf8(Long.toString(timestamp));
+            ChangeFormat.writeRecord(changes, Bytes.utf8(keyIn(0)), 0, value, Bytes.EMPTY, Bytes.EMPTY, timestamp);
+        }
+        return new ProducerBatch(orders.id(), 0, producer, epoch, sequence, timestamps.length, changes.view());
+    }
+
+    private static ProducerBatch via(long connection, ProducerBatch batch) {
+        return new ProducerBatch(
+                batch.table(),
+                batch.stream(),
+                batch.producer(),
+                batch.epoch(),
+                batch.sequence(),
+                batch.count(),
+                batch.changes(),
+                0,
+                connection);
     }
 
     private String keyIn(int shard) {

@@ -1,0 +1,89 @@
+package braid.topic;
+
+import static braid.topic.Producers.RECENT_BATCHES;
+import static braid.topic.Producers.RETRY_MICROS;
+
+import braid.model.ChangeFormat;
+import braid.protocol.KafkaProtocol.ProducerBatch;
+import braid.wire.ByteReader;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+
+/**
+ * What recognises a producer's saved records when they come again with new numbers. Only batches whose answer it has not
+ * had can: the last five of each connection. It may drop a batch's first records and add later ones, but the rest still
+ * has that batch's last record. So a batch's <em>trace</em> is a checksum of that record, timestamp included.
+ *
+ * @param own the traces of the last batches that came by {@code connection}
+ * @param earlier those of earlier connections, oldest first
+ * @param movedAt when a batch last came by another connection than the one before
+ * @param latest a positive timestamp that no record exceeds
+ * @param untraced if traces have been dropped for lack of room, a timestamp that none of their records exceeds
+ */
+record Traces(int connection, int[] own, int[] earlier, long movedAt, long latest, long untraced) {
+    private static final long NEVER = 0;
+    private static final int MAX_EARLIER = 2 * RECENT_BATCHES;
+    private static final int[] EMPTY = {};
+
+    static final Traces NONE = new Traces(0, EMPTY, EMPTY, 0, NEVER, NEVER);
+
+    /** Earlier releases stored checksums of whole batches. */
+    static Traces ofWholeBatches(long[] checksums) {
+        return new Traces(
+                0, Arrays.stream(checksums).mapToInt(each -> (int) each).toArray(), EMPTY, 0, NEVER, NEVER);
+    }
+
+    Traces with(ProducerBatch batch, long now) {
+        ChangeFormat record = new ChangeFormat();
+        long newLatest = Math.max(latest, NEVER + 1);
+        for (ByteReader in = batch.changes().reader(); in.hasRemaining(); ) {
+            record.read(in);
+            newLatest = Math.max(newLatest, timestampOf(record));
+        }
+        int[] trace = {record.encoded().checksum()};
+        int via = Long.hashCode(batch.connection());
+        int[] kept = isRecent(now) ? earlier : EMPTY;
+        long doubted = isRecent(now) ? untraced : NEVER;
+        if (via == connection) {
+            return new Traces(via, lastOf(own, trace, RECENT_BATCHES), kept, movedAt, newLatest, doubted);
+        }
+        boolean overflows = kept.length + own.length > MAX_EARLIER;
+        return new Traces(via, trace, lastOf(kept, own, MAX_EARLIER), now, newLatest, overflows ? latest : doubted);
+    }
+
+    /** Returns whether a batch may begin with a record that is saved. */
+    boolean mayInclude(ProducerBatch batch, long now) {
+        ChangeFormat record = new ChangeFormat();
+        ByteReader in = batch.changes().reader();
+        record.read(in);
+        if (untraced != NEVER && isRecent(now) && timestampOf(record) <= untraced) {
+            return true;
+        }
+        while (!has(record.encoded().checksum())) {
+            if (!in.hasRemaining()) {
+                return has(batch.changes().checksum());
+            }
+            record.read(in);
+        }
+        return true;
+    }
+
+    private boolean isRecent(long now) {
+        return now - movedAt < RETRY_MICROS;
+    }
+
+    private boolean has(int trace) {
+        return Arrays.stream(own).anyMatch(each -> each == trace)
+                || Arrays.stream(earlier).anyMatch(each -> each == trace);
+    }
+
+    private static long timestampOf(ChangeFormat record) {
+        return record.hasTimestamp() ? record.timestamp() : 0;
+    }
+
+    private static int[] lastOf(int[] first, int[] second, int most) {
+        return IntStream.concat(Arrays.stream(first), Arrays.stream(second))
+                .skip(Math.max(0, first.length + second.length - most))
+                .toArray();
+    }
+}
