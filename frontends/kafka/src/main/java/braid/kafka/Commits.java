@@ -3,6 +3,7 @@ package braid.kafka;
 import static braid.kafka.StartOffsets.NO_OFFSET;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import braid.kafka.StartOffsets.Past;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -18,6 +19,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
@@ -157,8 +159,8 @@ final class Commits {
                     // further.
                     List<KafkaOffset> stale = traced.stream()
                             .filter(offset -> !offsets.contains(offset))
-                            .filter(offset -> stored.identityOf(new TopicPartition(offset.feed(), offset.stream()))
-                                    .isEmpty())
+                            .filter(offset ->
+                                    stored.identityOf(partitionOf(offset)).isEmpty())
                             .toList();
                     return stored.commit(stale).thenApply(done -> onDroppedFeed(call, stored.group));
                 },
@@ -170,7 +172,7 @@ final class Commits {
      * its connection is taken to be still in the feed of its last commit.
      */
     private static KafkaOffset withOrigin(Call<OffsetCommitRequestData> call, StoredGroup stored, KafkaOffset offset) {
-        TopicPartition name = new TopicPartition(offset.feed(), offset.stream());
+        TopicPartition name = partitionOf(offset);
         long guess = isMember(call) ? stored.identityOf(name).orElse(offset.identity()) : offset.identity();
         long origin = call.connection().claims.originOf(name, guess);
         return new KafkaOffset(offset.feed(), offset.stream(), offset.offset(), offset.metadata(), origin);
@@ -196,8 +198,12 @@ final class Commits {
         record.offsets()
                 .forEach(offset -> stored.computeIfAbsent(offset.feed(), topic -> new LinkedHashMap<>())
                         .put(offset.stream(), offset));
-        Map<String, Long> since = new HashMap<>();
-        Generation.decode(record.state()).beginnings().forEach(each -> since.put(each.topic(), each.millis()));
+        Generation last = Generation.decode(record.state());
+        boolean hasProgress = record.offsets().stream().anyMatch(offset -> offset.offset() > 0);
+        Map<String, Past> pasts = new HashMap<>();
+        last.beginnings()
+                .forEach(each -> pasts.put(
+                        each.topic(), new Past(each.millis(), each.generation() != last.number(), hasProgress)));
         Map<String, List<Integer>> asked = new LinkedHashMap<>();
         if (call.request().topics() == null) {
             stored.forEach((topic, offsets) -> asked.put(topic, List.copyOf(offsets.keySet())));
@@ -210,16 +216,16 @@ final class Commits {
         }
         List<CompletableFuture<OffsetFetchResponseTopic>> topics = new ArrayList<>();
         asked.forEach((topic, partitions) ->
-                topics.add(answer(call, topic, partitions, stored.getOrDefault(topic, Map.of()), since.get(topic))));
+                topics.add(answer(call, topic, partitions, stored.getOrDefault(topic, Map.of()), pasts.get(topic))));
         return Futures.all(topics).thenApply(new OffsetFetchResponseData()::setTopics);
     }
 
     private static CompletableFuture<OffsetFetchResponseTopic> answer(
-            Call<?> call,
+            Call<OffsetFetchRequestData> call,
             String topic,
             List<Integer> partitions,
             Map<Integer, KafkaOffset> stored,
-            @Nullable Long since) {
+            @Nullable Past past) {
         CompletableFuture<List<Long>> offsets = call.caller()
                 .currentTopic(topic)
                 .thenCompose(feed -> {
@@ -228,8 +234,17 @@ final class Commits {
                             .forEach(partition ->
                                     call.connection().claims.onResumed(new TopicPartition(topic, partition), feed));
                     return Futures.all(partitions.stream()
-                            .map(new StartOffsets(call.caller(), feed, stored, since)::of)
-                            .toList());
+                                    .map(new StartOffsets(call.caller(), feed, stored, past)::of)
+                                    .toList())
+                            .thenCompose(found -> {
+                                List<KafkaOffset> zeros = IntStream.range(0, found.size())
+                                        .filter(i -> past != null && found.get(i) == 0)
+                                        .mapToObj(partitions::get)
+                                        .filter(partition -> !stored.containsKey(partition))
+                                        .map(partition -> new KafkaOffset(topic, partition, 0, "", feed.identity()))
+                                        .toList();
+                                return keepStarts(call, zeros).thenApply(kept -> found);
+                            });
                 });
         return Refusals.orElse(offsets, why -> {
                     if (why.isRetryable()) {
@@ -250,6 +265,36 @@ final class Commits {
                     }
                     return answers;
                 });
+    }
+
+    /**
+     * Stores the offsets 0 at which members are about to start. The group then depends on no clock to resume there, is
+     * told if records expire before it has read any, and shows its lag.
+     */
+    private static CompletableFuture<Void> keepStarts(Call<OffsetFetchRequestData> call, List<KafkaOffset> starts) {
+        if (starts.isEmpty()) {
+            return completedFuture(null);
+        }
+        return call.broker()
+                .coordinator
+                .find(call.broker(), call.caller(), call.request().groupId())
+                .thenCompose(stored -> {
+                    List<KafkaOffset> absent = starts.stream()
+                            .filter(start ->
+                                    stored.identityOf(partitionOf(start)).isEmpty())
+                            .toList();
+                    return absent.isEmpty() || stored.group.phase() == Group.Phase.EMPTY
+                            ? completedFuture(null)
+                            : stored.commit(absent);
+                })
+                // Whoever may only look at the group still gets its answer.
+                .exceptionallyCompose(failure -> Futures.isRefusal(failure, ErrorCode.FORBIDDEN)
+                        ? completedFuture(null)
+                        : Futures.refused(ErrorCode.UNAVAILABLE, "The group's start was not stored."));
+    }
+
+    private static TopicPartition partitionOf(KafkaOffset offset) {
+        return new TopicPartition(offset.feed(), offset.stream());
     }
 
     private static OffsetFetchResponsePartition answer(int partition, long offset) {

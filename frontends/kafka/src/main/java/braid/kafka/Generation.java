@@ -13,8 +13,8 @@ record Generation(
         int number, String protocolType, String protocol, String leader, List<Seat> seats, List<Beginning> beginnings) {
     record Seat(Member.Profile profile, Bytes assignment) {}
 
-    /** When the consumer joined that was the first to be assigned a topic. See {@link StartOffsets}. */
-    record Beginning(String topic, long millis) {}
+    /** When the consumer joined that was the first to be assigned a topic, and in which generation. See {@link StartOffsets}. */
+    record Beginning(String topic, long millis, int generation) {}
 
     static Generation decode(Bytes state) {
         return state.length() == 0

@@ -302,7 +302,8 @@ final class Group {
     private void assign(Member member, Bytes assignment) {
         member.assignment = assignment;
         for (KafkaPartition partition : partitionsOf(member)) {
-            beginnings.computeIfAbsent(partition.feed(), topic -> new Beginning(topic, member.joinedAtMillis));
+            beginnings.computeIfAbsent(
+                    partition.feed(), topic -> new Beginning(topic, member.joinedAtMillis, generation));
         }
     }
 

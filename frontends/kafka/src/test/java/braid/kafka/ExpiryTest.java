@@ -40,6 +40,14 @@ class ExpiryTest {
         try (var consumer = cluster.consumer("group.id", "billing")) {
             consumer.commitSync(Map.of(ORDERS, new OffsetAndMetadata(0)));
         }
+        try (var consumer = cluster.consumer("group.id", "away", "enable.auto.commit", false)) {
+            consumer.subscribe(List.of("orders"));
+            TestCluster.await("the assignment", () -> {
+                consumer.poll(Duration.ofMillis(20));
+                return !consumer.assignment().isEmpty();
+            });
+            consumer.position(ORDERS);
+        }
         cluster.write("orders", 0, 100);
         var last = new FindOffset(
                 cluster.braid.await(cluster.braid.describe("orders")).id(), 0, Goal.OFFSET, 99);
@@ -68,6 +76,15 @@ class ExpiryTest {
             assertThatThrownBy(() -> consumer.position(ORDERS)).isInstanceOf(TopicAuthorizationException.class);
         }
         assertThat(List.of(0, 1, 2)).anyMatch(node -> cluster.hasLogged(node, "retention has removed changes up to"));
+    }
+
+    @Test
+    void groupThatWasGivenTheEmptyTopicAndNeverCommittedIsTold() {
+        try (var consumer = cluster.consumer("group.id", "away", "enable.auto.commit", false)) {
+            consumer.subscribe(List.of("orders"));
+            assertThatThrownBy(() -> consumer.poll(TestCluster.PATIENCE))
+                    .isInstanceOf(TopicAuthorizationException.class);
+        }
     }
 
     @Test

@@ -236,6 +236,39 @@ class ResumingTest extends ClusterFixture {
         }
     }
 
+    /** A consumer that is told "no offset" asks for the end a moment later, and passes over what came in between. */
+    @Test
+    void groupIsGivenAnOffsetInAnEmptyPartitionAndKeepsIt() throws Exception {
+        cluster.createTable("fresh", 4);
+        try (var consumer = member("fresh", "fresh");
+                var admin = cluster.admin()) {
+            awaitPositions(consumer, 4);
+            assertThat(consumer.committed(consumer.assignment()).values())
+                    .hasSize(4)
+                    .containsOnly(new OffsetAndMetadata(0));
+            assertThat(admin.listConsumerGroupOffsets("fresh")
+                            .partitionsToOffsetAndMetadata()
+                            .get())
+                    .hasSize(4);
+        }
+    }
+
+    @Test
+    void groupThatHasCommittedIsGivenAnOffsetInEveryQuietPartitionOfAllItsTopics() {
+        TopicPartition read = tableWithTenRecords("read");
+        TopicPartition unread = tableWithTenRecords("unread");
+        try (var consumer = member("both", "read")) {
+            consumer.subscribe(List.of("read", "unread"));
+            awaitPositions(consumer, 2);
+            assertThat(consumer.position(unread)).isEqualTo(10);
+            consumer.commitSync(Map.of(read, new OffsetAndMetadata(10)));
+        }
+        try (var consumer = member("both", "unread")) {
+            awaitPositions(consumer, 1);
+            assertThat(consumer.committed(Set.of(unread)).get(unread)).isEqualTo(new OffsetAndMetadata(0));
+        }
+    }
+
     /** librdkafka and kafkajs commit nothing for a partition that gave them no record. */
     @Test
     void groupGetsWhatWasWrittenWhileItWasAwayToPartitionsWithoutACommit() {
