@@ -13,7 +13,11 @@ public class LargeValue {
             for (int round = 0; round < 20; round++) { // Whether the two share a batch is a matter of timing.
                 producer.send(new ProducerRecord<>("orders", "large", "x".repeat(1_100_000)));
                 Thread.sleep(Boolean.parseBoolean(args[1]) ? 500 : 0);
-                producer.send(new ProducerRecord<>("orders", "small", "v")).get(20, TimeUnit.SECONDS);
+                var answer = new CompletableFuture<>(); // The client's own future overflows the stack as the batch is split again and again.
+                producer.send(new ProducerRecord<>("orders", "small", "v"), (saved, refusal) -> {
+                    var unused = refusal == null ? answer.complete(saved) : answer.completeExceptionally(refusal);
+                });
+                answer.get(20, TimeUnit.SECONDS);
             }
             System.out.println("outcome: every small record was saved");
         } catch (TimeoutException silence) {
