@@ -28,7 +28,9 @@ import braid.shard.DropSweeper;
 import braid.shard.Shards;
 import braid.wire.Bytes;
 import braid.wire.Message;
-import java.util.Comparator;
+import braid.wire.Records;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -36,6 +38,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes clients' requests about groups, on any node, and passes each to its group's coordinator. */
 public final class Groups {
+    /** A page of the list ends with the shard that takes it past this. One shard's groups, and this, fit in a frame. */
+    private static final int PAGE_BYTES = 2 << 20;
+
+    private static final int SHARDS_A_PAGE = 16;
+
     private final NodeContext context;
     private final Measurings measurings;
     private final Function<Link, @Nullable Token> tokens;
@@ -63,7 +70,7 @@ public final class Groups {
         groups.passAndMeasure(ShowGroup.class);
         groups.passAndMeasure(SeekGroup.class);
         groups.passAndMeasure(DropGroup.class);
-        context.dispatcher().serve(ListGroups.class, (link, list) -> groups.list());
+        context.dispatcher().serve(ListGroups.class, (link, list) -> groups.list(list.firstShard()));
     }
 
     /** Returns the shard that keeps a group. */
@@ -89,15 +96,22 @@ public final class Groups {
                 .call(new Forward(shardOf(request.group(), shards()), tokens.apply(link), request, false));
     }
 
-    private CompletableFuture<GroupList> list() {
+    private CompletableFuture<GroupList> list(int firstShard) {
         context.leaders().requireRoom();
-        return Futures.all(IntStream.range(0, shards())
+        int first = Math.max(0, Math.min(firstShard, shards()));
+        return Futures.all(IntStream.range(first, Math.min(first + SHARDS_A_PAGE, shards()))
                         .mapToObj(shard -> context.leaders().call(new ListInShard(shard)))
                         .toList())
-                .thenApply(lists -> new GroupList(lists.stream()
-                        .flatMap(list -> list.groups().stream())
-                        .sorted(Comparator.comparing(GroupSummary::name))
-                        .toList()));
+                .thenApply(lists -> {
+                    List<GroupSummary> groups = new ArrayList<>();
+                    int taken = 0;
+                    for (long bytes = 0; taken < lists.size() && bytes < PAGE_BYTES; taken++) {
+                        bytes += Records.encode(GroupList.class, lists.get(taken))
+                                .length();
+                        groups.addAll(lists.get(taken).groups());
+                    }
+                    return new GroupList(groups, first + taken < shards() ? first + taken : 0);
+                });
     }
 
     private int shards() {

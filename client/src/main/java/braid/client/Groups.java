@@ -14,7 +14,6 @@ import braid.protocol.GroupProtocol.Advance;
 import braid.protocol.GroupProtocol.Checkpoints;
 import braid.protocol.GroupProtocol.DropGroup;
 import braid.protocol.GroupProtocol.GetGroupTicket;
-import braid.protocol.GroupProtocol.GroupList;
 import braid.protocol.GroupProtocol.GroupStatus;
 import braid.protocol.GroupProtocol.GroupSummary;
 import braid.protocol.GroupProtocol.GroupTicket;
@@ -26,6 +25,8 @@ import braid.protocol.ReadProtocol.Described;
 import braid.protocol.ReadProtocol.Locate;
 import braid.protocol.ReadProtocol.Located;
 import braid.wire.Message;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -62,7 +63,18 @@ public final class Groups {
     }
 
     public CompletableFuture<List<GroupSummary>> list() {
-        return client.call(new ListGroups()).thenApply(GroupList::groups);
+        return listFrom(0, new ArrayList<>());
+    }
+
+    private CompletableFuture<List<GroupSummary>> listFrom(int shard, List<GroupSummary> found) {
+        return client.call(new ListGroups(shard)).thenCompose(page -> {
+            found.addAll(page.groups());
+            return page.nextShard() > 0
+                    ? listFrom(page.nextShard(), found)
+                    : CompletableFuture.completedFuture(found.stream()
+                            .sorted(Comparator.comparing(GroupSummary::name))
+                            .toList());
+        });
     }
 
     /** Returns who holds each stream, what it waits for, and its lag. */

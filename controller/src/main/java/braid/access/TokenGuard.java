@@ -181,12 +181,14 @@ final class TokenGuard implements Access {
                     .toList());
         }
         if (reply instanceof GroupList all && !token.mayEverywhere(Level.SEE)) {
-            return new GroupList(all.groups().stream()
-                    .filter(group -> group.owner().equals(token.owner()))
-                    .map(group -> withVisibleFeeds(token, group))
-                    .filter(group ->
-                            group.kind() == Kind.KAFKA || !group.feeds().isEmpty())
-                    .toList());
+            return new GroupList(
+                    all.groups().stream()
+                            .filter(group -> group.owner().equals(token.owner()))
+                            .map(group -> withVisibleFeeds(token, group))
+                            .filter(group ->
+                                    group.kind() == Kind.KAFKA || !group.feeds().isEmpty())
+                            .toList(),
+                    all.nextShard());
         }
         // Whoever writes a Kafka group's record can name any feed in it.
         if (reply instanceof GroupStatus status && !token.mayEverywhere(Level.SEE)) {

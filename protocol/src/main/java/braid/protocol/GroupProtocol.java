@@ -166,11 +166,13 @@ public final class GroupProtocol implements Vocabulary.Protocol {
         }
     }
 
+    /** Asks for the groups of as many shards, from this one on, as fit in a reply. */
     @Tag(183)
-    public record ListGroups() implements Request<GroupList> {}
+    public record ListGroups(int firstShard) implements Request<GroupList> {}
 
+    /** Some groups, in no order, and the shard from which to ask for the rest, or 0 if there are none. */
     @Tag(184)
-    public record GroupList(List<GroupSummary> groups) implements Message {}
+    public record GroupList(List<GroupSummary> groups, int nextShard) implements Message {}
 
     /** A group. {@code owner} is empty in a cluster without tokens. */
     public record GroupSummary(String name, Kind kind, List<String> feeds, List<String> workers, String owner) {}

@@ -1,6 +1,9 @@
 package braid.host.real;
 
 import braid.host.Connection;
+import braid.link.LinkProtocol.Failure;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
 import braid.wire.Bytes;
 import braid.wire.Envelope;
 import braid.wire.MalformedException;
@@ -175,12 +178,23 @@ final class ConnectionOutput {
             try {
                 queue(encoder.encode(next));
             } catch (MalformedException tooLong) {
-                LOG.error("Cannot send {}: {}", next.message().getClass().getSimpleName(), tooLong.getMessage());
-                connection.abort(String.valueOf(tooLong.getMessage()));
+                onTooLong(next, String.valueOf(tooLong.getMessage()));
             }
         }
         unweighed = 0;
         blocked |= backlogBytes > HIGH_WATER_BYTES;
+    }
+
+    /** A reply is replaced by a refusal, since other requests share the connection. Any other message would be missed. */
+    private void onTooLong(Envelope envelope, String why) {
+        String type = envelope.message().getClass().getSimpleName();
+        LOG.error("Cannot send {}: {}", type, why);
+        if (envelope.call() < 0) {
+            var refusal = new BraidException(ErrorCode.TOO_LARGE, "The answer (" + type + ") cannot be sent: " + why);
+            queue(encoder.encode(new Envelope(envelope.call(), Failure.of(refusal))));
+        } else {
+            connection.abort(why);
+        }
     }
 
     private void queue(List<Bytes> frame) {

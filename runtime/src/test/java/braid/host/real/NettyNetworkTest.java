@@ -85,6 +85,21 @@ final class NettyNetworkTest {
     }
 
     @Test
+    void aReplyThatFitsNoFrameBecomesARefusalAndTheConnectionStays() throws Exception {
+        Connection connection = connect(port);
+        loop.execute(() -> List.of(
+                        AS_NODE, new Envelope(-7, text(Limits.FRAME_BYTES).message()), PING)
+                .forEach(connection::send));
+
+        assertThat(server.next()).isEqualTo(AS_NODE);
+        assertThat(server.next()).isInstanceOfSatisfying(Envelope.class, reply -> {
+            assertThat(reply.call()).isEqualTo(-7);
+            assertThat(((Failure) reply.message()).toException().code()).isEqualTo(ErrorCode.TOO_LARGE);
+        });
+        assertThat(server.next()).isEqualTo(PING);
+    }
+
+    @Test
     void queuedTasksShareAWriteThatDoesNotWaitForLaterOnes() throws Exception {
         withHandler = true;
         Connection connection = connect(port);

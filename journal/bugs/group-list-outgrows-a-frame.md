@@ -1,0 +1,17 @@
+# Very many groups broke the list of groups, and the connection that asked for it
+
+Found by a tester. A token that may only read made 23,000 groups with names of 755 bytes. The list of groups and the
+overview then failed every time with a retryable 503, and each attempt closed a connection that other requests shared.
+
+**Cause.** All shards' groups were joined into one reply, which passed the 16 MiB of a frame. A connection that could not
+send a message was closed.
+
+**Fix.** The list comes in pages of up to 16 shards and about 2 MiB, which the client puts together. A reply of any kind that
+fits no frame is replaced by `TOO_LARGE`, which names it, and the connection stays.
+
+**Cost.** One request for each 16 shards. `ListGroups` and `GroupList` have a new field.
+
+**Left.** Monitoring still puts all groups into one message. With over 16 MiB of names the overview gets `TOO_LARGE`. By the
+code, a node whose replicas hold so many also counts as silent when another gathers the groups' lags. Those messages need pages too.
+
+**Tests.** `ManyGroupsTest` and `NettyNetworkTest.aReplyThatFitsNoFrameBecomesARefusalAndTheConnectionStays`.
