@@ -111,7 +111,8 @@ final class Offsets {
                 .filter(recovery -> partitions.keySet().stream().anyMatch(recovery::concerns))
                 .forEach(recovery -> eras.add(keptBy(recovery, recoveries)));
         return found.thenCombine(
-                Futures.all(eras), (point, kept) -> new Offset(point.changes, point.stamp, recoveries.size(), kept));
+                Futures.all(eras),
+                (point, kept) -> new Offset(point.changes, point.stamp, recoveries.size(), kept, firstEra));
     }
 
     private CompletableFuture<Long> keptBy(Recovery recovery, List<Recovery> all) {

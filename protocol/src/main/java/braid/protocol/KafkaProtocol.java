@@ -102,9 +102,10 @@ public final class KafkaProtocol implements Vocabulary.Protocol {
      * @param recoveries how many forced recoveries the cluster has had
      * @param eras for each of those that concerns the stream, how many of its changes were sure to be kept, or {@link
      *     #NONE} if a later one has been trimmed since
+     * @param firstEra how many of those eras, at the start, are of dropped feeds with this one's name
      */
     @Tag(214)
-    public record Offset(long changes, long stamp, int recoveries, List<Long> eras) implements Message {
+    public record Offset(long changes, long stamp, int recoveries, List<Long> eras, int firstEra) implements Message {
         public static final long NONE = -1;
     }
 

@@ -1,5 +1,6 @@
 package braid.kafka;
 
+import static braid.protocol.KafkaProtocol.ERA_OFFSETS;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.EARLIEST_TIMESTAMP;
 
@@ -26,9 +27,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Claims {
     /** A feed, and a position up to which its partition is known to exist. */
-    record Claim(Feed feed, int stream, Numbering numbering, long end) {
+    record Claim(Feed feed, int stream, Numbering numbering, long end, int firstEra) {
         Claim(Feed feed, int stream, Offset end) {
-            this(feed, stream, Numbering.of(end), end.changes());
+            this(feed, stream, Numbering.of(end), end.changes(), end.firstEra());
         }
     }
 
@@ -71,6 +72,12 @@ final class Claims {
     /** Returns the identity of the feed that the client's offsets are of. The first time, the guess becomes that. */
     long originOf(TopicPartition name, long guess) {
         return origins.computeIfAbsent(name, unknown -> guess);
+    }
+
+    /** Returns whether an offset that has passed {@link #toCommit} shows that it is of a dropped feed. */
+    boolean isOfADroppedFeed(TopicPartition name, long offset) {
+        Claim known = committed.get(name);
+        return known != null && offset > 0 && offset / ERA_OFFSETS < known.firstEra;
     }
 
     /** Returns the offset to store, or refuses one that does not exist. */

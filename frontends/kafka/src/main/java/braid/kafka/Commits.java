@@ -174,7 +174,9 @@ final class Commits {
     private static KafkaOffset withOrigin(Call<OffsetCommitRequestData> call, StoredGroup stored, KafkaOffset offset) {
         TopicPartition name = partitionOf(offset);
         long guess = isMember(call) ? stored.identityOf(name).orElse(offset.identity()) : offset.identity();
-        long origin = call.connection().claims.originOf(name, guess);
+        Claims claims = call.connection().claims;
+        long origin =
+                claims.isOfADroppedFeed(name, offset.offset()) ? ~offset.identity() : claims.originOf(name, guess);
         return new KafkaOffset(offset.feed(), offset.stream(), offset.offset(), offset.metadata(), origin);
     }
 

@@ -181,6 +181,9 @@ class ResumingTest extends ClusterFixture {
                 consumer.commitSync();
             }
             assertThatThrownBy(() -> tool.commitSync(stale)).hasMessageContaining("not within the range");
+            try (var reconnected = cluster.consumer("group.id", "renewed", "enable.auto.commit", false)) {
+                assertThatThrownBy(() -> reconnected.commitSync(stale)).hasMessageContaining("not within the range");
+            }
             assertThat(tool.committed(Set.of(partition)).get(partition).offset())
                     .isEqualTo(ERA_OFFSETS + 10);
         }
