@@ -87,7 +87,6 @@ class Cluster:
 
     def kill(self, *nodes): self.stop(*nodes, how=signal.SIGKILL)
     def pause(self, *nodes): self._send(signal.SIGSTOP, *nodes)
-    def resume(self, *nodes): self._send(signal.SIGCONT, *nodes)
 
     def death(self, n):
         """Returns the last words of a node that has ended."""
@@ -189,10 +188,6 @@ class Cluster:
         """Forces a recovery as soon as the cluster has noticed that it needs one."""
         command = lambda: self.cli('cluster', 'recover', which, '--force', '--json', via=via, check=False)
         need('the recovery', lambda: '"applied":true' in command().stdout.replace(' ', ''))
-
-    def metric(self, name):
-        """Returns a metric's sum over all running nodes."""
-        return sum(float(line.split()[-1]) for n in self.running() for line in self.must('/metrics', via=n).splitlines() if line.startswith(name))
 
     def table(self, name, partitions=48, **more):
         answer = self.settle('/v1/tables', {'name': name, 'partitions': partitions, **more})
