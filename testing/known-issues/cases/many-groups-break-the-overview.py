@@ -10,5 +10,5 @@ c.table('orders', 10, streams=1)
 make = lambda i: c.settle('/v1/feeds/orders/changes?wait=0s&group=' + quote(f'{i:05}' + '\u8a9e' * 250))
 together(lambda first: [make(i) for i in range(first, COUNT, THREADS)], range(THREADS))
 assert c.wait().running()
-errors = [code(c.call('/v1/groups')[1]) for _ in range(3)]
-verdict(all(errors), f'with {COUNT} groups on a healthy node, their list gets the errors {errors}')
+error = until(lambda: code(c.call('/v1/overview')[1]) == 'TOO_LARGE', 20, 2)  # It has the groups once they are measured.
+verdict(error, f'with {COUNT} groups on a healthy node, the overview {"gets TOO_LARGE" if error else "comes"}')
