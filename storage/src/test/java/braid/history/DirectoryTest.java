@@ -29,7 +29,9 @@ class DirectoryTest {
         List<Run> runs = LongStream.range(0, 12)
                 .mapToObj(i -> new Run(1 + i / 3, i % 3, 1 + i / 3, 1, Bytes.utf8("change".repeat(20))))
                 .toList();
-        List<Logged> pieces = Piece.of(runs).stream()
+        // A stored piece is read whole if any of its partitions is named, so each run has its own.
+        List<Logged> pieces = runs.stream()
+                .flatMap(run -> Piece.of(List.of(run)).stream())
                 .map(piece -> new Logged(asPieces ? piece.compressed() : piece, Place.NOT_KEPT))
                 .toList();
         try (Disk.File file = disk.create(HistoryFile.name(0, 0))) {
