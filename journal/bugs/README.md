@@ -1,0 +1,105 @@
+# Bugs
+
+One file for each bug: who found it, how it showed, its cause, the fix, its cost and its test. Some are still open, and say so.
+
+| Entry | Bug |
+| --- | --- |
+| [abandoned-join](abandoned-join.md) | An interrupted join left a member that stalled its group for good |
+| [absent-voter-beside-stuck-disk](absent-voter-beside-stuck-disk.md) | A leader gave up its only useful follower |
+| [acknowledged-after-its-part-was-lost](acknowledged-after-its-part-was-lost.md) | A write was acknowledged after a recovery had given up a part of it |
+| [another-clusters-file](another-clusters-file.md) | A command failed for the settings file of another local cluster |
+| [body-half-saved-with-429](body-half-saved-with-429.md) | A valid HTTP body got 429 with most of it saved |
+| [callback-stopped-the-client](callback-stopped-the-client.md) | One reader's failure in onReady stopped the whole client |
+| [clocks-trimmed-fresh-changes](clocks-trimmed-fresh-changes.md) | Two clocks that were ahead deleted fresh changes |
+| [close-hid-unsaved-writes](close-hid-unsaved-writes.md) | close() returned normally with writes that were not saved |
+| [commit-during-a-leave](commit-during-a-leave.md) | A commit during a leave never completed |
+| [cursor-taken-for-another](cursor-taken-for-another.md) | A cursor was taken for that of something else |
+| [cut-off-majority-during-a-recovery](cut-off-majority-during-a-recovery.md) | A majority that is cut off acknowledges writes during a forced recovery |
+| [damage-passed-as-a-torn-write](damage-passed-as-a-torn-write.md) | On an only copy, damage to the journal's end passed as a torn write |
+| [dead-kafka-member](dead-kafka-member.md) | A dead Kafka member blocked `group seek` and `group drop` for good |
+| [dead-writers-batch-saved-later](dead-writers-batch-saved-later.md) | A dead writer's batch was saved behind its successor's |
+| [debezium-migrations](debezium-migrations.md) | The Debezium recipe's copy was silently wrong after a shift of keys or a migration |
+| [debezium-nulls-and-snapshots](debezium-nulls-and-snapshots.md) | The Debezium recipe saved defaults for NULL, and kept deleted rows |
+| [drain-reordered-a-producer](drain-reordered-a-producer.md) | A drain reordered a plain producer's records |
+| [earliest-hid-kept-changes](earliest-hid-kept-changes.md) | After the retention was raised, `earliest` hid changes that were kept |
+| [empty-founder-second-cluster](empty-founder-second-cluster.md) | A founder on an empty disk started a second cluster |
+| [empty-recovery-dropped-groups](empty-recovery-dropped-groups.md) | A shard that was recovered empty dropped its groups unannounced |
+| [failed-repair-counted-as-sound](failed-repair-counted-as-sound.md) | A repair whose sync failed counted as sound after a restart |
+| [false-end-of-partition](false-end-of-partition.md) | A Kafka consumer was told that it was at a partition's end while older records waited |
+| [fillers-of-a-wide-topic](fillers-of-a-wide-topic.md) | One Kafka consumer that caught up on a wide topic ended its node |
+| [first-round-waited-for-a-cut](first-round-waited-for-a-cut.md) | An intake's first round waited for the end of a cut |
+| [five-voters-false-assurance](five-voters-false-assurance.md) | The preview of a recovery promised no loss where two of five voters survived |
+| [flush-missed-a-failed-write](flush-missed-a-failed-write.md) | flush() succeeded although a write before it had failed |
+| [follower-without-inodes-ran-out-of-memory](follower-without-inodes-ran-out-of-memory.md) | A follower that could not make a file kept every write in memory |
+| [force-ignored-its-preview](force-ignored-its-preview.md) | `recover all --force` planned anew, and lost what its preview had promised to keep |
+| [full-follower-filled-its-leaders-heap](full-follower-filled-its-leaders-heap.md) | One follower's full disk ran a sound leader out of memory |
+| [grant-epochs-came-twice](grant-epochs-came-twice.md) | After a restore, a stream was granted under an epoch that had been used before |
+| [group-list-outgrows-a-frame](group-list-outgrows-a-frame.md) | Very many groups broke the list of groups, and the connection that asked for it |
+| [group-without-a-commit-skipped](group-without-a-commit-skipped.md) | A Kafka group without a commit skipped a new topic's first records, or expired ones |
+| [groups-open-to-any-token](groups-open-to-any-token.md) | A token with no right on a feed could see, seize or take the name of a group |
+| [hidden-names-by-number](hidden-names-by-number.md) | Any token could list the names of tables and feeds that it may not see |
+| [history-read-expands-a-window](history-read-expands-a-window.md) | One read of history ended a majority of the nodes |
+| [http-worker-starved-streams](http-worker-starved-streams.md) | An HTTP worker that was behind got one stream at a time |
+| [image-made-a-group](image-made-a-group.md) | A page of another origin could make a group with an image tag |
+| [keyless-record-changed-partition](keyless-record-changed-partition.md) | A Kafka record without a key was read in another partition than its producer chose |
+| [lag-of-new-streams](lag-of-new-streams.md) | The metrics and the doctor left out a stopped group's lag in new streams |
+| [large-bodies-admitted-together](large-bodies-admitted-together.md) | Eight valid write bodies at once ended a small node |
+| [large-value-stopped-a-producer](large-value-stopped-a-producer.md) | One value over the limit stopped a Java producer for two minutes |
+| [late-group-request](late-group-request.md) | A late copy of a drop, a seek or a commit undid what was done to a group since |
+| [late-order-undoes-later](late-order-undoes-later.md) | A late copy of an operator's request undid a later one |
+| [lost-cursor-resumed-after-many-terms](lost-cursor-resumed-after-many-terms.md) | A cursor that had seen lost changes resumed, once its shard had had 256 more terms and a trim |
+| [lost-raise-of-the-retention](lost-raise-of-the-retention.md) | A restore or a recovery of the catalog undid a raise of the retention, and history was trimmed |
+| [many-prefixes-stall-the-loop](many-prefixes-stall-the-loop.md) | One reader of a feed with many prefixes caused dozens of elections |
+| [many-requests-for-a-wide-group](many-requests-for-a-wide-group.md) | Many requests for a group of many streams ended the node |
+| [mergers-hold-an-entry-of-each-shard](mergers-hold-an-entry-of-each-shard.md) | Teams that caught up on large values ended nodes |
+| [message-for-another-node](message-for-another-node.md) | A node took in messages that were meant for another at its address |
+| [missing-locale](missing-locale.md) | One missing locale mangled arguments |
+| [neighbour-lifted-a-refusal](neighbour-lifted-a-refusal.md) | Another consumer on the host lifted the refusal of a Kafka offset beyond the end |
+| [new-epoch-saved-twice](new-epoch-saved-twice.md) | An idempotent Kafka producer's records were saved twice after a pause |
+| [new-table-with-a-lost-tables-changes](new-table-with-a-lost-tables-changes.md) | A new table had the changes of one that a recovered catalog had lost |
+| [new-write-failed-after-a-recovery](new-write-failed-after-a-recovery.md) | After a forced recovery, a new client's plain writes failed for good |
+| [offset-of-a-dropped-feed](offset-of-a-dropped-feed.md) | A Kafka offset of a dropped feed was accepted in the next feed of that name |
+| [old-address-kept-alive](old-address-kept-alive.md) | Nodes kept a moved node's old address alive between them |
+| [old-layouts-stall-the-loop](old-layouts-stall-the-loop.md) | After hundreds of moves, opening a feed of many streams stalled every node |
+| [old-process-second-majority](old-process-second-majority.md) | The old process of a moved node formed a second majority |
+| [one-clock-misdated-every-later-change](one-clock-misdated-every-later-change.md) | One clock that was ahead for two seconds misdated every later change |
+| [open-files-did-not-mend-each-other](open-files-did-not-mend-each-other.md) | Replicas that were damaged in different places of the open file did not mend each other |
+| [openapi-required-stream](openapi-required-stream.md) | The OpenAPI file required a field that the default read leaves out |
+| [peek-skipped-a-new-stream](peek-skipped-a-new-stream.md) | tail --group left out the first changes of a new stream |
+| [postgres-copy-stalled-or-died](postgres-copy-stalled-or-died.md) | The example PostgresCopy stalled behind a paused worker, and died of a long key |
+| [prefix-group-stuck-at-a-hand-off](prefix-group-stuck-at-a-hand-off.md) | A group on a prefix feed hung at a hand-off |
+| [put-ignored-its-timeout](put-ignored-its-timeout.md) | put and delete gave up after 15 s, whatever --timeout said |
+| [raised-files-came-too-late](raised-files-came-too-late.md) | Every file asked for a longer retention, and the first nodes to start trimmed by the old one |
+| [readers-copy-the-feed](readers-copy-the-feed.md) | Idle HTTP readers of an often reshaped feed ended the node |
+| [recovered-catalog-deleted-sound-replicas](recovered-catalog-deleted-sound-replicas.md) | After a recovery of the catalog from an old copy, nodes deleted sound replicas |
+| [refused-commit-was-stored](refused-commit-was-stored.md) | A refused Kafka commit sent its group back to offset 0 |
+| [refused-write-saved-later](refused-write-saved-later.md) | A write that a node had refused was saved later, over newer ones |
+| [repeated-name-in-a-value](repeated-name-in-a-value.md) | A JSON value in which a name repeated was refused |
+| [replica-without-history](replica-without-history.md) | A replica without its history counted as a sound copy |
+| [restart-beside-bad-link](restart-beside-bad-link.md) | One bad link and one restart stop shards (open) |
+| [restart-beside-full-disk](restart-beside-full-disk.md) | With one full disk, an approved restart left shards without a leader |
+| [restore-after-a-recovery-told-nobody](restore-after-a-recovery-told-nobody.md) | After a recovery and then a restore, `--restored` told neither HTTP writers nor Kafka consumers |
+| [restore-is-not-noticed](restore-is-not-noticed.md) | After a restore, Kafka consumers, HTTP writers and old cursors go on unaware until one more command |
+| [retry-across-an-upgrade-refused](retry-across-an-upgrade-refused.md) | A saved Kafka batch was refused when it was retried across an upgrade from 0.3.0 |
+| [returning-nodes-kept-a-second-catalog](returning-nodes-kept-a-second-catalog.md) | Nodes that returned after a forced recovery kept a second catalog, and served the old history |
+| [returning-survivor-erased-the-cluster](returning-survivor-erased-the-cluster.md) | After two forced recoveries, one returning node made three sound replicas delete their data |
+| [revoked-read-said-nothing](revoked-read-said-nothing.md) | A read whose token was revoked ended with no error line |
+| [revoked-token-on-a-cut-off-node](revoked-token-on-a-cut-off-node.md) | A revoked token worked without limit on a node that was cut off from the catalog |
+| [second-first-token](second-first-token.md) | A host that was added later had an admin token that was neither listed nor revoked |
+| [seek-to-a-lost-cursor](seek-to-a-lost-cursor.md) | `group seek` took a cursor of a lost history |
+| [slow-consumer-starved-a-partition](slow-consumer-starved-a-partition.md) | A Kafka consumer that polled seldom got nothing of some partitions for minutes |
+| [sound-offset-of-a-new-feed-refused](sound-offset-of-a-new-feed-refused.md) | A Kafka consumer was refused a sound offset after its feed was made anew |
+| [stalled-node-safe-to-stop](stalled-node-safe-to-stop.md) | A needed node was called safe to stop as soon as it stalled |
+| [streams-without-changelogs](streams-without-changelogs.md) | The manual led Kafka Streams joins to wrong results |
+| [tail-ended-early](tail-ended-early.md) | tail exited 0 with changes missing |
+| [timestamp-before-1970](timestamp-before-1970.md) | A Kafka record from before 1970 ended every node that served it |
+| [trial-folder-accepted](trial-folder-accepted.md) | A node with the folder of a one-node cluster served that cluster |
+| [trimmed-by-stale-settings](trimmed-by-stale-settings.md) | Nodes that were cut off from the catalog trimmed by the old retention |
+| [twin-process](twin-process.md) | A second process with a running node's id and address caused elections without end |
+| [unreadable-page-kept-a-node-down](unreadable-page-kept-a-node-down.md) | One unreadable page put a node into a crash loop |
+| [worker-charged-for-idle-streams](worker-charged-for-idle-streams.md) | An HTTP worker of many streams got 429 for good |
+| [workers-unaware-of-a-loss](workers-unaware-of-a-loss.md) | Workers went on unaware after a restore or a recovery, or saved a checkpoint of the lost history |
+| [write-after-move-in-old-stream](write-after-move-in-old-stream.md) | A write that was sent after a move had returned went to the old stream |
+| [writer-forgotten-too-soon](writer-forgotten-too-soon.md) | A retry got WRITER_FORGOTTEN after 12 other writers |
+| [writes-into-another-table](writes-into-another-table.md) | After a restore, a running writer's writes were saved in another table |
+| [wrong-stream-after-a-move](wrong-stream-after-a-move.md) | A read until now named the wrong stream |
