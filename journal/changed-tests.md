@@ -1,0 +1,21 @@
+# Tests that were changed along with the fixes of 0.5.0
+
+A review by someone who wrote none of the changes judged each from its diff, and ran nothing.
+
+| Test | Why it changed | As strict? |
+| --- | --- | --- |
+| `CostsTest`, idle partitions | It failed once receipts were shorter: journal segments follow the size of checkpoints. | **No.** The journal is held to 240 bytes a partition, and its files are not counted. |
+| `DirectoryTest` | It failed once stored pieces were read whole. Each run now has its own piece. | **No.** A piece of several partitions is not covered. |
+| `KafkaProducersTest`, an unanswered batch | Its seven batches now name two connections. | **No.** The old input is not covered, though new cases cover more. |
+| `ManagementTest` | A new group's revision starts at the shard's stamp. | Nearly. It should assert a revision above 0. |
+| `TopicsTest` | One fast clock no longer reaches a stamp, so all of a shard's are set. | Cannot tell. Nothing asserts that the stamps differ. |
+| `FencesTest` | It waits for a saved copy of the catalog before a restart. | In its assertions. It would hide a node that saves late. |
+| `MoveStampTest`, `UnevenTrimsTest`, `MovesTest`, `LostHistoryTest` | One fast clock no longer reaches a stamp. | Yes |
+| `EarliestTest`, `PruningTest` | Wall clocks no longer age history. | Yes |
+| `NodesTest` | After a recovery of the catalog, a new table waits for every shard. | Yes |
+| `ReturningReplicaTest`, `AbsentVoterTest` | A replaced process's messages are dropped. | Yes, and for one helper probably |
+| `LoaderTest` | It failed once `close()` reported failed writes. It aborts, as the command does. | Yes |
+| HTTP's `WritingTest` | A long pause sends clients away, so it waits for `/ready` afterwards. | Yes |
+| The audit's clock fault and uneven history | The fault took a misdated change as its proof. | Yes, on a narrower input |
+
+Not reviewed: `NativeSecurityTest`, `OwnersTest`, `JournalTest`, Raft's test `Cluster`, and the offsets of a remade feed in Kafka's `ResumingTest` and `GroupsTest`.
