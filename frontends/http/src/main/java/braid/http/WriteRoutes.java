@@ -75,8 +75,9 @@ final class WriteRoutes {
 
     private static long mostChangesIn(Bytes body) {
         int lines = 1;
-        for (int i = 0; i < body.length(); i++) {
-            lines += body.array()[body.offset() + i] == '\n' ? 1 : 0;
+        byte[] text = body.array();
+        for (int i = body.offset() + 1; i < body.offset() + body.length(); i++) {
+            lines += text[i] == '\n' && text[i - 1] != '\n' ? 1 : 0; // An empty line is no change.
         }
         return Math.min(lines, MAX_CHANGES);
     }
