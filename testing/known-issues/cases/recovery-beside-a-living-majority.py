@@ -1,4 +1,4 @@
-"""A recovery is forced on one node while the two others are only cut off from it, and go on acknowledging writes.
+"""A recovery is forced on one node while the two others are only cut off from it and from the operator, and go on acknowledging writes.
 
 Control: no recovery is forced."""
 from rig import *
@@ -8,7 +8,8 @@ c.put('orders', keys('early', 100))
 c.cut(2)
 need('node 2 to notice the cut', lambda: c.status(2).get('available') is False)
 if not CONTROL:
-    c.recover(via=2)
+    command = [*c.inside(2), *c.command('cluster', 'recover', 'all', '--force', via=2)]
+    need('the recovery', lambda: 'Recovered' in sh(*command, check=False).stdout)
 c.put('orders', keys('late', 100), via=0)
 c.heal(2)
 sleep(10)

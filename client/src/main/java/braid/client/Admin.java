@@ -171,12 +171,15 @@ public final class Admin {
 
     /**
      * Recovers shards just as they were previewed, and returns those that still needed it. It is safe to repeat. Fails
-     * with {@code CONFLICT} if a survivor's log has changed, or if no shard needed it.
+     * with {@code CONFLICT} if a survivor's log has changed, if no shard needed it, or if this client finds that the
+     * missing nodes are only cut off, and still run one of the shards.
      */
     public CompletableFuture<List<Recovered>> recover(List<Recovered> plan) {
         return plan.isEmpty()
                 ? CompletableFuture.completedFuture(plan)
-                : client.call(new Recover(plan)).thenApply(Recoveries::steps);
+                : MissingNodes.requireStopped(client, plan)
+                        .thenCompose(stopped -> client.call(new Recover(plan)))
+                        .thenApply(Recoveries::steps);
     }
 
     /** Says where the history of {@link #recordRestore} would end. */

@@ -127,6 +127,10 @@ public final class BraidClient implements AutoCloseable {
         return gate.submit(() -> nodes.call(request));
     }
 
+    <R extends Message> CompletableFuture<R> callAside(String address, Request<R> request) {
+        return gate.submit(() -> nodes.callAside(address, request));
+    }
+
     /** Returns when a call that begins now times out, by the loop's clock. */
     long deadlineMicros() {
         return nodes.loop.nowMicros() + nodes.timeoutMicros;

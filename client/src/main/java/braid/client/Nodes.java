@@ -143,6 +143,15 @@ final class Nodes {
                 : route(List.of()).link().call(request);
     }
 
+    /** Asks the node at an address once, on a link of its own, so that no other request comes to go there. */
+    <R extends Message> CompletableFuture<R> callAside(String address, Request<R> request) {
+        if (closed != null) {
+            return CompletableFuture.failedFuture(closed);
+        }
+        Link link = dial(address);
+        return link.call(request).whenComplete((reply, failure) -> link.close());
+    }
+
     /** Returns a route through these nodes, or with none named, one that starts at a node that is in use anyway. */
     Route route(List<String> only) {
         if (!only.isEmpty()) {
@@ -199,16 +208,20 @@ final class Nodes {
         if (contact.link != null) {
             return contact.link;
         }
-        if (links == null) {
-            links = new Links(loop, network, dispatcher, this::hello);
-            tidier = loop.every(UNUSED_MICROS / 2, this::closeUnused);
-        }
-        Link link = links.dial(address);
+        Link link = dial(address);
         contact.link = link;
         link.onClosed(reason -> onClosed(contact, link, reason));
         link.onWritable(() -> writableListeners.forEach(Runnable::run));
         link.onDoubted(reason -> lose(contact, link, reason));
         return link;
+    }
+
+    private Link dial(String address) {
+        if (links == null) {
+            links = new Links(loop, network, dispatcher, this::hello);
+            tidier = loop.every(UNUSED_MICROS / 2, this::closeUnused);
+        }
+        return links.dial(address);
     }
 
     /** Names the cluster that answered first, so that one made anew at the same address refuses this client. */

@@ -146,7 +146,12 @@ final class RecoveryPlanner {
                 best == null || couldCommitAlone(missing, best.members())
                         ? null
                         : otherSurvivor(best, ranked.subList(1, ranked.size()), found),
-                catalog.recoveries().size());
+                catalog.recoveries().size(),
+                missing.stream()
+                        .filter(node -> !census.isUp(node))
+                        .map(catalog::addressOf)
+                        .filter(Objects::nonNull)
+                        .toList());
     }
 
     /** Until a recovery is carried out, the nodes that it left out keep their replicas, and may be the better choice. */

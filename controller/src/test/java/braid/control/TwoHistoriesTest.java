@@ -83,6 +83,7 @@ class TwoHistoriesTest {
         begin(6);
         for (int node = 0; node < 9; node++) {
             cluster.world.network().cut("db" + node / 3, "db" + (3 + node % 3));
+            cluster.world.network().cut("db" + node / 3, "client");
         }
         cluster.runFor(3_000);
         cluster.await(cluster.connect(3).admin().recoverAll());

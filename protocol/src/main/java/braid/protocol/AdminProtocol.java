@@ -190,6 +190,7 @@ public final class AdminProtocol implements Vocabulary.Protocol {
      * @param voters the nodes that hold the shard afterwards, before it is given more
      * @param other null if no second voter has a log, or the missing nodes may have been a majority even so
      * @param recoveries how many the cluster had had before the preview
+     * @param silent the addresses of the missing nodes that did not answer
      */
     public record Recovered(
             int shard,
@@ -201,7 +202,8 @@ public final class AdminProtocol implements Vocabulary.Protocol {
             long lastStamp,
             List<Integer> voters,
             @Nullable OtherSurvivor other,
-            int recoveries) {}
+            int recoveries,
+            List<String> silent) {}
 
     /**
      * The voter with the second best log. Every acknowledged change is in the better of two, unless a disk has lost data.

@@ -45,7 +45,7 @@ final class BodyWrite {
         this.saved = new Saved[changes.size()];
         for (int line = 0; line < changes.size(); line++) {
             ChangeInput change = changes.get(line);
-            partitions[line] = table.partitionOf(change.key());
+            partitions[line] = table.partitionOf(change.decode());
             lines.computeIfAbsent(parts.add(partitions[line], change.encoded()), part -> new ArrayList<>())
                     .add(line);
         }
@@ -64,7 +64,7 @@ final class BodyWrite {
             }
             shards.add(earlier);
         });
-        return Futures.all(shards).thenApply(done -> {
+        return Futures.all(shards).thenCompose(saves -> assurance.confirm()).thenApply(done -> {
             BraidException doubt = assurance.doubt();
             if (doubt != null) {
                 throw doubt;
@@ -74,7 +74,7 @@ final class BodyWrite {
     }
 
     private void note(List<Integer> ofPart, Ack ack) {
-        assurance.onPartSaved();
+        assurance.onPartSaved(ack.shard());
         for (int i = 0; i < ofPart.size(); i++) {
             int line = ofPart.get(i);
             saved[line] = new Saved(partitions[line], ack.sequences()[i], ack.stamp());

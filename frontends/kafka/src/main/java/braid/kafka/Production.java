@@ -195,7 +195,8 @@ final class Production {
                                 decoded.count(),
                                 decoded.changes(),
                                 table.identity(),
-                                call.connection().id));
+                                call.connection().id))
+                .thenRun(assurance::onSaved);
     }
 
     private void refuse(String topic, PartitionProduceResponse answer, BraidException why) {

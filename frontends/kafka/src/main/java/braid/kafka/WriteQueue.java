@@ -74,6 +74,7 @@ final class WriteQueue {
                     giveTurnsSoon();
                 })
                 .thenCompose(all -> outcomeOf(writes))
+                .thenCompose(saved -> assurance.confirm())
                 .exceptionallyCompose(
                         failure -> errand.lapsed().thenCompose(late -> CompletableFuture.failedFuture(failure)));
     }
@@ -116,7 +117,7 @@ final class WriteQueue {
                 ArrayDeque<Piece> queue = following.computeIfAbsent(shard, unused -> new ArrayDeque<>());
                 for (Part part : inOrder) {
                     queue.add(new Piece(part, new CompletableFuture<>()));
-                    writes.add(queue.getLast().saved.thenRun(assurance::onPartSaved));
+                    writes.add(queue.getLast().saved.thenRun(() -> assurance.onPartSaved(shard)));
                     unsavedBytes += part.bytes();
                 }
                 if (idle) {

@@ -1,7 +1,9 @@
 package braid.server;
 
 import braid.model.BraidException;
-import braid.model.ErrorCode;
+import braid.shard.Confirmations;
+import java.util.BitSet;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,22 +12,33 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Assurance {
     private final FrontendContext context;
+    private final long begunAt;
+    private final BitSet shards = new BitSet();
     private int recoveriesAtFirstSave = Integer.MAX_VALUE;
 
     public Assurance(FrontendContext context) {
         this.context = context;
+        this.begunAt = context.loop().nowMicros();
     }
 
-    public void onPartSaved() {
+    public void onPartSaved(int shard) {
+        shards.set(shard);
+        onSaved();
+    }
+
+    public void onSaved() {
         recoveriesAtFirstSave = Math.min(recoveriesAtFirstSave, context.recoveries());
+    }
+
+    /** To be called once all parts are saved. Completes if there was a moment at which none of them was lost. */
+    public CompletableFuture<Void> confirm() {
+        return shards.cardinality() > 1 && context.loop().nowMicros() - begunAt > Confirmations.FRESH_MICROS
+                ? context.confirm(shards, recoveriesAtFirstSave)
+                : CompletableFuture.completedFuture(null);
     }
 
     /** Returns the refusal to give in place of an acknowledgement, or null. */
     public @Nullable BraidException doubt() {
-        return context.recoveries() > recoveriesAtFirstSave
-                ? new BraidException(
-                        ErrorCode.UNAVAILABLE,
-                        "A shard was recovered by force during this write, so a part that was saved may be lost.")
-                : null;
+        return context.recoveries() > recoveriesAtFirstSave ? Confirmations.doubt() : null;
     }
 }

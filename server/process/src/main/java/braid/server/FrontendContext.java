@@ -12,7 +12,9 @@ import braid.peer.PlainProducers;
 import braid.peer.Tenants;
 import braid.protocol.MonitorProtocol.Metrics;
 import braid.protocol.MonitorProtocol.Readiness;
+import braid.shard.Confirmations;
 import io.netty.util.concurrent.EventExecutor;
+import java.util.BitSet;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -31,6 +33,7 @@ public final class FrontendContext {
     private final Loop loop;
     private final Network network;
     private final EventExecutor thread;
+    private final Confirmations confirmations;
     private volatile int recoveries;
 
     /** {@code thread} is the loop as Netty sees it. */
@@ -39,6 +42,7 @@ public final class FrontendContext {
         this.loop = loop;
         this.network = network;
         this.thread = thread;
+        this.confirmations = new Confirmations(shared.node.context());
         shared.node.context().loop().execute(this::followRecoveries);
     }
 
@@ -104,6 +108,11 @@ public final class FrontendContext {
     /** Returns how many forced recoveries the node has heard of. */
     public int recoveries() {
         return recoveries;
+    }
+
+    /** See {@link Confirmations#confirm}. The answer comes on the loop. */
+    CompletableFuture<Void> confirm(BitSet shards, int known) {
+        return atNode(() -> confirmations.confirm(shards, known)).whenCompleteAsync((done, failure) -> {}, loop);
     }
 
     /** See {@link PlainProducers#onWrite}. */

@@ -239,6 +239,29 @@ final class LateWritesTest extends Story {
         assertThat(world.await(paid)).isFalse();
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"HTTP", "KAFKA"})
+    void norIsItAcknowledgedByANodeThatHasNotHeardOfTheRecovery(Way way) {
+        startCluster(9, 3);
+        Client client = clientThatHasWritten(way, 6);
+        network.isolate(node(5).name());
+        pass(2);
+        List.of(7, 8).forEach(id -> node(id).host.pause());
+        CompletableFuture<Boolean> paid = client.put("paid");
+        world.runFor(100_000);
+        node(3).destroy();
+        node(4).destroy();
+        node(6).host.pause();
+        network.heal();
+        keepCatalogFrom(List.of(node(6), node(7), node(8)));
+        recover(1);
+        assertThat(paid).isNotDone();
+        List.of(6, 7, 8).forEach(id -> node(id).host.resume());
+
+        assertThat(world.await(paid)).isFalse();
+        network.intercept(null);
+    }
+
     /** Returns a list that fills with the means to let each go on. */
     private List<Runnable> holdUpWritesFrom(Predicate<String> senders) {
         List<Runnable> heldUp = new ArrayList<>();

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.catalog.Catalog;
 import braid.client.Admin;
+import braid.client.BraidClient;
 import braid.client.Change;
 import braid.client.ReadOptions;
 import braid.model.ErrorCode;
 import braid.protocol.AdminProtocol.OtherSurvivor;
 import braid.protocol.AdminProtocol.Recovered;
 import braid.replication.Replica;
+import braid.testing.SimHost;
 import braid.testing.SimNetwork;
 import braid.wire.Bytes;
 import java.time.Duration;
@@ -44,6 +46,25 @@ class RecoverAllTest extends Story {
         assertThat(world.await(admin().previewRecovery())).isEmpty();
         assertThat(world.await(admin().recover(plan))).as("a repeat").isEqualTo(plan);
         assertThat(node(1).node().context().catalog().recoveries()).hasSize(46);
+        assertAllIsKept();
+    }
+
+    @Test
+    void nodesThatAreOnlyCutOffAreNotGivenUpWhileTheOperatorReachesThem() {
+        start(3, 2, 20, 1);
+        put(10);
+        cutFromPeers(node(2));
+        pass(5);
+        SimHost desk = cluster.newHost("desk");
+        Admin beside = BraidClient.builder()
+                .servers(SimNode.addressOf(2))
+                .loop(desk.loop(), desk.network())
+                .build()
+                .admin();
+
+        assertRefused(ErrorCode.CONFLICT, () -> world.await(beside.recoverAll()));
+        put(10);
+        network.heal();
         assertAllIsKept();
     }
 

@@ -239,6 +239,17 @@ abstract class Story {
         cluster.nodes.forEach(other -> network.cut(node.name(), other.name()));
     }
 
+    /** Loses every change of the catalog on its way to these nodes. */
+    void keepCatalogFrom(List<SimNode> nodes) {
+        List<String> names = nodes.stream().map(SimNode::name).toList();
+        network.intercept((from, to, envelope, wire) -> {
+            String type = envelope.message().getClass().getSimpleName(); // The classes are not public.
+            if (!(names.contains(to) && (type.equals("Delta") || type.equals("Proclaim")))) {
+                wire.accept(envelope, 0);
+            }
+        });
+    }
+
     long sum(ToLongFunction<SimNode> figure) {
         return cluster.nodes.stream().mapToLong(figure).sum();
     }
