@@ -18,6 +18,7 @@ import braid.model.ErrorCode;
 import braid.peer.NodeContext;
 import braid.shard.Shard;
 import braid.shard.Shards;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -108,13 +109,16 @@ final class Registrar {
     }
 
     private void admitAll(Draft draft) {
+        List<Card> admitted = new ArrayList<>();
         for (Join join : applicants.values()) {
             Card card = join.card();
             Member known = catalog.member(card.node());
             if (!catalog.wasRemoved(card.node()) && !isOvertaken(join)) {
                 draft.put(new Member(card, known == null ? Duty.SERVING : known.duty(), false));
+                admitted.add(card);
             }
         }
+        SettingsAdopter.adoptFirstFiles(draft, catalog, admitted);
         applicants.clear();
         admission = null;
     }

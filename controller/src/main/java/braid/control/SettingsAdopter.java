@@ -4,6 +4,7 @@ import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.catalog.Schema;
 import braid.catalog.Schema.Adopted;
+import braid.catalog.Schema.Card;
 import braid.catalog.Schema.Holding;
 import braid.catalog.Schema.Member;
 import braid.config.NodeConfig;
@@ -20,7 +21,7 @@ import org.slf4j.LoggerFactory;
  *
  * <ul>
  *   <li>A cluster without settings adopts the most that any file keeps. It is new, or from before the catalog kept
- *       them. Until then no node trims anything.
+ *       them. Until then no node trims anything. A node that tells its file only later still counts.
  *   <li>If every node's file later asks for more, the cluster follows, unless a command has set the settings. An
  *       operator who raises the retention in all files must not lose history for having missed the command.
  * </ul>
@@ -52,6 +53,29 @@ final class SettingsAdopter {
         return knownFiles(catalog).stream().reduce(own.policy().asSettings(), ClusterSettings::orMore);
     }
 
+    /** Takes in the files of members that an earlier release recorded without one. */
+    static void adoptFirstFiles(Draft draft, Catalog catalog, List<Card> cards) {
+        Adopted now = catalog.get(Schema.SETTINGS, "");
+        if (now == null || now.commanded()) {
+            return;
+        }
+        ClusterSettings most = cards.stream()
+                .filter(card -> catalog.members().stream()
+                        .anyMatch(member ->
+                                member.node() == card.node() && member.card().configured() == null))
+                .map(Card::configured)
+                .filter(Objects::nonNull)
+                .reduce(now.settings(), ClusterSettings::orMore);
+        if (!most.equals(now.settings())) {
+            put(draft, most);
+        }
+    }
+
+    private static void put(Draft draft, ClusterSettings settings) {
+        LOG.info("The cluster adopts {} from its nodes' files", String.join(", ", settings.lines()));
+        draft.put(Schema.SETTINGS, "", new Adopted(settings, false));
+    }
+
     private CompletableFuture<?> adoptIfDue() {
         return due() == null ? CompletableFuture.completedFuture(null) : editor.edit(this::adopt);
     }
@@ -59,8 +83,7 @@ final class SettingsAdopter {
     private void adopt(Draft draft) {
         ClusterSettings settings = due();
         if (settings != null) {
-            LOG.info("The cluster adopts {} from its nodes' files", String.join(", ", settings.lines()));
-            draft.put(Schema.SETTINGS, "", new Adopted(settings, false));
+            put(draft, settings);
         }
     }
 

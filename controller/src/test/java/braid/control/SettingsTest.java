@@ -153,6 +153,21 @@ class SettingsTest {
     }
 
     @Test
+    void theFileOfTheLastNodeToBeUpgradedCountsToo() {
+        form(cluster, WEEK, WEEK, WEEK);
+        start(cluster, 3, WEEK);
+        cluster.awaitStatus(status -> status.healthy() && status.nodes().size() == 4);
+        stopWithoutSettings(4);
+        IntStream.range(0, 3).forEach(node -> start(cluster, node, Policy.DEFAULT));
+        cluster.runFor(10_000);
+        assertThat(cluster.status().settings()).isEqualTo(Policy.DEFAULT.asSettings());
+
+        start(cluster, 3, WEEK);
+
+        assertThat(cluster.awaitReady().settings()).isEqualTo(WEEK.asSettings());
+    }
+
+    @Test
     void aSizeLimitIsNotAdoptedWhileANodeThatMayHaveNoneIsDown() {
         List<String> keys = form(cluster, WEEK, WEEK, WEEK);
         start(cluster, 3, WEEK);
