@@ -134,7 +134,7 @@ final class RecoveryPlanner {
         return new Recovered(
                 shard,
                 survivor,
-                best == null ? Stamps.NONE : best.commitStamp(),
+                best == null ? Stamps.NONE : safePoint(best, found),
                 List.copyOf(missing),
                 streamsByShard.getOrDefault(shard, List.of()),
                 best == null ? 0 : best.lastTerm(),
@@ -152,6 +152,22 @@ final class RecoveryPlanner {
                         .map(catalog::addressOf)
                         .filter(Objects::nonNull)
                         .toList());
+    }
+
+    /**
+     * Returns the last stamp of the best log that no other history can lack. What a majority took from the leader of the term
+     * in which they still are is in every later leader's log, even if none of them heard that it was committed.
+     */
+    private static long safePoint(ReplicaStatus best, Map<Integer, ReplicaStatus> found) {
+        Map<Integer, Long> ends = new TreeMap<>();
+        found.forEach((node, replica) -> {
+            if (replica.lastTerm() == best.lastTerm() && replica.term() == best.lastTerm()) {
+                ends.put(node, replica.lastStamp());
+            }
+        });
+        return ends.values().stream()
+                .filter(end -> best.members().hasMajority(node -> ends.getOrDefault(node, Stamps.NONE) >= end))
+                .reduce(best.commitStamp(), Math::max);
     }
 
     /** Until a recovery is carried out, the nodes that it left out keep their replicas, and may be the better choice. */

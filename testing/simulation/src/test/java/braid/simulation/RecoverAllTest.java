@@ -10,6 +10,10 @@ import braid.client.ReadOptions;
 import braid.model.ErrorCode;
 import braid.protocol.AdminProtocol.OtherSurvivor;
 import braid.protocol.AdminProtocol.Recovered;
+import braid.protocol.KafkaProtocol.FindOffset;
+import braid.protocol.KafkaProtocol.Goal;
+import braid.protocol.KafkaProtocol.Offset;
+import braid.protocol.Numbering;
 import braid.replication.Replica;
 import braid.testing.SimHost;
 import braid.testing.SimNetwork;
@@ -66,6 +70,19 @@ class RecoverAllTest extends Story {
         put(10);
         network.heal();
         assertAllIsKept();
+    }
+
+    /** No entry followed the last change, so no disk has noted that it was committed. */
+    @Test
+    void aKafkaConsumerAtTheEndGoesOnIfBothSurvivorsHaveAllThatItRead() {
+        start(3, 1, 5, 1);
+        put(3);
+        pass(1);
+        loseAllPowerAndNode(leaderOf(0).id());
+        world.await(admin().recoverAll());
+
+        Offset end = world.await(cluster.operator.call(new FindOffset(changes.id(), 0, Goal.LATEST, 0)));
+        assertThat(Numbering.of(end).positionOf(3)).isEqualTo(3);
     }
 
     @Test

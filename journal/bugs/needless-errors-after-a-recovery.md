@@ -1,0 +1,26 @@
+# After a forced recovery, clients that had lost nothing got final errors
+
+Found by the audit's `blackout` scenario. **Fixed for consumers when two logs survive; open for writers, and with one log.**
+
+**How it showed.** All nodes lost power, and one never returned. Both survivors had every change, yet a Kafka consumer at the end was told that its offset was
+lost. Numbered HTTP writers get `WRITER_FORGOTTEN`, and idempotent producers some failed batches.
+
+**Cause.** The safe point was the last commit that the survivor's disk knew of, and a disk learns of a commit only with the next entry.
+
+**Fix.** The safe point is now the last entry that a majority holds, if they took it in the term in which they still are. Every later leader must have that entry.
+
+**Why the rest stays.** Take two runs. In one the last write reached only disks that are now gone, or gone back. In the other it was never sent. The survivors
+are the same in both, byte for byte, so only the client can tell them apart.
+
+| Client | What it shows |
+| --- | --- |
+| The library's reader or writer | Its epoch, or its last acknowledged batch for the shard. It is told only of a real loss. |
+| A numbered HTTP writer | A number, which may skip and does not say which shards earlier requests went to. Its next request is the same in both runs. |
+| A Kafka consumer past the safe point | An offset. A deposed leader's log may have other changes under it. |
+| An idempotent producer | A sequence number. That shows what the intake has lost, but not what the other shards have. The intake would have to keep its last part's number for every shard, and ask them all. That has not been tried. |
+
+So the HTTP writer and the consumer must get the error in both runs or in neither, and a silent loss is the worse.
+
+**Cost.** None.
+
+**Test.** `RecoverAllTest.aKafkaConsumerAtTheEndGoesOnIfBothSurvivorsHaveAllThatItRead`, and for the rest the known issue's test.
