@@ -5,6 +5,7 @@ import braid.link.Request;
 import braid.peer.NodeContext;
 import braid.protocol.GroupProtocol.GroupStatus;
 import braid.protocol.GroupProtocol.ShowGroup;
+import braid.protocol.GroupProtocol.StreamStatus;
 import braid.shard.Shard;
 import braid.shard.ShardProtocol.Count;
 import braid.shard.ShardProtocol.Counted;
@@ -17,11 +18,13 @@ import org.jspecify.annotations.Nullable;
 /** The view that monitoring has of groups. Unlike a client's, it never waits for a shard to find a leader. */
 public final class GroupProbe {
     private final LagMeter lagMeter;
+    private final LostCheckpoints lostCheckpoints;
 
     /** Makes the probe of one round, which takes over what still holds from the round before. */
     public GroupProbe(
             NodeContext context, Function<Count, CompletableFuture<Counted>> counter, @Nullable GroupProbe previous) {
         this.lagMeter = new LagMeter(context, counter, previous == null ? null : previous.lagMeter);
+        this.lostCheckpoints = new LostCheckpoints(context, previous == null ? null : previous.lostCheckpoints);
     }
 
     /** Returns the groups that a replica has heard of. */
@@ -37,5 +40,14 @@ public final class GroupProbe {
     /** Adds the lag to the answer to {@link #show}. */
     public CompletableFuture<GroupStatus> measure(Message shown) {
         return lagMeter.measure((GroupStatus) shown);
+    }
+
+    /** Marks the streams whose checkpoints lie in a lost history. Unlike the rest, it waits for shards without a leader. */
+    public CompletableFuture<GroupStatus> markLost(GroupStatus measured) {
+        return lostCheckpoints.mark(measured);
+    }
+
+    public static boolean isMarkedLost(StreamStatus stream) {
+        return stream.lag().equals(LostCheckpoints.MARK);
     }
 }

@@ -10,14 +10,11 @@ import braid.model.PartitionIds;
 import braid.model.Table;
 import braid.protocol.KafkaProtocol.ProducerBatch;
 import braid.protocol.WriteProtocol.Batch;
-import braid.topic.Round.Origin;
 import braid.wire.ByteReader;
 import braid.wire.ByteWriter;
 import braid.wire.MalformedException;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
-import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,17 +24,15 @@ final class Splitter {
 
     private final Catalog catalog;
     private final long session;
-    private final IntToLongFunction acknowledged;
+    private final long acknowledged;
     private final ChangeFormat change = new ChangeFormat();
     private final @Nullable ByteWriter[] open;
     private final int partBytes;
     private final List<Batch> batches = new ArrayList<>();
-    private final List<Origin> origins = new ArrayList<>();
     private long lastNumber;
-    private long weight;
 
     /** Makes batches for a session, numbered above {@code lastNumber}, of about {@code bytes} in all. */
-    Splitter(Catalog catalog, long session, long lastNumber, IntToLongFunction acknowledged, long bytes) {
+    Splitter(Catalog catalog, long session, long lastNumber, long acknowledged, long bytes) {
         this.open = new ByteWriter[catalog.shards()];
         this.partBytes = (int) (bytes / open.length * 3 / 2);
         this.catalog = catalog;
@@ -46,17 +41,14 @@ final class Splitter {
         this.acknowledged = acknowledged;
     }
 
-    /** Returns a batch's shards. Throws unless each will take its part, for a committed round can only be finished. */
-    static BitSet shardsOf(ProducerBatch batch, Catalog catalog) {
-        Table table = tableOf(batch, catalog);
-        ChangeFormat change = new ChangeFormat();
-        BitSet shards = new BitSet();
+    /** Throws unless every shard will take its part, for a committed round can only be finished. */
+    void validate(ProducerBatch batch) {
+        tableOf(batch);
         int count = 0;
         try {
             for (ByteReader in = batch.changes().reader(); in.hasRemaining(); count++) {
                 change.read(in);
                 change.validate();
-                shards.set(table.shardOf(table.partitionOf(change)));
             }
         } catch (MalformedException e) {
             throw new BraidException(ErrorCode.INVALID_ARGUMENT, "A batch is malformed: " + e.getMessage() + ".");
@@ -66,18 +58,10 @@ final class Splitter {
                     ErrorCode.INVALID_ARGUMENT,
                     "A batch needs a producer, a sequence number and its count of changes.");
         }
-        return shards;
     }
 
-    /** Throws if a batch's table has been lost since its shards were found. */
-    void requireTable(ProducerBatch batch) {
-        tableOf(batch, catalog);
-    }
-
-    void add(ProducerBatch batch, BitSet shards) {
-        Table table = tableOf(batch, catalog);
-        origins.add(Origin.of(batch, shards));
-        weight += batch.weight();
+    void add(ProducerBatch batch) {
+        Table table = tableOf(batch);
         for (ByteReader in = batch.changes().reader(); in.hasRemaining(); ) {
             int start = in.position();
             change.read(in);
@@ -95,14 +79,6 @@ final class Splitter {
         }
     }
 
-    long weight() {
-        return weight;
-    }
-
-    List<Origin> origins() {
-        return origins;
-    }
-
     /** Returns the batches, with rising numbers. */
     List<Batch> finish() {
         IntStream.range(0, open.length).forEach(this::end);
@@ -113,18 +89,11 @@ final class Splitter {
         ByteWriter changes = open[shard];
         if (changes != null) {
             // The session is permanent, so no shard can have forgotten it since any stamp.
-            batches.add(new Batch(
-                    shard,
-                    session,
-                    Long.MAX_VALUE,
-                    ++lastNumber,
-                    acknowledged.applyAsLong(shard),
-                    changes.view(),
-                    true));
+            batches.add(new Batch(shard, session, Long.MAX_VALUE, ++lastNumber, acknowledged, changes.view(), true));
         }
     }
 
-    private static Table tableOf(ProducerBatch batch, Catalog catalog) {
+    private Table tableOf(ProducerBatch batch) {
         Feed feed = catalog.tables().get(batch.table());
         if (feed == null || (batch.identity() != 0 && batch.identity() != feed.identity())) {
             throw new BraidException(

@@ -99,7 +99,11 @@ final class ClusterDoctor {
     private void examineDown(NodeStatus node, String rebuilding) {
         String effect = node.lost()
                 ? "It has stayed down, so its replicas are rebuilt wherever there is room."
-                : "Each of its " + Words.count(node.replicas(), "shard") + " is short of a copy.";
+                : switch (node.replicas()) {
+                    case 0 -> "No shard counts on it.";
+                    case 1 -> "Its shard is short of a copy.";
+                    default -> "Each of its " + node.replicas() + " shards is short of a copy.";
+                };
         add(
                 WARNING,
                 Ailment.NODE_DOWN,

@@ -8,6 +8,7 @@ import static braid.protocol.MonitorProtocol.Severity.NOTE;
 import static braid.protocol.MonitorProtocol.Severity.WARNING;
 import static java.util.stream.Collectors.joining;
 
+import braid.group.GroupProbe;
 import braid.model.Stamps;
 import braid.model.View;
 import braid.model.Words;
@@ -62,7 +63,20 @@ final class GroupDoctor {
                 stream.lagMillis() > 0 && stream.expiresInMillis() < stream.keptMillis() / PARTS_OF_RETENTION);
         List<Stream> behind = streams(
                 stream -> stream.lagMillis() > BEHIND_MILLIS && stream.status().waiting() == null);
-        if (!expired.isEmpty()) {
+        List<Stream> lost = streams(stream -> GroupProbe.isMarkedLost(stream.status()));
+        if (!lost.isEmpty()) {
+            add(
+                    CRITICAL,
+                    Ailment.GROUP_UNSAFE,
+                    "On %s it has processed changes that a forced recovery or a restore may have given up. Its %s."
+                            .formatted(
+                                    nameOf(lost),
+                                    isKafka()
+                                            ? "consumers get TOPIC_AUTHORIZATION_FAILED"
+                                            : "workers get CURSOR_UNSAFE"),
+                    "Stop its workers, check the group's copy, then run '%s', or seek to a time before the loss."
+                            .formatted(seekToEarliest(lost)));
+        } else if (!expired.isEmpty()) {
             add(
                     CRITICAL,
                     Ailment.GROUP_EXPIRED,
@@ -83,7 +97,7 @@ final class GroupDoctor {
             add(WARNING, Ailment.GROUP_BEHIND, stateOf(behind), remedyFor(behind));
         }
         String problem = progress.lag().problem();
-        if (expired.isEmpty() && !problem.isEmpty()) {
+        if (lost.isEmpty() && expired.isEmpty() && !problem.isEmpty()) {
             add(
                     NOTE,
                     Ailment.LAG_UNKNOWN,

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Measures every group once, as {@code group show} does. It takes a few at a time, so that no turn of a loop is long. */
@@ -36,6 +37,7 @@ final class LagRound {
     private final List<String> names;
     private final List<GroupProgress> measured = new ArrayList<>();
     private final Map<StreamOf, Long> keptMillis = new HashMap<>();
+    private final boolean isAllLed;
     private int mostStreams = 1;
 
     LagRound(NodeContext context, RemoteQueries remoteQueries, Sighting sighting, @Nullable LagRound previous) {
@@ -45,6 +47,8 @@ final class LagRound {
         this.counts = new BatchedCounts(context, remoteQueries, sighting, previous == null ? null : previous.counts);
         this.probe = new GroupProbe(context, counts::count, previous == null ? null : previous.probe);
         this.names = sighting.groups();
+        this.isAllLed =
+                IntStream.range(0, context.catalog().shards()).allMatch(shard -> sighting.leaderOf(shard) != null);
     }
 
     /** Returns the groups by name. */
@@ -68,7 +72,10 @@ final class LagRound {
         Integer leader = sighting.leaderOf(shard);
         CompletableFuture<GroupStatus> status = leader == null
                 ? CompletableFuture.failedFuture(BatchedCounts.noLeader(shard))
-                : remoteQueries.ask(leader, GroupProbe.show(shard, name)).thenCompose(probe::measure);
+                : remoteQueries
+                        .ask(leader, GroupProbe.show(shard, name))
+                        .thenCompose(probe::measure)
+                        .thenCompose(group -> isAllLed ? probe.markLost(group) : completedFuture(group));
         return status.thenAccept(this::record).exceptionallyCompose(error -> {
             if (!(Futures.cause(error) instanceof BraidException why)) {
                 return CompletableFuture.failedFuture(error);

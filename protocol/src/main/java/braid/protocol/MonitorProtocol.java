@@ -141,6 +141,7 @@ public final class MonitorProtocol implements Vocabulary.Protocol {
         NO_RETENTION,
         SETTING_IGNORED,
         GROUP_EXPIRED,
+        GROUP_UNSAFE,
         GROUP_NEAR_EXPIRY,
         HAND_OFF_HELD,
         GROUP_BEHIND,

@@ -1,0 +1,100 @@
+package braid.group;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import braid.catalog.Catalog;
+import braid.fanout.CursorCheck;
+import braid.link.Futures;
+import braid.model.Cursor;
+import braid.model.ErrorCode;
+import braid.model.Feed;
+import braid.peer.NodeContext;
+import braid.protocol.GroupProtocol.GroupStatus;
+import braid.protocol.GroupProtocol.Lag;
+import braid.protocol.GroupProtocol.StreamStatus;
+import braid.protocol.KafkaProtocol.FindOffset;
+import braid.protocol.KafkaProtocol.Goal;
+import braid.protocol.Numbering;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds, for one round of monitoring, the checkpoints and offsets at which a reader would get {@code CURSOR_UNSAFE}. The
+ * answers change only with another recovery, so each round takes over those that it needs from the last.
+ */
+final class LostCheckpoints {
+    static final Lag MARK = new Lag(0, 0, "Its checkpoint lies in what a forced recovery or a restore has given up.");
+
+    private record Partition(long feedIdentity, int stream) {}
+
+    private final NodeContext context;
+    private final Catalog catalog;
+    private final CursorCheck check;
+    private final int recoveries;
+    private final Answers<Cursor, Boolean> unsafe;
+    private final Answers<Partition, Numbering> numberings;
+
+    private record Answers<K, V>(Map<K, CompletableFuture<V>> now, Map<K, CompletableFuture<V>> before) {
+        CompletableFuture<V> get(K key, Supplier<CompletableFuture<V>> question) {
+            CompletableFuture<V> known = before.get(key);
+            return now.computeIfAbsent(
+                    key, absent -> known != null && !known.isCompletedExceptionally() ? known : question.get());
+        }
+    }
+
+    LostCheckpoints(NodeContext context, @Nullable LostCheckpoints previous) {
+        this.context = context;
+        this.catalog = context.catalog();
+        this.check = new CursorCheck(catalog, context.leaders());
+        this.recoveries = catalog.recoveries().size();
+        LostCheckpoints last = previous != null && previous.recoveries == recoveries ? previous : null;
+        this.unsafe = new Answers<>(new HashMap<>(), last == null ? Map.of() : last.unsafe.now);
+        this.numberings = new Answers<>(new HashMap<>(), last == null ? Map.of() : last.numberings.now);
+    }
+
+    /** Takes the streams one after another, since each may ask every shard. One that cannot be checked stays as it is. */
+    CompletableFuture<GroupStatus> mark(GroupStatus group) {
+        if (recoveries == 0) {
+            return completedFuture(group);
+        }
+        List<StreamStatus> marked = new ArrayList<>();
+        CompletableFuture<Void> all = completedFuture(null);
+        for (StreamStatus stream : group.streams()) {
+            all = all.thenCompose(done -> isLost(stream))
+                    .exceptionally(failure -> Futures.isRefusal(failure, ErrorCode.CURSOR_UNSAFE))
+                    .thenAccept(lost -> marked.add(lost ? stream.with(MARK) : stream));
+        }
+        return all.thenApply(done -> new GroupStatus(group.group(), marked));
+    }
+
+    private CompletableFuture<Boolean> isLost(StreamStatus stream) {
+        Cursor cursor = stream.cursor();
+        if (cursor != null) {
+            return cursor.recoveries() == recoveries ? completedFuture(false) : unsafe.get(cursor, () -> ask(cursor));
+        }
+        Feed feed = catalog.feed(stream.feed());
+        if (feed == null || stream.offset() <= 0) {
+            return completedFuture(false);
+        }
+        FindOffset find = new FindOffset(feed.id(), stream.stream(), Goal.RECENT, 0);
+        return numberings
+                .get(
+                        new Partition(feed.identity(), stream.stream()),
+                        () -> context.peers().call(context.self(), find).thenApply(Numbering::of))
+                .thenApply(numbering -> numbering.positionOf(stream.offset()))
+                .thenApply(position -> false); // A lost offset has none, and is refused.
+    }
+
+    private CompletableFuture<Boolean> ask(Cursor cursor) {
+        return check.confirmAll(List.of(cursor))
+                .thenApply(sound -> false)
+                .exceptionallyCompose(failure -> Futures.isRefusal(failure, ErrorCode.CURSOR_UNSAFE)
+                        ? completedFuture(true)
+                        : CompletableFuture.failedFuture(failure));
+    }
+}

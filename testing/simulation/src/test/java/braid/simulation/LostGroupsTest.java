@@ -1,0 +1,91 @@
+package braid.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.client.BraidClient;
+import braid.client.Change;
+import braid.client.ReadOptions;
+import braid.client.Start;
+import braid.group.Groups;
+import braid.model.Cursor;
+import braid.model.View;
+import braid.protocol.GroupProtocol.KafkaGroup;
+import braid.protocol.GroupProtocol.KafkaOffset;
+import braid.protocol.GroupProtocol.WriteKafkaGroup;
+import braid.protocol.MonitorProtocol.Ailment;
+import braid.protocol.MonitorProtocol.Diagnose;
+import braid.protocol.MonitorProtocol.Finding;
+import braid.simulation.SimCluster.Plan;
+import braid.wire.Bytes;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Groups after a forced recovery of shard 1. Shard 0 is on other nodes, and loses nothing. */
+final class LostGroupsTest extends Story {
+    private static final int RETENTION_SECONDS = 120;
+
+    private BraidClient client;
+
+    @BeforeEach
+    void startCluster() {
+        start(new Plan(6, 2, keeping(Duration.ofSeconds(RETENTION_SECONDS)), SMALL), 20, 1);
+        client = cluster.client(cluster.newHost("application"));
+    }
+
+    @Test
+    void theDoctorNamesTheGroupsWhoseCheckpointsAreLost() {
+        String sound = groupIn(0, "sound");
+        String stuck = groupIn(0, "stuck");
+        String kafka = groupIn(0, "kafka");
+        put(1, "kept");
+        pass(1);
+        assertThat(unprocessedBy(sound)).isEmpty();
+        SimNode survivor = followerOf(1);
+        network.isolate(survivor.name());
+        put(1, "lost");
+        assertThat(unprocessedBy(stuck)).isEmpty();
+        List<KafkaOffset> offsets = List.of(new KafkaOffset("changes", 0, 2, "", changes.identity()));
+        KafkaGroup record = new KafkaGroup(0, List.of(), offsets, Bytes.EMPTY);
+        world.await(client.groups().change(kafka, ticket -> new WriteKafkaGroup(kafka, record, ticket)));
+        recoverFrom(survivor);
+        pass(5);
+
+        List<Finding> findings = world.await(client.call(new Diagnose())).findings();
+        assertThat(findings)
+                .filteredOn(finding -> finding.ailment() == Ailment.GROUP_UNSAFE)
+                .map(Finding::subject)
+                .containsExactlyInAnyOrder("group " + stuck, "group " + kafka);
+        assertThat(findings).map(Finding::cause).noneMatch(cause -> cause.contains("0 shards"));
+    }
+
+    static String groupIn(int shard, String prefix) {
+        return IntStream.iterate(0, i -> i + 1)
+                .mapToObj(i -> prefix + i)
+                .filter(name -> Groups.shardOf(name, 2) == shard)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private void recoverFrom(SimNode survivor) {
+        cluster.replicasOf(1).stream().filter(node -> node != survivor).forEach(node -> node.host.crash());
+        network.blackHoleConnections(survivor.name());
+        network.heal();
+        pass(3);
+        world.await(cluster.operator.admin().recover(1));
+    }
+
+    private void put(int shard, String value) {
+        world.await(cluster.client(cluster.newHost("writer")).writer().put("orders", keyIn(shard), value));
+    }
+
+    /** Makes the group at the latest change, if it is new. */
+    private List<String> unprocessedBy(String group) {
+        Cursor checkpoint = world.await(client.groups().checkpoint(group, "changes", View.WHOLE_FEED, Start.latest()));
+        return read(ReadOptions.feed("changes").from(Start.after(checkpoint)).untilNow()).stream()
+                .map(Change::valueText)
+                .toList();
+    }
+}
