@@ -13,6 +13,7 @@ import braid.model.Stamps;
 import braid.model.View;
 import braid.peer.NodeContext;
 import braid.peer.ToShard;
+import braid.protocol.ReadProtocol.Edge;
 import braid.protocol.ReadProtocol.Locate;
 import braid.protocol.ReadProtocol.Located;
 import braid.shard.Fences;
@@ -72,7 +73,7 @@ public final class Locator {
                 .map(stream -> viewOf(feed, stream, request))
                 .toList();
         BitSet shards = new BitSet();
-        for (Layout layout : request.firstLayout() ? feed.layouts().subList(0, 1) : feed.keptLayouts()) {
+        for (Layout layout : layoutsFor(feed, request)) {
             if (shards.cardinality() < feed.shards()) {
                 markShards(feed, views, layout, stream -> shards);
             }
@@ -84,6 +85,14 @@ public final class Locator {
             case EARLIEST -> earliest(feed, views, shards);
             case LATEST -> latest(feed, views, shards, request);
         };
+    }
+
+    /** The end of a stream lies beyond its last hand-off, so the shards that it had before have no say in it. */
+    private static List<Layout> layoutsFor(Feed feed, Locate request) {
+        if (request.firstLayout()) {
+            return feed.layouts().subList(0, 1);
+        }
+        return request.edge() == Edge.LATEST ? List.of(feed.layout()) : feed.keptLayouts();
     }
 
     /**
@@ -104,7 +113,9 @@ public final class Locator {
      * the streams that are being read already can move past the new reader's start, and take it in.
      */
     private CompletableFuture<Located> latest(Feed feed, List<View> views, BitSet shards, Locate request) {
+        boolean hasMoved = !request.firstLayout() && feed.layouts().size() > 1;
         return highest(shards, shard -> new Close(shard, Stamps.NONE))
+                .thenApply(stamp -> hasMoved ? Math.max(stamp, feed.layout().since() + 1) : stamp)
                 .thenCompose(stamp -> closePast(stamp, feed, views, shards).thenApply(epochs -> {
                     Map<Integer, BitSet> merged = new HashMap<>();
                     views.forEach(view -> merged.put(view.stream(), new BitSet()));
