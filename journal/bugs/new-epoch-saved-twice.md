@@ -15,7 +15,13 @@ Doubting every batch whose timestamps are not later was rejected. A refusal in o
 
 **Cost.** The refused batch fails whole, with its new records. A mark is about 25 bytes larger, and up to 80 after reconnections. It has new fields at its end, and old marks are still used.
 
-**Limits.** Records that are equal in every byte, timestamp included, cannot be told from repeats. They are refused for 64 epochs and then taken, so 64 lost
-refusals in a row would let a repeat through. If the marks themselves are lost, five different batches are refused, and a Java producer may have more under way.
+**Later fixes.** A batch with a known trace was refused for 64 epochs and then taken. It is now refused for as long as it comes, so a producer whose new
+records equal its old ones in every byte, timestamp included, must be made anew. After a loss, five batches with old timestamps are again refused beyond those
+with traces, as in 0.4.0. If the marks themselves are lost, five batches are refused, and then up to five for each further node, since a Java producer may have so many
+under way. Those pass only with a timestamp between the recovery and now (`Doubt`). A producer with a backlog, or with timestamps that are not the time, gets that many more errors.
 
-**Tests.** `KafkaProducersTest`: `restOfASavedBatchIsNotSavedAgainInANewEpoch`, `batchAtAPausedNodeIsNotSavedAgainInANewEpoch`, `batchIsNotSavedAgainThoughManyOfItsRefusalsAreLost`.
+**Left.** If such a producer's clock is ahead by about the length of the outage, its sixth batch looks new. To refuse five for each node whatever their timestamps would be exact,
+but would fail 240 batches in every partition of every producer on 48 nodes.
+
+**Tests.** `KafkaProducersTest`: `restOfASavedBatchIsNotSavedAgainInANewEpoch`, `batchAtAPausedNodeIsNotSavedAgainInANewEpoch`, `batchIsNotSavedAgainThoughManyOfItsRefusalsAreLost`,
+`batchesThatWereUnderWayAtSeveralNodesAreNotSavedAgainAfterTheirMarkIsLost`.

@@ -5,6 +5,7 @@ import braid.model.ErrorCode;
 import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -19,6 +20,9 @@ final class Forwarder {
     private static final class Queue {
         final ArrayDeque<Batch> batches = new ArrayDeque<>();
         Loop.Timer retry = () -> {};
+
+        /** When the first batch was first sent. */
+        long since;
     }
 
     private final Loop loop;
@@ -35,6 +39,7 @@ final class Forwarder {
             Queue queue = byShard.computeIfAbsent(batch.shard(), shard -> new Queue());
             queue.batches.add(batch);
             if (queue.batches.size() == 1) {
+                queue.since = loop.nowMicros();
                 send(queue);
             }
         }
@@ -65,9 +70,23 @@ final class Forwarder {
             queue.retry.cancel();
             byShard.remove(ack.shard());
         } else {
+            queue.since = loop.nowMicros();
             send(queue);
         }
         return true;
+    }
+
+    /** Returns whether a shard has yet to save a batch with this number or a lower one. */
+    boolean holds(int shard, long number) {
+        Queue queue = byShard.get(shard);
+        return queue != null && queue.batches.element().number() <= number;
+    }
+
+    /** Returns the shards that have not saved a batch which they were sent by this time. */
+    BitSet waitingSince(long time) {
+        BitSet shards = new BitSet();
+        byShard.forEach((shard, queue) -> shards.set(shard, queue.since <= time));
+        return shards;
     }
 
     /** Sends again whatever is under way, since it may have gone to a node that was lost. */

@@ -9,6 +9,7 @@ import braid.link.LinkProtocol.Failure;
 import braid.link.Pacer;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.model.Words;
 import braid.peer.NodeContext;
 import braid.protocol.KafkaProtocol;
 import braid.protocol.KafkaProtocol.Outcome;
@@ -42,12 +43,15 @@ import org.jspecify.annotations.Nullable;
  * session that has this shard's number, and answers once they are all saved. A new leader forwards whatever rounds it
  * finds, and the shards drop the repeats. A batch is therefore saved whole or not at all, even if its producer dies.
  *
- * <p>A forced recovery ends that. A part for the recovered shard may have been acknowledged and then lost, and to save it
+ * <p>A shard that takes no part for a while is <em>stalled</em>. Rounds that wait only for such shards are <em>set
+ * aside</em>, and others pass them. A batch that needs a stalled shard is refused for now, as is any that follows an
+ * unsaved one of its producer and partition: a client takes the answer to a batch for that to all earlier ones.
+ *
+ * <p>A forced recovery ends the promise. A part for the recovered shard may have been acknowledged and then lost, and to save it
  * again would put it after newer writes. The intake drops such parts, or all if its own shard was recovered, and has
  * {@link Producers} tell the producers.
  */
 final class Intake {
-    private static final String ROUNDS = "intake/round/";
     private static final String HEAD = "intake/head";
 
     /** One round is forwarded while the next is committed. Beyond that, rounds grow instead. */
@@ -55,6 +59,12 @@ final class Intake {
 
     private static final int ROUND_BYTES = KafkaProtocol.PRODUCE_BYTES;
     private static final long WAITING_BYTES = 16 << 20;
+
+    /** What rounds may hold in all, so that some room is left even if two full ones are set aside. */
+    private static final long STORED_BYTES = OPEN_ROUNDS * ROUND_BYTES + ROUND_BYTES / 4;
+
+    /** Longer than a failover. */
+    private static final long STALL_MICROS = 2_500_000;
 
     /** A round that is made this long before a tick is committed by the time that the proxies send. */
     private static final long LEAD_MICROS = 1_000;
@@ -82,38 +92,24 @@ final class Intake {
         }
     }
 
-    /**
-     * What one entry adds.
-     *
-     * @param number below those of its batches, and above those of earlier rounds
-     * @param madeAfter the stamp that the shard had closed by then
-     */
-    private record Round(long number, List<Batch> batches, long madeAfter) {
-        String key() {
-            return ROUNDS + "%019d".formatted(number);
-        }
-
-        Put toPut() {
-            return new Put(key(), Put.ANY, Records.encode(Round.class, this));
-        }
-    }
-
+    /** Each batch has its shards, which are none if it is refused already, and its outcome so far. */
     private record Submission(
             List<ProducerBatch> batches,
+            List<BitSet> shards,
             long bytes,
             @Nullable LeaderTime deadline,
             List<Outcome> outcomes,
             CompletableFuture<Produced> answer) {}
 
     private static final class OpenRound {
-        final Round round;
-        final List<Submission> submissions;
-        int unsaved;
+        final List<Submission> unanswered;
+        final BitSet unsaved;
+        Round stored;
 
         OpenRound(Round round, List<Submission> submissions) {
-            this.round = round;
-            this.submissions = submissions;
-            this.unsaved = round.batches.size();
+            this.stored = round;
+            this.unanswered = new ArrayList<>(submissions);
+            this.unsaved = round.shards();
         }
     }
 
@@ -126,10 +122,8 @@ final class Intake {
     private final List<Round> finished = new ArrayList<>();
     private final Loop.Timer tidier;
 
-    /** The shards that this leader has told of the intake. */
-    private final BitSet introduced = new BitSet();
-
-    private CompletableFuture<?> introductions = CompletableFuture.completedFuture(null);
+    private BitSet stalled = new BitSet();
+    private Introductions introductions;
     private Producers producers;
     private Head head;
     private long waitingBytes;
@@ -151,7 +145,8 @@ final class Intake {
         this.shard = shard;
         this.forwarder = new Forwarder(context.loop(), proxy);
         this.pacer = new Pacer(context.loop(), context.beat()::micros, this::commitRound);
-        this.producers = new Producers(shard);
+        this.producers = new Producers(context, shard);
+        this.introductions = new Introductions(context, shard.id(), this::onIntroduced);
         this.head = readHead();
         this.startedAt = context.loop().nowMicros() - head.uptime;
         this.tidier = context.loop().every(TIDY_MICROS, this::tidy);
@@ -174,7 +169,10 @@ final class Intake {
         if (Tenure.hasPassed(deadline, now)) {
             return CompletableFuture.completedFuture(Produced.late(now));
         }
-        Submission submission = new Submission(batches, bytes, deadline, new ArrayList<>(), new CompletableFuture<>());
+        Submission submission = new Submission(
+                batches, new ArrayList<>(), bytes, deadline, new ArrayList<>(), new CompletableFuture<>());
+        batches.forEach(batch -> validate(batch, submission));
+        submission.shards.forEach(introductions::begin);
         waiting.add(submission);
         waitingBytes += bytes;
         advance();
@@ -186,11 +184,14 @@ final class Intake {
             behind = true;
             advance();
         } else if (forwarder.onAnswer(ack)) {
-            open.stream()
-                    .filter(each -> each.round.number < ack.number())
+            OpenRound round = open.stream()
+                    .filter(each -> each.stored.number() < ack.number())
                     .reduce((earlier, later) -> later)
-                    .orElseThrow()
-                    .unsaved--;
+                    .orElseThrow();
+            if (!forwarder.holds(ack.shard(), round.stored.lastNumber())) {
+                round.unsaved.clear(ack.shard());
+            }
+            stalled.clear(ack.shard());
             advance();
         }
     }
@@ -201,8 +202,8 @@ final class Intake {
             throw recovering();
         }
         return new Backlog(storedRounds().stream()
-                .filter(round -> round.madeAfter < shard.marks().coldStartAfter())
-                .flatMap(round -> round.batches.stream())
+                .filter(round -> round.madeAfter() < shard.marks().coldStartAfter())
+                .flatMap(round -> round.batches().stream())
                 .filter(part -> part.shard() == target)
                 .toList());
     }
@@ -214,7 +215,7 @@ final class Intake {
     void close() {
         closed = true;
         tidier.cancel();
-        introductions.completeExceptionally(moved()); // A round that waits for them must not keep its producers here.
+        introductions.close();
         refuseAll(moved());
     }
 
@@ -232,7 +233,7 @@ final class Intake {
     }
 
     private List<Round> storedRounds() {
-        return shard.registers().under(ROUNDS).stream()
+        return shard.registers().under(Round.KEYS).stream()
                 .map(register -> Records.decode(Round.class, requireNonNull(register.value())))
                 .toList();
     }
@@ -260,16 +261,17 @@ final class Intake {
             puts.add(Producers.lossOfChanges(uptime()));
         }
         for (Round round : storedRounds()) {
-            List<Batch> kept = round.batches.stream()
+            List<Batch> kept = round.batches().stream()
                     .filter(part -> !own && !recovered.test(part.shard()))
                     .map(part -> withRecoveries(part, recoveries))
                     .toList();
-            puts.add(new Round(round.number, kept, round.madeAfter).toPut());
+            puts.add(new Round(round.number(), kept, round.madeAfter(), round.origins()).toPut());
         }
         long number = Math.max(head.number, FIRST_NUMBER + recoveries * NUMBERS_PER_RECOVERY)
                 + (behind ? NUMBERS_PER_RECOVERY : 0);
         behind = false;
-        introduced.clear();
+        introductions.close();
+        introductions = new Introductions(context, shard.id(), this::onIntroduced);
         refuseAll(recovering());
         commit(puts, number, recoveries, List.of(), this::load);
     }
@@ -283,14 +285,20 @@ final class Intake {
         return new BraidException(ErrorCode.UNAVAILABLE, "The intake of shard " + shard.id() + " is recovering.", 10);
     }
 
-    /** Rounds finish in order, so a repeat is answered only after the round that holds its first copy. */
+    /** Rounds are answered in order, so a repeat is answered only after the round that holds its first copy. */
     private void advance() {
-        while (!open.isEmpty() && open.peek().unsaved == 0) {
-            OpenRound done = open.remove();
-            finished.add(done.round);
-            done.submissions.forEach(each -> each.answer.complete(
-                    new Produced(each.outcomes, shard.tenure().now())));
+        List<Submission> answered = new ArrayList<>();
+        for (OpenRound round : open.stream().takeWhile(this::isSettled).toList()) {
+            round.unanswered.forEach(this::refuseHeldUp);
+            answered.addAll(round.unanswered);
+            round.unanswered.clear();
+            if (round.unsaved.isEmpty()) {
+                open.remove(round);
+                finished.add(round.stored);
+            }
         }
+        answered.forEach(each ->
+                each.answer.complete(new Produced(each.outcomes, shard.tenure().now())));
         if (!committing && !closed && hasLoss()) {
             recordLoss();
         } else if (isRoundDue() && waitingBytes >= ROUND_BYTES / 2) {
@@ -302,8 +310,55 @@ final class Intake {
         }
     }
 
+    /** Returns whether a round waits for no shard but stalled ones. */
+    private boolean isSettled(OpenRound round) {
+        return round.unsaved.stream().allMatch(stalled::get);
+    }
+
+    /** Returns whether changes of a batch's producer and partition wait for a stalled shard. */
+    private boolean isHeldUp(ProducerBatch batch) {
+        return open.stream()
+                .anyMatch(
+                        round -> round.unsaved.intersects(stalled) && round.stored.hasChangesOf(batch, round.unsaved));
+    }
+
+    private void refuseHeldUp(Submission submission) {
+        for (int i = 0; i < submission.batches.size() && !stalled.isEmpty(); i++) {
+            if (isHeldUp(submission.batches.get(i))) {
+                submission.outcomes.set(i, heldUp());
+            }
+        }
+    }
+
+    private Outcome heldUp() {
+        return new Outcome(Failure.of(new BraidException(
+                ErrorCode.UNAVAILABLE,
+                "The batch must wait for shard %s, which takes no writes just now."
+                        .formatted(Words.ranges(stalled.stream().boxed().toList())))));
+    }
+
+    private void findStalled() {
+        long since = context.loop().nowMicros() - STALL_MICROS;
+        stalled = forwarder.waitingSince(since);
+        stalled.or(introductions.pendingSince(since));
+    }
+
+    private void onIntroduced() {
+        findStalled();
+        advance();
+    }
+
     private boolean isRoundDue() {
-        return !committing && !waiting.isEmpty() && open.size() < OPEN_ROUNDS && !hasLoss();
+        boolean hasRoom = open.stream().anyMatch(this::isSettled)
+                ? open.stream().allMatch(this::isSettled)
+                : open.size() < OPEN_ROUNDS;
+        return !committing && hasRoom && isReady(waiting.peek()) && !hasLoss();
+    }
+
+    private boolean isReady(@Nullable Submission submission) {
+        BitSet awaited = introductions.pendingSince(Long.MAX_VALUE);
+        awaited.andNot(stalled);
+        return submission != null && submission.shards.stream().noneMatch(awaited::intersects);
     }
 
     private void commitRound() {
@@ -311,19 +366,25 @@ final class Intake {
         if (!isRoundDue()) {
             return;
         }
+        List<Put> puts = new ArrayList<>();
+        long room = STORED_BYTES - setAside(puts);
         long number = Math.max(head.number + 1, FIRST_NUMBER);
-        long oldest = open.isEmpty() ? number : open.peek().round.number;
         Splitter splitter = new Splitter(
                 context.catalog(),
                 Batch.permanentSession(shard.id()),
                 number,
-                oldest,
+                target -> oldestRoundFor(target, number),
                 Math.min(waitingBytes, ROUND_BYTES));
         List<Submission> submissions = new ArrayList<>();
         long bytes = 0;
-        while (!waiting.isEmpty() && (submissions.isEmpty() || bytes + waiting.peek().bytes <= ROUND_BYTES)) {
+        while (isReady(waiting.peek()) && bytes + waiting.element().bytes <= ROUND_BYTES) {
             Submission submission = waiting.remove();
-            submission.batches.forEach(batch -> submission.outcomes.add(admit(batch, splitter)));
+            for (int i = 0; i < submission.batches.size(); i++) {
+                if (submission.outcomes.get(i).refusal() == null) {
+                    submission.outcomes.set(
+                            i, admit(submission.batches.get(i), submission.shards.get(i), splitter, room));
+                }
+            }
             submissions.add(submission);
             bytes += submission.bytes;
         }
@@ -334,18 +395,33 @@ final class Intake {
                 splitter.finish().stream()
                         .map(part -> withRecoveries(part, head.recoveries))
                         .toList(),
-                shard.closedStamp());
-        List<Put> puts = new ArrayList<>();
+                shard.closedStamp(),
+                splitter.origins());
         puts.add(round.toPut());
         producers.takeChanges(puts, uptime());
-        long lastNumber = number + round.batches.size();
-        committing = true;
-        introductions = introduceTo(round.batches);
-        Futures.whenDone(
-                context.loop(),
-                introductions,
-                done -> commit(puts, lastNumber, head.recoveries, submissions, () -> forward(round, submissions)),
-                refusal -> startOver(submissions, refusal));
+        commit(puts, round.lastNumber(), head.recoveries, submissions, () -> forward(round, submissions));
+    }
+
+    /** Adds the puts that leave only their unsaved parts of the rounds that are set aside, and returns the bytes of those. */
+    private long setAside(List<Put> puts) {
+        long bytes = 0;
+        for (OpenRound round : open.stream().filter(this::isSettled).toList()) {
+            if (!round.stored.shards().equals(round.unsaved)) {
+                round.stored = round.stored.onlyFor(round.unsaved);
+                puts.add(round.stored.toPut());
+            }
+            bytes += round.stored.bytes();
+        }
+        return bytes;
+    }
+
+    /** A shard must keep its answers to the parts that a next leader would find, and may keep only so many. */
+    private long oldestRoundFor(int target, long next) {
+        return open.stream()
+                .filter(round -> round.unsaved.get(target) || !isSettled(round))
+                .mapToLong(round -> round.stored.number())
+                .findFirst()
+                .orElse(next);
     }
 
     /** Once in a round, a batch is saved however long that takes, and before all that come to this intake later. */
@@ -355,15 +431,6 @@ final class Intake {
         waiting.removeIf(each -> Tenure.hasPassed(each.deadline, now) && late.add(each));
         late.forEach(each -> waitingBytes -= each.bytes);
         late.forEach(each -> each.answer.complete(Produced.late(now)));
-    }
-
-    private CompletableFuture<?> introduceTo(List<Batch> parts) {
-        return CompletableFuture.allOf(parts.stream()
-                .map(Batch::shard)
-                .filter(target -> !introduced.get(target))
-                .distinct()
-                .map(target -> ColdStart.introduce(context, shard.id(), target).thenRun(() -> introduced.set(target)))
-                .toArray(CompletableFuture<?>[]::new));
     }
 
     /** Lets a shard refuse a part from before a recovery, which may still be on its way or with a deposed leader. */
@@ -379,11 +446,26 @@ final class Intake {
                 recoveries);
     }
 
-    private Outcome admit(ProducerBatch batch, Splitter splitter) {
+    private void validate(ProducerBatch batch, Submission into) {
         try {
-            splitter.validate(batch);
+            into.shards.add(Splitter.shardsOf(batch, context.catalog()));
+            into.outcomes.add(SAVED);
+        } catch (BraidException refusal) {
+            into.shards.add(new BitSet());
+            into.outcomes.add(new Outcome(Failure.of(refusal)));
+        }
+    }
+
+    private Outcome admit(ProducerBatch batch, BitSet shards, Splitter splitter, long room) {
+        if (!stalled.isEmpty()
+                && (shards.intersects(stalled) || isHeldUp(batch) || splitter.weight() + batch.weight() > room)) {
+            producers.onHeldUp(batch);
+            return heldUp();
+        }
+        try {
+            splitter.requireTable(batch);
             if (producers.accept(batch, uptime())) {
-                splitter.add(batch);
+                splitter.add(batch, shards);
             }
             return SAVED;
         } catch (BraidException refusal) {
@@ -393,8 +475,9 @@ final class Intake {
 
     /** Removes the last rounds of a burst, which no next round has removed. */
     private void tidy() {
+        findStalled();
         advance();
-        if (!committing && open.isEmpty() && !finished.isEmpty()) {
+        if (!committing && open.stream().allMatch(this::isSettled) && !finished.isEmpty()) {
             commit(new ArrayList<>(), head.number, head.recoveries, List.of(), () -> {});
         }
     }
@@ -424,7 +507,7 @@ final class Intake {
         if (closed) {
             close();
         } else {
-            forwarder.add(round.batches);
+            forwarder.add(round.batches());
         }
     }
 
@@ -435,16 +518,17 @@ final class Intake {
         refuseAll(retry);
         committing = false;
         if (!closed) {
-            producers = new Producers(shard);
+            producers = new Producers(context, shard);
             load();
         }
     }
 
     private void refuseAll(BraidException why) {
         List<Submission> refused = new ArrayList<>();
-        open.forEach(round -> refused.addAll(round.submissions));
+        open.forEach(round -> refused.addAll(round.unanswered));
         refused.addAll(waiting);
         forwarder.close();
+        stalled.clear();
         open.clear();
         finished.clear();
         waiting.clear();

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import braid.model.BraidException;
 import braid.model.ChangeFormat;
 import braid.model.ErrorCode;
+import braid.model.Stamps;
+import braid.peer.NodeContext;
 import braid.protocol.KafkaProtocol.ProducerBatch;
 import braid.shard.Registers.Put;
 import braid.shard.Registers.Register;
@@ -37,9 +39,6 @@ final class Producers {
     /** As many as a producer may have in flight on one connection. */
     static final int RECENT_BATCHES = 5;
 
-    /** Lets a producer go on whose new records are like its old ones in every byte, timestamps too. */
-    private static final int MAX_REFUSALS = 64;
-
     private static final long[] NONE = {};
     private static final int FEW_MARKS = 1024;
     private static final int MAX_MARKS = 16_384;
@@ -62,7 +61,6 @@ final class Producers {
      * @param fences not 0 if this epoch is refused; above 1, how many batches of which there is no trace are yet to be
      *     refused, counting this epoch's
      * @param checksums only from earlier releases: for each of the last batches, a checksum that covers its timestamps too
-     * @param refusals how many epochs in a row have been refused for their traces
      */
     private record Mark(
             long producer,
@@ -74,9 +72,14 @@ final class Producers {
             long[] checksums,
             long unusedTimestamp,
             @Nullable Traces stored,
-            int refusals) {
-        Mark(long producer, int epoch, int next, long[] recent, long usedAt, int fences, Traces traces, int refusals) {
-            this(producer, epoch, next, recent, usedAt, fences, NONE, 0, traces, refusals);
+            int unusedCount,
+            @Nullable Doubt storedDoubt) {
+        Mark(long producer, int epoch, int next, long[] recent, long usedAt, int fences, Traces traces, Doubt doubt) {
+            this(producer, epoch, next, recent, usedAt, fences, NONE, 0, traces, 0, doubt.batches() > 0 ? doubt : null);
+        }
+
+        Doubt doubt() {
+            return storedDoubt != null ? storedDoubt : Doubt.NONE;
         }
 
         Traces traces() {
@@ -92,6 +95,7 @@ final class Producers {
     /** A producer whose id counts at least {@code recoveries} began after the loss. */
     private record Loss(long at, int recoveries) {}
 
+    private final NodeContext context;
     private final Shard shard;
     private final Forgotten forgotten;
     private final Gaps gaps = new Gaps();
@@ -99,7 +103,8 @@ final class Producers {
     private int marks;
     private long sweptAt = -SWEEP_MICROS;
 
-    Producers(Shard shard) {
+    Producers(NodeContext context, Shard shard) {
+        this.context = context;
         this.shard = shard;
         this.forgotten = new Forgotten(shard);
         this.marks = shard.registers().under(MARKS).size();
@@ -127,7 +132,7 @@ final class Producers {
 
     /** Returns true for a producer's next batch and false for a repeat, and throws for any other. */
     boolean accept(ProducerBatch batch, long now) {
-        String key = MARKS + batch.table() + "/" + batch.stream() + "/" + Long.toString(batch.producer(), 36);
+        String key = keyOf(batch);
         Mark mark = markOf(key, batch, now);
         int checksum = ChangeFormat.checksumWithoutTimestamps(batch.changes());
         long print = ((long) batch.sequence() << 32) | Integer.toUnsignedLong(checksum);
@@ -142,25 +147,34 @@ final class Producers {
         }
         if (batch.epoch() < mark.epoch || batch.sequence() != (sameEpoch ? mark.next : 0)) {
             if (gaps.isLasting(key, batch, now)) {
-                throw batch.epoch() < mark.epoch ? fenced() : fence(key, batch, mark.fences, 0, now);
+                throw batch.epoch() < mark.epoch ? fenced() : fence(key, batch, mark.fences, mark.doubt(), now);
             }
             throw new BraidException(
                     ErrorCode.OUT_OF_ORDER,
                     "The batch with epoch %d and sequence number %d is not the producer's next."
                             .formatted(batch.epoch(), batch.sequence()));
         }
-        if (!sameEpoch && mark.refusals < MAX_REFUSALS && mark.traces().mayInclude(batch, now)) {
-            throw fence(key, batch, mark.fences, mark.refusals + 1, now);
+        if (!sameEpoch && mark.traces().mayInclude(batch, now)) {
+            throw fence(key, batch, mark.fences, mark.doubt(), now);
         }
         if (mark.fences > 1) {
-            throw fenceBlindly(key, batch, mark.fences - 1, now);
+            throw fenceBlindly(key, batch, mark.fences - 1, mark.doubt(), now);
+        }
+        if (mark.doubt().covers(batch, context.loop().wallMicros() / 1000)) {
+            Doubt rest = mark.doubt().afterARefusal();
+            throw rest.byOwnClock() ? fenceBlindly(key, batch, 1, rest, now) : fence(key, batch, 1, rest, now);
         }
         // A client keeps its records in order. So if a new epoch's first is not saved, none that follows it is.
         Traces traces = (sameEpoch ? mark.traces() : Traces.NONE).with(batch, now);
         long[] recent = append(sameEpoch ? mark.recent : NONE, print);
         int next = (batch.sequence() + batch.count()) & Integer.MAX_VALUE;
-        put(key, new Mark(batch.producer(), batch.epoch(), next, recent, now, 0, traces, 0));
+        put(key, new Mark(batch.producer(), batch.epoch(), next, recent, now, 0, traces, Doubt.NONE));
         return true;
+    }
+
+    /** Notes a batch that cannot be taken yet, so that the next is not given up for lack of it. */
+    void onHeldUp(ProducerBatch batch) {
+        gaps.close(keyOf(batch));
     }
 
     /** Adds the puts that make the accepted batches known, and now and then those that forget idle producers. */
@@ -174,6 +188,10 @@ final class Producers {
         changed.clear();
     }
 
+    private static String keyOf(ProducerBatch batch) {
+        return MARKS + batch.table() + "/" + batch.stream() + "/" + Long.toString(batch.producer(), 36);
+    }
+
     /** Returns the mark to judge a batch by, or throws if a loss has left none that can be believed. */
     private Mark markOf(String key, ProducerBatch batch, long now) {
         if (changed.containsKey(key)) {
@@ -183,21 +201,33 @@ final class Producers {
         Register lostMarks = shard.registers().get(LOST_MARKS);
         if (stored == null) {
             if (isRecent(lostMarks, now) && recoveriesBefore(batch.producer()) < lossIn(lostMarks).recoveries) {
-                throw fenceBlindly(key, batch, RECENT_BATCHES, now);
+                throw fenceWithoutAMark(key, batch, requireNonNull(lostMarks), now);
             }
             boolean goesOn = batch.sequence() > 0 && forgotten.expects(key, batch.epoch(), batch.sequence());
             return new Mark(
-                    batch.producer(), batch.epoch(), goesOn ? batch.sequence() : 0, NONE, now, 0, Traces.NONE, 0);
+                    batch.producer(),
+                    batch.epoch(),
+                    goesOn ? batch.sequence() : 0,
+                    NONE,
+                    now,
+                    0,
+                    Traces.NONE,
+                    Doubt.NONE);
         }
         Mark mark = markIn(stored);
         // However late a repeat comes, it must not be called saved.
         boolean repeats = batch.epoch() == mark.epoch && isBefore(batch.sequence(), mark.next);
         if (isAfter(lostMarks, stored) && (repeats || isRecent(lostMarks, now))) {
-            throw fenceBlindly(key, batch, RECENT_BATCHES, now);
+            throw fenceWithoutAMark(key, batch, requireNonNull(lostMarks), now);
         }
         Register lostChanges = shard.registers().get(LOST_CHANGES);
         if (isAfter(lostChanges, stored) && (repeats || isRecent(lostChanges, now))) {
-            throw fence(key, batch, mark.fences, 0, now);
+            throw fence(
+                    key,
+                    batch,
+                    mark.fences,
+                    mark.fences > 0 ? mark.doubt() : mark.traces().doubt(),
+                    now);
         }
         return mark;
     }
@@ -228,19 +258,25 @@ final class Producers {
         return recent;
     }
 
-    private BraidException fence(String key, ProducerBatch batch, int fences, int refusals, long now) {
-        return fence(key, batch, tracesOf(key), Math.max(fences, 1), refusals, now);
+    private BraidException fence(String key, ProducerBatch batch, int fences, Doubt doubt, long now) {
+        return fence(key, batch, tracesOf(key), Math.max(fences, 1), doubt, now);
+    }
+
+    /** A producer may have had five batches under way at each node. The first five are refused whatever any clock says. */
+    private BraidException fenceWithoutAMark(String key, ProducerBatch batch, Register loss, long now) {
+        int others = RECENT_BATCHES * (context.catalog().nodes() - 1);
+        return fenceBlindly(key, batch, RECENT_BATCHES, new Doubt(others, Stamps.toMillis(loss.stamp()), true), now);
     }
 
     /** Refuses a batch that may be saved without a trace. It leaves one now, in case the refusal is lost. */
-    private BraidException fenceBlindly(String key, ProducerBatch batch, int fences, long now) {
-        return fence(key, batch, tracesOf(key).with(batch, now), fences, 0, now);
+    private BraidException fenceBlindly(String key, ProducerBatch batch, int fences, Doubt doubt, long now) {
+        return fence(key, batch, tracesOf(key).with(batch, now), fences, doubt, now);
     }
 
-    private BraidException fence(String key, ProducerBatch batch, Traces traces, int fences, int refusals, long now) {
+    private BraidException fence(String key, ProducerBatch batch, Traces traces, int fences, Doubt doubt, long now) {
         Mark known = find(key);
         int epoch = known == null ? batch.epoch() : Math.max(known.epoch, batch.epoch());
-        put(key, new Mark(batch.producer(), epoch, 0, NONE, now, fences, traces, refusals));
+        put(key, new Mark(batch.producer(), epoch, 0, NONE, now, fences, traces, doubt));
         return fenced();
     }
 

@@ -10,11 +10,14 @@ import braid.model.PartitionIds;
 import braid.model.Table;
 import braid.protocol.KafkaProtocol.ProducerBatch;
 import braid.protocol.WriteProtocol.Batch;
+import braid.topic.Round.Origin;
 import braid.wire.ByteReader;
 import braid.wire.ByteWriter;
 import braid.wire.MalformedException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,15 +27,17 @@ final class Splitter {
 
     private final Catalog catalog;
     private final long session;
-    private final long acknowledged;
+    private final IntToLongFunction acknowledged;
     private final ChangeFormat change = new ChangeFormat();
     private final @Nullable ByteWriter[] open;
     private final int partBytes;
     private final List<Batch> batches = new ArrayList<>();
+    private final List<Origin> origins = new ArrayList<>();
     private long lastNumber;
+    private long weight;
 
     /** Makes batches for a session, numbered above {@code lastNumber}, of about {@code bytes} in all. */
-    Splitter(Catalog catalog, long session, long lastNumber, long acknowledged, long bytes) {
+    Splitter(Catalog catalog, long session, long lastNumber, IntToLongFunction acknowledged, long bytes) {
         this.open = new ByteWriter[catalog.shards()];
         this.partBytes = (int) (bytes / open.length * 3 / 2);
         this.catalog = catalog;
@@ -41,14 +46,17 @@ final class Splitter {
         this.acknowledged = acknowledged;
     }
 
-    /** Throws unless every shard will take its part, for a committed round can only be finished. */
-    void validate(ProducerBatch batch) {
-        tableOf(batch);
+    /** Returns a batch's shards. Throws unless each will take its part, for a committed round can only be finished. */
+    static BitSet shardsOf(ProducerBatch batch, Catalog catalog) {
+        Table table = tableOf(batch, catalog);
+        ChangeFormat change = new ChangeFormat();
+        BitSet shards = new BitSet();
         int count = 0;
         try {
             for (ByteReader in = batch.changes().reader(); in.hasRemaining(); count++) {
                 change.read(in);
                 change.validate();
+                shards.set(table.shardOf(table.partitionOf(change)));
             }
         } catch (MalformedException e) {
             throw new BraidException(ErrorCode.INVALID_ARGUMENT, "A batch is malformed: " + e.getMessage() + ".");
@@ -58,10 +66,18 @@ final class Splitter {
                     ErrorCode.INVALID_ARGUMENT,
                     "A batch needs a producer, a sequence number and its count of changes.");
         }
+        return shards;
     }
 
-    void add(ProducerBatch batch) {
-        Table table = tableOf(batch);
+    /** Throws if a batch's table has been lost since its shards were found. */
+    void requireTable(ProducerBatch batch) {
+        tableOf(batch, catalog);
+    }
+
+    void add(ProducerBatch batch, BitSet shards) {
+        Table table = tableOf(batch, catalog);
+        origins.add(Origin.of(batch, shards));
+        weight += batch.weight();
         for (ByteReader in = batch.changes().reader(); in.hasRemaining(); ) {
             int start = in.position();
             change.read(in);
@@ -79,6 +95,14 @@ final class Splitter {
         }
     }
 
+    long weight() {
+        return weight;
+    }
+
+    List<Origin> origins() {
+        return origins;
+    }
+
     /** Returns the batches, with rising numbers. */
     List<Batch> finish() {
         IntStream.range(0, open.length).forEach(this::end);
@@ -89,11 +113,18 @@ final class Splitter {
         ByteWriter changes = open[shard];
         if (changes != null) {
             // The session is permanent, so no shard can have forgotten it since any stamp.
-            batches.add(new Batch(shard, session, Long.MAX_VALUE, ++lastNumber, acknowledged, changes.view(), true));
+            batches.add(new Batch(
+                    shard,
+                    session,
+                    Long.MAX_VALUE,
+                    ++lastNumber,
+                    acknowledged.applyAsLong(shard),
+                    changes.view(),
+                    true));
         }
     }
 
-    private Table tableOf(ProducerBatch batch) {
+    private static Table tableOf(ProducerBatch batch, Catalog catalog) {
         Feed feed = catalog.tables().get(batch.table());
         if (feed == null || (batch.identity() != 0 && batch.identity() != feed.identity())) {
             throw new BraidException(

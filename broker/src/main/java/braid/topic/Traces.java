@@ -68,6 +68,17 @@ record Traces(int connection, int[] own, int[] earlier, long movedAt, long lates
         return true;
     }
 
+    /** Returns the doubt about batches that are older than the traces, in case a client has more than five in flight. */
+    Doubt doubt() {
+        return own.length < RECENT_BATCHES || latest == NEVER ? Doubt.NONE : new Doubt(RECENT_BATCHES, latest, false);
+    }
+
+    static long firstTimestampOf(ProducerBatch batch) {
+        ChangeFormat record = new ChangeFormat();
+        record.read(batch.changes().reader());
+        return timestampOf(record);
+    }
+
     private boolean isRecent(long now) {
         return now - movedAt < RETRY_MICROS;
     }

@@ -124,12 +124,14 @@ class KafkaProducersTest {
     }
 
     /** While one node owes the answers to the first two batches, five more have passed through another. */
-    @Test
-    void unansweredBatchIsNotSavedAgainThoughManyHaveFollowedIt() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void unansweredBatchIsNotSavedAgainThoughManyHaveFollowedIt(boolean connectionsDiffer) {
         start(1, 6);
         long producer = newProducer();
         for (int number = 0; number < 7; number++) {
-            assertThat(produce(0, via(number < 2 ? 1 : 2, timedBatch(producer, 0, number, number))))
+            assertThat(produce(
+                            0, via(connectionsDiffer && number < 2 ? 1 : 0, timedBatch(producer, 0, number, number))))
                     .isEmpty();
         }
         recoverFrom(followerOf(1), 1);
@@ -176,10 +178,32 @@ class KafkaProducersTest {
         world.runFor(100_000);
         recoverFrom(followerOf(recoveredShard), recoveredShard);
 
-        for (int epoch = 0; epoch < 20; epoch++) {
+        for (int epoch = 0; epoch < 200; epoch++) {
             assertThat(produce(1, timedBatch(producer, epoch, 0, 1))).contains(ErrorCode.WRITER_FORGOTTEN);
         }
         assertThat(valuesIn(0)).containsExactly("1");
+    }
+
+    /** Java's client has five batches in flight at each node. Their timestamps may be true, constant or far ahead. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, -1_000_000_000, 1_000_000_000})
+    void batchesThatWereUnderWayAtSeveralNodesAreNotSavedAgainAfterTheirMarkIsLost(long skewMillis) {
+        start(1, 6);
+        long producer = newProducer();
+        SimNode survivor = followerOf(1);
+        world.network().isolate(survivor.name());
+        long first = cluster.nodes.get(0).host.loop().wallMicros() / 1000 + skewMillis;
+        for (int sent = 0; sent < 12; sent++) {
+            assertThat(produce(1, via(sent / 5, timedBatch(producer, 0, sent, first + sent))))
+                    .isEmpty();
+        }
+        recoverFrom(survivor, 1);
+
+        for (int epoch = 0; epoch < 12; epoch++) {
+            assertThat(produce(1, timedBatch(producer, epoch, 0, first + epoch)))
+                    .contains(ErrorCode.WRITER_FORGOTTEN);
+        }
+        assertThat(valuesIn(0)).hasSize(12).doesNotHaveDuplicates();
     }
 
     @Test

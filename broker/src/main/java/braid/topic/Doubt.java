@@ -1,0 +1,25 @@
+package braid.topic;
+
+import braid.protocol.KafkaProtocol.ProducerBatch;
+
+/**
+ * After a loss, how many more of a producer's batches are refused unless their timestamps show that they are new.
+ *
+ * @param throughMillis a timestamp that no saved batch should begin above
+ * @param byOwnClock whether that is the cluster's time and not the producer's, since the producer's mark was lost
+ */
+record Doubt(int batches, long throughMillis, boolean byOwnClock) {
+    static final Doubt NONE = new Doubt(0, 0, false);
+
+    /** A timestamp that is further ahead is of another clock than the cluster's, and proves nothing. */
+    private static final long SKEW_MILLIS = 1000;
+
+    boolean covers(ProducerBatch batch, long nowMillis) {
+        long timestamp = Traces.firstTimestampOf(batch);
+        return batches > 0 && (timestamp <= throughMillis || (byOwnClock && timestamp > nowMillis + SKEW_MILLIS));
+    }
+
+    Doubt afterARefusal() {
+        return new Doubt(batches - 1, throughMillis, byOwnClock);
+    }
+}
