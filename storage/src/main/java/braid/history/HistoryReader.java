@@ -95,7 +95,8 @@ final class HistoryReader {
                     tally.add(entry.partition(), partitions.contains(entry.partition()) ? entry.changes() : 0);
                 }
                 if (index == last) {
-                    for (Piece later : use(historyView, start, file -> window.read(file, partitions, at, visits))) {
+                    for (Piece later : use(historyView, start, file -> window.read(file, partitions, at, visits))
+                            .pieces()) {
                         for (RunIndex run = later.runIndex(); run.next(); ) {
                             tally.add(run.partition(), partitions.contains(run.partition()) ? -run.count() : 0);
                         }
@@ -120,6 +121,7 @@ final class HistoryReader {
                                 historyView,
                                 summary.start(),
                                 file -> window.read(file, partitions, Position.endOf(after), visits))
+                        .pieces()
                         .stream()
                         .filter(piece -> piece.reaches(partitions, millis))
                         .findFirst()
@@ -145,9 +147,9 @@ final class HistoryReader {
         ReadAhead ahead = readAheads.get(key);
         if (ahead == null || !ahead.covers(at)) {
             Window window = window(historyView, summary, index);
-            List<Piece> pieces = use(historyView, summary.start(), file -> window.read(file, partitions, at, visits));
+            Selection selection = use(historyView, summary.start(), file -> window.read(file, partitions, at, visits));
             // With too many readers for the cache, each keeps less, instead of all evicting each other in turn.
-            ahead = ReadAhead.of(partitions, at, pieces, end, Math.max(2L * maxBytes, readAheads.fairShareBytes()));
+            ahead = ReadAhead.of(selection, at, end, Math.max(2L * maxBytes, readAheads.fairShareBytes()));
             readAheads.put(key, ahead, ahead.bytes());
             if (ahead.through() < end) {
                 collector.endAt(ahead.through()); // It has expanded enough for one turn.

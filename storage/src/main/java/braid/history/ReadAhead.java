@@ -1,13 +1,10 @@
 package braid.history;
 
-import braid.model.PartitionSet;
 import braid.model.Piece;
 import braid.model.Position;
-import braid.model.RunIndex;
 import braid.readiness.RunCollector;
 import braid.wire.Bytes;
 import java.util.List;
-import java.util.function.Predicate;
 
 /**
  * Some partitions' pieces from one window. Even a small read may have to load all the window's blocks, so keeping the
@@ -19,11 +16,11 @@ record ReadAhead(Position after, List<Piece> pieces, long through, long bytes) {
     private static final int PIECE_OVERHEAD_BYTES = 160;
 
     /** Keeps about {@code maxBytes} of some partitions' runs in a window's pieces, and expands no others. */
-    static ReadAhead of(PartitionSet partitions, Position after, List<Piece> window, long windowEnd, long maxBytes) {
+    static ReadAhead of(Selection selection, Position after, long windowEnd, long maxBytes) {
+        List<Piece> window = selection.pieces();
         RunCollector kept = new RunCollector(windowEnd, Long.MAX_VALUE);
         long bytes = PIECE_OVERHEAD_BYTES;
-        Predicate<RunIndex> isNews = run -> run.endsAfter(after) && partitions.contains(run.partition());
-        for (int i = 0; i < window.size() && kept.add(window.get(i), isNews); i++) {
+        for (int i = 0; i < window.size() && kept.add(window.get(i), selection::isNews); i++) {
             bytes += kept.pieces().get(i).storedBytes() + PIECE_OVERHEAD_BYTES;
             if (bytes >= maxBytes) {
                 kept.endAt(window.get(i).stamp());

@@ -13,10 +13,9 @@ import braid.wire.Bytes;
 import braid.wire.Codec;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Predicate;
+import org.agrona.collections.LongHashSet;
 
 /** What one reader wants of a window's blocks. The partitions that are ready pick the blocks, and then the pieces. */
 final class Selection {
@@ -25,6 +24,7 @@ final class Selection {
     private final PartitionSet partitions;
     private final Position after;
     private final Visits visits;
+    private final LongHashSet ready = new LongHashSet();
     private final List<Piece> pieces = new ArrayList<>();
     private final List<Run> runs = new ArrayList<>();
 
@@ -43,8 +43,9 @@ final class Selection {
     /** Takes what is wanted of a block, which ends at an offset. */
     void take(Block block, Bytes stored, long endOffset) throws IOException {
         int before = pieces.size() + runs.size();
+        block.entries().stream().filter(this::isReady).forEach(entry -> ready.add(entry.partition()));
         if (block.codec() == null) {
-            takePieces(block, StoredPiece.decode(stored, endOffset));
+            takePieces(StoredPiece.decode(stored, endOffset));
         } else {
             takeRuns(block, block.codec(), stored);
         }
@@ -60,23 +61,24 @@ final class Selection {
     List<Piece> pieces() {
         runs.sort(Comparator.comparingLong(Run::stamp)); // Stable, so partitions and sequences stay in order.
         pieces.addAll(Piece.of(runs));
+        runs.clear();
         pieces.sort(Piece.STREAM_ORDER);
         return pieces;
     }
 
-    private void takePieces(Block block, List<StoredPiece> listed) throws IOException {
-        long[] ready = block.entries().stream()
-                .filter(this::isReady)
-                .mapToLong(Entry::partition)
-                .toArray();
-        Predicate<RunIndex> isNews = run -> run.endsAfter(after) && Arrays.binarySearch(ready, run.partition()) >= 0;
-        listed.removeIf(piece -> !piece.head().hasAny(isNews));
+    /** Returns whether a run of the {@link #pieces} is wanted, which the directory decides. */
+    boolean isNews(RunIndex run) {
+        return run.endsAfter(after) && ready.contains(run.partition());
+    }
+
+    private void takePieces(List<StoredPiece> listed) throws IOException {
+        listed.removeIf(piece -> !piece.head().hasAny(this::isNews));
         List<Bytes> bodies = Bodies.load(file, listed);
         for (int i = 0; i < listed.size(); i++) {
             Piece piece = listed.get(i).head().withBody(bodies.get(i));
             int news = 0;
             for (RunIndex run = piece.runIndex(); run.next(); ) {
-                news += isNews.test(run) ? run.count() : 0;
+                news += isNews(run) ? run.count() : 0;
             }
             visits.count(news);
             pieces.add(piece);

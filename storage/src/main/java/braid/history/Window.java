@@ -4,7 +4,6 @@ import braid.history.Directory.Block;
 import braid.history.Directory.Entry;
 import braid.journal.Place;
 import braid.model.PartitionSet;
-import braid.model.Piece;
 import braid.model.Position;
 import braid.readiness.Visits;
 import braid.wire.ByteWriter;
@@ -20,10 +19,10 @@ record Window(Directory directory, long offset, long blocksOffset) {
     }
 
     /**
-     * Returns the pieces that have runs of some partitions after a position, and perhaps other runs too, in stream order.
+     * Returns the pieces that have runs of some partitions after a position, and which of their runs those are.
      * Loads only blocks that the directory says have some. A window without any of the partitions, or a block without news, counts as wasted.
      */
-    List<Piece> read(HistoryFile file, PartitionSet partitions, Position after, Visits visits) throws IOException {
+    Selection read(HistoryFile file, PartitionSet partitions, Position after, Visits visits) throws IOException {
         List<Entry> listed = directory.entries();
         boolean holdsWanted = listed.stream().anyMatch(entry -> partitions.contains(entry.partition()));
         visits.countExamined(listed.size(), holdsWanted ? 0 : listed.size());
@@ -48,7 +47,7 @@ record Window(Directory directory, long offset, long blocksOffset) {
                 at += block.totalBytes();
             }
         }
-        return selection.pieces();
+        return selection;
     }
 
     /** Returns the window as it is stored, with no holes, having checked all of it. */

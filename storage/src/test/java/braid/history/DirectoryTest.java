@@ -29,9 +29,7 @@ class DirectoryTest {
         List<Run> runs = LongStream.range(0, 12)
                 .mapToObj(i -> new Run(1 + i / 3, i % 3, 1 + i / 3, 1, Bytes.utf8("change".repeat(20))))
                 .toList();
-        // A stored piece is read whole if any of its partitions is named, so each run has its own.
-        List<Logged> pieces = runs.stream()
-                .flatMap(run -> Piece.of(List.of(run)).stream())
+        List<Logged> pieces = Piece.of(runs).stream()
                 .map(piece -> new Logged(asPieces ? piece.compressed() : piece, Place.NOT_KEPT))
                 .toList();
         try (Disk.File file = disk.create(HistoryFile.name(0, 0))) {
@@ -53,7 +51,9 @@ class DirectoryTest {
     }
 
     private List<Run> read(Window window) {
-        return Piece.runsOf(
-                HistoryFile.use(disk, 0, 0, file -> window.read(file, PartitionSet.ALL, Position.START, new Visits())));
+        Selection selection =
+                HistoryFile.use(disk, 0, 0, file -> window.read(file, PartitionSet.ALL, Position.START, new Visits()));
+        return Piece.runsOf(ReadAhead.of(selection, Position.START, Long.MAX_VALUE, Long.MAX_VALUE)
+                .pieces());
     }
 }
