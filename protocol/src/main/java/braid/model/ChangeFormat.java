@@ -231,7 +231,8 @@ public final class ChangeFormat {
         return headers;
     }
 
-    private static Bytes encode(List<Header> headers) {
+    /** Returns headers as they are at {@link #headersOffset}. */
+    public static Bytes encode(List<Header> headers) {
         if (headers.isEmpty()) {
             return Bytes.EMPTY;
         }

@@ -17,6 +17,16 @@ public record ChangeInput(Bytes encoded) {
         this(encode(key, value, headers));
     }
 
+    /** Returns a copy of a Kafka record, which is held to Kafka's limits. Without a key, it goes to a partition of that number. */
+    static ChangeInput ofRecord(
+            @Nullable Bytes key, int partition, @Nullable Bytes value, List<Header> headers, long timestamp) {
+        ByteWriter out = new ByteWriter();
+        ChangeFormat.writeRecord(out, key, partition, value, ChangeFormat.encode(headers), Bytes.EMPTY, timestamp);
+        ChangeInput record = new ChangeInput(Bytes.of(out.toArray()));
+        record.decode().validate();
+        return record;
+    }
+
     public Bytes key() {
         return decode().key();
     }

@@ -1,5 +1,7 @@
 package braid.json;
 
+import static java.util.Objects.requireNonNull;
+
 import braid.model.BraidException;
 import braid.model.ChangeFormat;
 import braid.model.ErrorCode;
@@ -29,7 +31,7 @@ public final class ChangeParser {
 
     private static final List<String> FIELDS = List.of("key", "value", "op", "headers", "key_base64", "value_base64");
 
-    /** What a reader is told besides, and a write ignores. */
+    /** What a reader is told besides, and a write ignores unless it is of a Kafka record. */
     private static final List<String> PRINTED_FIELDS =
             List.of("table", "partition", "sequence", "stream", "time", "timestamp", "cursor");
 
@@ -44,6 +46,8 @@ public final class ChangeParser {
     private final List<Header> headers = new ArrayList<>();
     private @Nullable Bytes key;
     private @Nullable Bytes value;
+    private @Nullable Long timestamp;
+    private int partition = -1;
     private boolean delete;
     private int headerCount;
     private int headerBytes;
@@ -82,8 +86,8 @@ public final class ChangeParser {
         if (parser.nextToken() != null) {
             throw invalid("More follows the object. Put each change on a line of its own, which ends in LF or CRLF.");
         }
-        if (key == null) {
-            throw invalid("There is no \"key\", or it is null. Only Kafka producers can write without one.");
+        if (key == null && (timestamp == null || partition < 0 || !seen.contains("key"))) {
+            throw invalid("There is no \"key\", or it is null. Only Kafka records, and copies of them, may lack one.");
         }
         if (delete && value != null) {
             throw invalid("A delete has no \"value\". Remove it, or the \"op\".");
@@ -91,7 +95,9 @@ public final class ChangeParser {
         if (!delete && value == null) {
             throw invalid("There is no \"value\". Give one, or \"op\": \"delete\" to delete the key.");
         }
-        return new ChangeInput(key, value, headers);
+        return timestamp == null
+                ? new ChangeInput(requireNonNull(key), value, headers)
+                : ChangeInput.ofRecord(key, partition, value, headers, timestamp);
     }
 
     private @Nullable String nextName(Set<String> seen) throws IOException {
@@ -110,7 +116,17 @@ public final class ChangeParser {
             case "value_base64" -> value = once("value", value, base64(name));
             case "op" -> delete = isDelete(parser.getText());
             case "headers" -> readHeaders();
-            default -> skipChildren();
+            default -> readPrinted(name);
+        }
+    }
+
+    private void readPrinted(String name) throws IOException {
+        if (!parser.isExpectedNumberIntToken()) {
+            skipChildren();
+        } else if (name.equals("timestamp")) {
+            timestamp = parser.getLongValue();
+        } else if (name.equals("partition") && parser.getNumberType() == JsonParser.NumberType.INT) {
+            partition = parser.getIntValue();
         }
     }
 

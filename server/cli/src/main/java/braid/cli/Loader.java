@@ -40,9 +40,7 @@ final class Loader {
     long load(InputStream in) throws IOException {
         ChangeLines lines = new ChangeLines(in);
         for (ChangeInput change = next(lines); change != null; change = next(lines)) {
-            Write write = new Write(
-                    client.writer().write(table, change.key(), change.value(), change.headers()),
-                    change.bytes() + OVERHEAD_BYTES);
+            Write write = new Write(client.writer().write(table, change.decode()), change.bytes() + OVERHEAD_BYTES);
             inFlight.add(write);
             weight += write.weight;
             drainTo(WINDOW_BYTES);

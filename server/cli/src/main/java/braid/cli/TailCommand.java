@@ -8,9 +8,12 @@ import braid.client.ReadOptions;
 import braid.client.Reader;
 import braid.client.Source;
 import braid.client.Start;
+import braid.json.ChangeWriter;
 import braid.json.Starts;
 import braid.json.StreamFinder;
+import braid.model.BraidException;
 import braid.model.Cursor;
+import braid.model.ErrorCode;
 import braid.model.HandOff;
 import java.io.Closeable;
 import java.io.IOException;
@@ -68,6 +71,11 @@ final class TailCommand extends ClientCommand {
 
     @Option(names = "--until-now", description = "Stop after the last write that was acknowledged before the start.")
     boolean untilNow;
+
+    @Option(
+            names = "--pass-hand-offs",
+            description = "Go on where a stream gains partitions, though their earlier changes are in other streams.")
+    boolean passHandOffs;
 
     @Option(names = "--limit", paramLabel = "N", description = "Stop after this many changes.")
     long limit = Long.MAX_VALUE;
@@ -163,11 +171,22 @@ final class TailCommand extends ClientCommand {
         }
     }
 
-    /** One stream alone has no others to wait for, so a hand-off is only pointed out. */
+    /** One stream alone cannot know how far the others are processed, so it stops where it would have to wait for them. */
     private boolean goesOn(BraidClient client, Reader reader, Batch batch) {
         HandOff handOff = batch.handOff();
         if (handOff == null) {
             return true;
+        }
+        if (!handOff.givers().isEmpty() && !passHandOffs) {
+            throw new BraidException(
+                    ErrorCode.CONFLICT,
+                    ("Stream %d gains partitions at %s, whose earlier changes are in streams %s. Once those are processed"
+                                    + " up to there, go on with --from %s. Or use a group, or --pass-hand-offs if the order of a key does not matter.")
+                            .formatted(
+                                    batch.stream(),
+                                    ChangeWriter.time(handOff.stamp()),
+                                    handOff.givers(),
+                                    batch.cursor().pastHandOff()));
         }
         boolean ends = handOff.retired() && !isRevivedAfter(client, batch.cursor());
         String news = ends

@@ -277,7 +277,7 @@ final class EventfulUpgradeTest {
     }
 
     private static Shell.Result tail(List<String> arguments) {
-        return shell.run(Stream.of(List.of("tail"), arguments, List.of("--until-now", "--json"))
+        return shell.run(Stream.of(List.of("tail"), arguments, List.of("--until-now", "--json", "--pass-hand-offs"))
                 .flatMap(List::stream)
                 .toArray());
     }

@@ -219,19 +219,62 @@ final class PutAndTailTest {
     }
 
     @Test
+    void aStreamStopsWhereItGainsPartitionsAndSaysHowToGoOn() {
+        shell.run("feed", "resize", table, "--streams", 1).succeeded();
+        shell.run("feed", "resize", table, "--streams", 2).succeeded();
+        String cursor = cursorNamedBy(shell.run("tail", table, "--stream", 0, "--until-now"));
+        load(100);
+        int kept = tail("--from", cursor).size();
+        shell.run("feed", "resize", table, "--streams", 1).succeeded();
+        load(100);
+
+        Shell.Result stopped = shell.run("tail", table, "--from", cursor, "--until-now");
+
+        assertThat(stopped.out().lines()).hasSize(kept);
+        assertThat(tail("--from", cursorNamedBy(stopped))).hasSize(100);
+    }
+
+    @Test
+    void kafkaRecordsAreCopiedWithTheirTimestampsWhateverTheirKeys() {
+        String lines = Stream.of("null", "\"\"", '"' + "k".repeat(20_000) + '"', "\"plain\"")
+                .map(key ->
+                        "{\"partition\":3,\"key\":" + key + ",\"value\":\"v\",\"timestamp\":" + key.length() + "}\n")
+                .collect(Collectors.joining());
+        shell.pipe(lines, "put", table, "--file", "-").succeeded();
+        List<JsonNode> originals = tail();
+        String printed = shell.run("tail", table, "--until-now", "--json").succeeded();
+
+        shell.pipe(printed, "put", table, "--file", "-").succeeded();
+
+        List<JsonNode> copies = tail().subList(4, 8);
+        assertThat(originals)
+                .extracting(change -> change.get("timestamp").asInt())
+                .containsExactlyInAnyOrder(4, 2, 20_002, 7);
+        assertThat(originals)
+                .filteredOn(change -> change.get("key").isNull())
+                .extracting(change -> change.get("partition").asInt())
+                .containsExactly(3);
+        Stream.concat(originals.stream(), copies.stream())
+                .forEach(change -> ((ObjectNode) change).remove(List.of("sequence", "time", "cursor")));
+        assertThat(copies).containsExactlyInAnyOrderElementsOf(originals);
+    }
+
+    @Test
     void theStreamsAddUpToTheFeedAfterSomeWereRetiredAndRevived() {
         for (int streams : List.of(4, 2, 4)) {
             shell.run("feed", "resize", table, "--streams", streams).succeeded();
             load(100);
         }
         assertThat(IntStream.range(0, 4)
-                        .map(stream -> tail("--stream", stream).size())
+                        .map(stream ->
+                                tail("--stream", stream, "--pass-hand-offs").size())
                         .sum())
                 .isEqualTo(300);
 
-        int inLast = tail("--stream", 3).size();
+        int inLast = tail("--stream", 3, "--pass-hand-offs").size();
         shell.run("feed", "resize", table, "--streams", 2).succeeded();
-        Shell.Result following = shell.run("tail", table, "--stream", 3, "--from", "earliest", "--json");
+        Shell.Result following =
+                shell.run("tail", table, "--stream", 3, "--from", "earliest", "--json", "--pass-hand-offs");
         assertThat(following.jsonLines()).hasSize(inLast);
         assertThat(following.err()).containsOnlyOnce("ends here: the feed now has 2 streams");
     }
@@ -281,6 +324,12 @@ final class PutAndTailTest {
         }
         load(5);
         assertThat(tail()).hasSize(5);
+    }
+
+    private static String cursorNamedBy(Shell.Result stopped) {
+        assertThat(stopped.exitCode()).isNotZero();
+        assertThat(stopped.err()).contains("gains partitions");
+        return stopped.err().replaceAll("(?s).*--from ([\\w-]{64}).*", "$1");
     }
 
     private void load(int count) {

@@ -98,7 +98,8 @@ final class UpgradeTest {
     }
 
     private List<JsonNode> tail(String feed, String from) {
-        return admin("tail", feed, "--from", from, "--until-now", "--json").jsonLines();
+        return admin("tail", feed, "--from", from, "--until-now", "--json", "--pass-hand-offs")
+                .jsonLines();
     }
 
     private Shell.Result admin(String... arguments) {
