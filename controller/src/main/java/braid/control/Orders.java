@@ -58,6 +58,21 @@ final class Orders {
         }
     }
 
+    /** Returns the highest ticket that is kept with its subject, or 0. */
+    long lastNamed() {
+        return book().recent.stream().mapToLong(Last::ticket).max().orElse(0);
+    }
+
+    /** Forgets the subjects of the orders up to a ticket. Any earlier ticket then counts as overtaken. */
+    void forgetThrough(Draft draft, long ticket) {
+        Book book = book();
+        List<Last> later =
+                book.recent.stream().filter(last -> last.ticket > ticket).toList();
+        if (later.size() < book.recent.size()) {
+            draft.put(BOOK, "", new Book(Math.max(book.floor, ticket), later));
+        }
+    }
+
     /** Keeps every ticket that has been given out from taking effect. */
     void close(Draft draft, String subject) {
         note(draft, subject, Long.MAX_VALUE);

@@ -15,14 +15,19 @@ import java.util.concurrent.CompletableFuture;
 /**
  * On the catalog's leader: erases the tombstones of removed records. A copy that is too old to have seen them all is then
  * sent the whole catalog, so tombstones are left for one round, in which every running node hears of them.
+ * It also has the {@link Orders} forget their subjects, which may have been dropped.
  */
 final class Purger {
     private static final long ROUND_MICROS = 5_000_000;
+
+    /** No request is retried for so long. */
+    private static final long ORDERS_ROUND_MICROS = 300_000_000;
 
     private final CatalogCopy catalog;
     private final Editor editor;
 
     private long versionLastRound = Stamps.NONE;
+    private long ticketLastRound;
 
     Purger(CatalogCopy catalog, Editor editor) {
         this.catalog = catalog;
@@ -34,6 +39,15 @@ final class Purger {
                 ? completedFuture(null)
                 : editor.edit(draft -> Duties.retire(draft, catalog, removedMembers())));
         editor.whileLeading(ROUND_MICROS, this::round);
+        editor.whileLeading(ORDERS_ROUND_MICROS, this::forgetOldOrders);
+    }
+
+    private CompletableFuture<?> forgetOldOrders() {
+        long old = ticketLastRound;
+        ticketLastRound = editor.orders().lastNamed();
+        return old == 0
+                ? completedFuture(null)
+                : editor.edit(draft -> editor.orders().forgetThrough(draft, old));
     }
 
     private CompletableFuture<?> round() {

@@ -53,6 +53,17 @@ class LeftoversTest {
     }
 
     @Test
+    void aDroppedFeedsNameLeavesTheCatalog() {
+        makeResizeAndDrop();
+
+        cluster.runFor(610_000);
+
+        assertThat(facts(3))
+                .noneMatch(fact ->
+                        fact.key().contains("changes") || fact.value().text().contains("changes"));
+    }
+
+    @Test
     void aStreamKeepsTwoFencesHoweverOftenItIsMoved() {
         createFeed("changes");
 
