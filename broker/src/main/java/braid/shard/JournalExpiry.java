@@ -1,6 +1,7 @@
 package braid.shard;
 
 import braid.catalog.Catalog;
+import braid.history.History;
 import braid.host.Loop;
 import braid.link.Futures;
 import java.util.HashMap;
@@ -12,6 +13,9 @@ import java.util.Map;
  * <p>That takes two steps. A shard's leader asks for a checkpoint, which makes the entries before it obsolete on all
  * replicas. Then each node purges its journal, because obsolete records stay in its files until they are written over.
  * Neither step is taken unless something was written since the last, so an idle cluster falls silent.
+ *
+ * <p>Changes can leave history sooner: by size, by a lowered retention, or with a replica that moves away. The journal is
+ * then purged at once, unless it has lost them already.
  */
 final class JournalExpiry {
     private static final long ROUND_MICROS = 1_000_000;
@@ -24,11 +28,17 @@ final class JournalExpiry {
     /** A node does not know how old what it starts with is. It takes each step once, when it should have caught up. */
     private static final long CATCH_UP_MICROS = 30_000_000;
 
+    private static final long LEAST_PURGES_APART_MICROS = 5_000_000;
+
     private final Loop loop;
     private final Catalog catalog;
     private final Shards shards;
     private final Map<Integer, Long> writtenSinceMicros = new HashMap<>();
+    /** By shard, the stamp up to which its changes are out of the journal. */
+    private final Map<Integer, Long> erasedThrough = new HashMap<>();
+
     private long changedSinceMicros;
+    private long purgedAtMicros = Long.MIN_VALUE / 2;
 
     JournalExpiry(Loop loop, Catalog catalog, Shards shards) {
         this.loop = loop;
@@ -41,10 +51,13 @@ final class JournalExpiry {
         loop.every(ROUND_MICROS, () -> {
             checkpointAfter(catalog.retentionMillis() / CHECKPOINTS_PER_RETENTION);
             purgeAfter(catalog.retentionMillis() / PURGES_PER_RETENTION);
+            if (holdsWhatHistoryHasLost() && loop.nowMicros() - purgedAtMicros >= LEAST_PURGES_APART_MICROS) {
+                purge();
+            }
         });
         if (!shards.all().isEmpty() || !shards.replicas().removedShards().isEmpty()) {
             loop.schedule(CATCH_UP_MICROS, () -> checkpointAfter(0));
-            loop.schedule(2 * CATCH_UP_MICROS, shards.replicas()::purgeJournal);
+            loop.schedule(2 * CATCH_UP_MICROS, this::purge);
         }
     }
 
@@ -65,9 +78,33 @@ final class JournalExpiry {
         if (!shards.replicas().isChangedSincePurge()) {
             changedSinceMicros = loop.nowMicros();
         } else if (millisSince(changedSinceMicros) >= millis) {
-            changedSinceMicros = loop.nowMicros();
-            shards.replicas().purgeJournal();
+            purge();
         }
+    }
+
+    /** A trim counts once its checkpoint is saved, since only what that replaces can be purged. */
+    private boolean holdsWhatHistoryHasLost() {
+        shards.all()
+                .forEach(shard -> erasedThrough.putIfAbsent(
+                        shard.id(), shard.logs().history().trimmedThrough()));
+        return erasedThrough.entrySet().stream().anyMatch(erased -> {
+            Shard shard = shards.get(erased.getKey());
+            if (shard == null) {
+                return true;
+            }
+            History history = shard.logs().history();
+            return Math.min(history.trimmedThrough(), history.checkpointedThrough()) > erased.getValue();
+        });
+    }
+
+    private void purge() {
+        changedSinceMicros = loop.nowMicros();
+        purgedAtMicros = loop.nowMicros();
+        erasedThrough.clear();
+        shards.all()
+                .forEach(shard ->
+                        erasedThrough.put(shard.id(), shard.logs().history().checkpointedThrough()));
+        shards.replicas().purgeJournal();
     }
 
     private long millisSince(long micros) {

@@ -1,6 +1,8 @@
 package braid.upkeep;
 
+import braid.history.History;
 import braid.history.Loans;
+import braid.history.StoredFile;
 import braid.host.Loop;
 import braid.journal.KeptSegments;
 import braid.link.Futures;
@@ -8,6 +10,7 @@ import braid.partition.Storage;
 import braid.shard.Shard;
 import braid.shard.Shards;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -23,14 +26,14 @@ final class Cleaner {
     /** Copying begins when more than this part of the retired segments is of no use. Up to a quarter never was. */
     static final int WASTE_DIVISOR = 3;
 
-    /** Changes whose file was deleted leave the segments within this part of the retention. Other shards need half of it. */
+    /** Changes whose file was deleted leave the segments within this part of the time that history lasts. Other shards need half of it. */
     private static final int ERASURES_PER_RETENTION = 4;
 
     /** About how long a trim takes once it is due. */
     private static final long TRIM_MILLIS = 3_000;
 
     /** From that time on, the segments up to an id hold changes that should be gone. */
-    private record Deletion(long atMicros, int throughSegment) {}
+    private record Deletion(long atMicros, int throughSegment, long historyMillis) {}
 
     private final Loop loop;
     private final Shards shards;
@@ -92,12 +95,28 @@ final class Cleaner {
     private void noteDeletions() {
         if (storage.lastSegmentWithDeletions() > noted) {
             noted = storage.lastSegmentWithDeletions();
-            deletions.add(new Deletion(loop.nowMicros(), noted));
+            deletions.add(new Deletion(loop.nowMicros(), noted, historyMillis()));
         }
-        long patienceMillis = retentionMillis.getAsLong() / ERASURES_PER_RETENTION + TRIM_MILLIS;
-        while (!deletions.isEmpty() && (loop.nowMicros() - deletions.element().atMicros) / 1000 >= patienceMillis) {
+        while (!deletions.isEmpty() && isOverdue(deletions.element())) {
             overdueThrough = deletions.remove().throughSegment;
         }
+    }
+
+    private boolean isOverdue(Deletion deletion) {
+        long lastsMillis = Math.min(retentionMillis.getAsLong(), deletion.historyMillis);
+        return (loop.nowMicros() - deletion.atMicros) / 1000 >= lastsMillis / ERASURES_PER_RETENTION + TRIM_MILLIS;
+    }
+
+    /** Returns how far back the largest history reaches. Under a size limit that is far less than the retention. */
+    private long historyMillis() {
+        return shards.all().stream()
+                .map(shard -> shard.logs().history())
+                .max(Comparator.comparingLong(History::bytesStored))
+                .flatMap(history -> history.endedFiles().stream()
+                        .filter(StoredFile::isEnded)
+                        .findFirst())
+                .map(oldest -> storage.clock().millis() - oldest.endedAtMillis())
+                .orElse(0L);
     }
 
     private @Nullable Loans loansFrom(int segment) {

@@ -22,6 +22,22 @@ class CopiedAgeTest {
         assertThat(ReplicaSet.NODES).allMatch(node -> replicaSet.files(node).isEmpty());
     }
 
+    @Test
+    void norDoesRebuildingOneWhileAnotherIsDown() {
+        replicaSet.write(50);
+        replicaSet.runFor(50);
+        int leader = replicaSet.leader();
+        int emptied = (leader + 1) % 3;
+        replicaSet.host((leader + 2) % 3).crash();
+        replicaSet.runFor(12);
+
+        rebuild(emptied);
+        replicaSet.runFor(35);
+
+        assertThat(replicaSet.files(leader)).isEmpty();
+        assertThat(replicaSet.files(emptied)).isEmpty();
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2})
     void oneClockThatLeapsAheadDoesNotAgeTheCopies(int wrong) {

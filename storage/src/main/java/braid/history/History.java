@@ -35,6 +35,7 @@ public final class History {
     private final TreeSet<Long> damage = new TreeSet<>();
     private Manifest latest;
     private Manifest durable;
+    private long checkpointedThrough;
     private long foreseenTrim;
     private long edition;
     private @Nullable HistoryView historyView;
@@ -112,7 +113,13 @@ public final class History {
         return Math.min(Math.max(latest.trimmedThrough(), foreseenTrim), durable.openStart());
     }
 
+    /** Returns the stamp of the last change that a checkpoint has taken the place of in the journal. */
+    public long checkpointedThrough() {
+        return checkpointedThrough;
+    }
+
     public void onCheckpointed(Manifest manifest) {
+        checkpointedThrough = Math.max(checkpointedThrough, manifest.through());
         inventory.deleteTrimmed(manifest.trimmedThrough(), manifest.openStart());
     }
 
@@ -208,6 +215,7 @@ public final class History {
         latest = manifest;
         durable = manifest;
         foreseenTrim = 0;
+        checkpointedThrough = 0;
         onMoved();
         sealer.abandon();
         onCheckpointed(manifest);

@@ -3,6 +3,7 @@ package braid.simulation;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.client.Admin;
 import braid.host.Disk;
 import braid.shard.Registers.Put;
 import braid.simulation.SimCluster.Plan;
@@ -114,6 +115,36 @@ class ErasureTest extends Story {
         world.runFor(Duration.ofMillis(100));
 
         assertThat(node.host.disk().list("history.0.")).isEmpty();
+    }
+
+    @Test
+    void whatIsTrimmedBySizeLeavesTheJournalsToo() {
+        Admin admin = cluster.operator.admin();
+        world.await(admin.previewSettings(Duration.ofDays(1), 20_000L, null).thenCompose(admin::changeSettings));
+        pass(70);
+        saveTheSecret();
+
+        for (int i = 0; i < 15; i++) {
+            writer.write(orders, keyIn(0), world.noise(2_000));
+            world.runUntil(writer::isDone);
+        }
+        pass(10);
+
+        assertThat(filesWithTheSecret()).isEmpty();
+    }
+
+    @Test
+    void aNodeThatIsDrainedKeepsNoValue() {
+        saveTheSecret();
+        SimNode drained = node(2);
+        cluster.addNode();
+        awaitHealth();
+
+        world.await(cluster.operator.admin().drain(drained.id()));
+        await(() -> drained.node().shards().all().isEmpty());
+        pass(7);
+
+        assertThat(filesWithTheSecret()).noneMatch(name -> name.startsWith(drained.name() + "/"));
     }
 
     private void saveTheSecret() {
