@@ -7,8 +7,11 @@ import braid.model.Stamps;
 import braid.peer.NodeContext;
 import braid.shard.Command;
 import braid.shard.Shard;
+import braid.upkeep.UpkeepProtocol.HeadStart;
 import braid.upkeep.UpkeepProtocol.TrimPending;
 import braid.upkeep.UpkeepProtocol.Wish;
+import braid.wire.Message;
+import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -24,6 +27,9 @@ final class Ledger {
 
     private record Heard(Wish wish, long atMicros) {}
 
+    /** A trim that was decided on, which waits for the promises made before that. */
+    private record Doom(long through, long atMicros) {}
+
     private final NodeContext context;
     private final SettingsCheck settingsCheck;
     private final Map<Integer, Heard> heard = new TreeMap<>();
@@ -37,10 +43,9 @@ final class Ledger {
     /** A change of the settings voids what was heard and decided, so that a longer retention saves what is left. */
     private @Nullable ClusterSettings decidedUnder;
 
-    /** The last trim that was decided on, which waits for the promises made before that. */
-    private long doomedThrough;
+    /** Those that are not applied yet, rising. */
+    private final ArrayDeque<Doom> dooms = new ArrayDeque<>();
 
-    private long trimAtMicros;
     private long promisedUntilMicros = Long.MIN_VALUE;
 
     /** What a majority call past retention. */
@@ -53,15 +58,21 @@ final class Ledger {
 
     /** Forgets what it decided as leader. */
     void follow() {
-        doomedThrough = 0;
+        dooms.clear();
         lapsedThrough = 0;
     }
 
     /** Returns the stamp after which nothing will be trimmed for a while. All up to it is given up. */
     CompletableFuture<Long> promise(Shard shard) {
-        promisedUntilMicros =
-                context.loop().nowMicros() + context.config().tuning().headStartMicros();
-        long going = Math.max(doomedThrough, lapsedThrough);
+        doom(
+                shard,
+                heard.values().stream()
+                        .filter(each -> context.loop().nowMicros() - each.atMicros <= WISH_LIFE_MICROS)
+                        .mapToLong(each -> each.wish.excessSoonThrough())
+                        .reduce(0, Math::max));
+        holdTrims();
+        announce(shard, new HeadStart(shard.id()));
+        long going = Math.max(doomedThrough(), lapsedThrough);
         if (decidedUnder == null
                 || going <= Math.max(trimmingThrough, shard.logs().history().trimmedThrough())) {
             return CompletableFuture.completedFuture(trimmingThrough);
@@ -69,6 +80,12 @@ final class Ledger {
         CompletableFuture<Boolean> confirmed = settingsCheck.confirm(decidedUnder);
         context.loop().schedule(PATIENCE_MICROS, () -> confirmed.complete(false));
         return confirmed.thenApply(inForce -> Math.max(inForce ? going : 0, trimmingThrough));
+    }
+
+    /** Makes the trims that are decided from now on wait for a head start. */
+    void holdTrims() {
+        promisedUntilMicros =
+                context.loop().nowMicros() + context.config().tuning().headStartMicros();
     }
 
     /** Notes when the open file got its first change. Followers do too, since they may lead next. */
@@ -92,12 +109,13 @@ final class Ledger {
         Manifest manifest = shard.logs().history().latest();
         lapsedThrough = Math.min(manifest.openStart(), agreed(shard, Wish::lapsedThrough));
         long through = Math.min(manifest.openStart(), Math.max(agreed(shard, Wish::oldThrough), wish.excessThrough()));
-        if (doomedThrough <= manifest.trimmedThrough()) {
-            doomedThrough = through > manifest.trimmedThrough() ? through : 0;
-            trimAtMicros = promisedUntilMicros;
-        }
-        if (doomedThrough > 0 && now >= trimAtMicros) {
-            trim(shard, wish.settings(), isStalledByFullDisks ? Math.max(doomedThrough, through) : 0);
+        doom(shard, through);
+        Doom due = dooms.stream()
+                .filter(doom -> now >= doom.atMicros)
+                .reduce((first, later) -> later)
+                .orElse(null);
+        if (due != null) {
+            trim(shard, wish.settings(), due, isStalledByFullDisks ? Math.max(due.through, through) : 0);
         }
         if (!sealing
                 && shard.logs().lastStamp() > manifest.openStart()
@@ -107,14 +125,27 @@ final class Ledger {
         }
     }
 
+    private void doom(Shard shard, long wished) {
+        Manifest manifest = shard.logs().history().latest();
+        dooms.removeIf(doom -> doom.through <= manifest.trimmedThrough());
+        long through = Math.min(manifest.openStart(), wished);
+        if (through > Math.max(manifest.trimmedThrough(), doomedThrough())) {
+            dooms.add(new Doom(through, promisedUntilMicros));
+        }
+    }
+
+    private long doomedThrough() {
+        return dooms.isEmpty() ? 0 : dooms.getLast().through;
+    }
+
     /** Trims what is doomed if the settings are still in force, and tells full replicas how far to go ahead, unless 0. */
-    private void trim(Shard shard, ClusterSettings settings, long pendingThrough) {
-        long through = doomedThrough;
+    private void trim(Shard shard, ClusterSettings settings, Doom doom, long pendingThrough) {
+        long through = doom.through;
         Futures.whenDone(
                 context.loop(),
                 settingsCheck.confirm(settings),
                 inForce -> {
-                    if (!inForce || doomedThrough != through) {
+                    if (!inForce || !dooms.contains(doom)) {
                         return;
                     }
                     if (trimmingThrough == 0
@@ -151,8 +182,8 @@ final class Ledger {
                         && (context.loop().nowMicros() - watchedSinceMicros) / 1000 > spanMillis);
     }
 
-    private void announce(Shard shard, TrimPending pending) {
-        shard.replica().members().voters().forEach(node -> context.peers().send(node, pending));
+    private void announce(Shard shard, Message news) {
+        shard.replica().members().voters().forEach(node -> context.peers().send(node, news));
     }
 
     private void submit(Shard shard, Command command, Runnable afterwards) {

@@ -14,6 +14,7 @@ import braid.shard.Shard;
 import braid.shard.ShardProtocol.Earliest;
 import braid.shard.ShardProtocol.Stamped;
 import braid.shard.Shards;
+import braid.upkeep.UpkeepProtocol.HeadStart;
 import braid.upkeep.UpkeepProtocol.TrimPending;
 import braid.upkeep.UpkeepProtocol.Wish;
 import java.util.List;
@@ -31,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A reader that starts at the earliest change gets a head start in two ways. Its start passes over the files that are
  * past retention, though those stay for a grace period. And no trim, not even by size, overtakes it for a few seconds.
+ * So that the node stays within its size meanwhile, what steady writes would push out in that time goes before the reader starts.
  */
 final class Retention {
     /** Files go whole, so one takes changes for at most this part of the retention, and of a shard's share of the size. */
@@ -46,6 +48,7 @@ final class Retention {
     private final Shards shards;
     private final Cleaner cleaner;
     private final SettingsCheck settingsCheck;
+    private final Growth growth;
     private final Map<Integer, Ledger> ledgers = new TreeMap<>();
 
     Retention(NodeContext context, Shards shards, Cleaner cleaner) {
@@ -53,6 +56,10 @@ final class Retention {
         this.context = context;
         this.shards = shards;
         this.settingsCheck = new SettingsCheck(context, shards);
+        this.growth = new Growth((int) (context.config().tuning().headStartMicros() / Upkeep.ROUND_MICROS));
+        shards.all().stream() // A reader may have started just before this node did.
+                .filter(shard -> shard.logs().lastStamp() > 0)
+                .forEach(shard -> ledgerOf(shard).holdTrims());
     }
 
     void round() {
@@ -65,17 +72,12 @@ final class Retention {
         if (settings == null) {
             return;
         }
-        long[] excess = !settings.limitsSize()
-                ? new long[all.size()]
-                : SizeLimit.excessThrough(
-                        all.stream()
-                                .map(shard -> SizeLimit.Retained.of(shard.logs().history()))
-                                .toList(),
-                        roomForHistory(settings.retentionBytes()));
+        long[] excess = excessOf(all, settings, 0);
+        long[] excessSoon = settings.limitsSize() ? excessOf(all, settings, growth.afterRound(all)) : excess;
         for (int i = 0; i < all.size(); i++) {
             Shard shard = all.get(i);
             ledgerOf(shard).watchOpenFile(shard);
-            Wish wish = wishFor(shard, settings, excess[i], all.size());
+            Wish wish = wishFor(shard, settings, excess[i], excessSoon[i], all.size());
             if (shard.replica().isLeader()) {
                 onWish(context.self(), wish);
                 continue;
@@ -93,6 +95,13 @@ final class Retention {
         if (shard != null && shards.replicas().isWaitingForRoom()) {
             shard.logs().history().foreseeTrim(pending.throughStamp());
             shard.logs().history().deleteTrimmedEarly();
+        }
+    }
+
+    void onHeadStart(HeadStart headStart) {
+        Shard shard = shards.get(headStart.shard());
+        if (shard != null) {
+            ledgerOf(shard).holdTrims();
         }
     }
 
@@ -148,12 +157,24 @@ final class Retention {
                 .thenApply(done -> new Stamped(shard.marks().startMovedAt()));
     }
 
+    /** Returns for each shard the end of the last file that must go, once so many more bytes have come. */
+    private long[] excessOf(List<Shard> all, ClusterSettings settings, long comingBytes) {
+        return !settings.limitsSize()
+                ? new long[all.size()]
+                : SizeLimit.excessThrough(
+                        all.stream()
+                                .map(shard -> SizeLimit.Retained.of(shard.logs().history()))
+                                .toList(),
+                        Math.max(0, roomForHistory(settings.retentionBytes()) - comingBytes));
+    }
+
     /** What the journal keeps in vain counts too, up to the share beyond which it is the cleaner's job to make room. */
     private long roomForHistory(long limitBytes) {
         return limitBytes - Math.min(cleaner.wastedBytes(), limitBytes / Cleaner.WASTE_DIVISOR);
     }
 
-    private Wish wishFor(Shard shard, ClusterSettings settings, long excessThrough, int shardCount) {
+    private Wish wishFor(
+            Shard shard, ClusterSettings settings, long excessThrough, long excessSoonThrough, int shardCount) {
         History history = shard.logs().history();
         boolean tooLarge = settings.limitsSize()
                 && history.openFileBytes() > settings.retentionBytes() / shardCount / FILES_PER_RETENTION;
@@ -162,6 +183,7 @@ final class Retention {
                 shard.id(),
                 olderThan(retention + retention / GRACES_PER_RETENTION, history),
                 excessThrough,
+                excessSoonThrough,
                 tooLarge,
                 history.latest().openStart(),
                 olderThan(retention, history),

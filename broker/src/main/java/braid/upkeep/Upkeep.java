@@ -13,6 +13,7 @@ import braid.upkeep.UpkeepProtocol.EndedFiles;
 import braid.upkeep.UpkeepProtocol.GetEndedFiles;
 import braid.upkeep.UpkeepProtocol.GetOutline;
 import braid.upkeep.UpkeepProtocol.GetPiece;
+import braid.upkeep.UpkeepProtocol.HeadStart;
 import braid.upkeep.UpkeepProtocol.Outlined;
 import braid.upkeep.UpkeepProtocol.Piece;
 import braid.upkeep.UpkeepProtocol.TrimPending;
@@ -49,6 +50,7 @@ public final class Upkeep implements Shards.Fetcher {
         shards.serve(Earliest.class, retention::earliest);
         shards.serve(FixStart.class, (shard, request) -> retention.fixStart(shard));
         context.dispatcher().on(TrimPending.class, (link, pending) -> retention.onTrimPending(pending));
+        context.dispatcher().on(HeadStart.class, (link, headStart) -> retention.onHeadStart(headStart));
         context.dispatcher().on(Wish.class, (link, wish) -> retention.onWish(link.node(), wish));
         context.dispatcher()
                 .serve(

@@ -41,6 +41,10 @@ public final class UpkeepProtocol implements Vocabulary.Protocol {
     @Tag(112)
     public record TrimPending(int shard, long throughStamp) implements Message {}
 
+    /** The leader has told a reader where history begins. Whoever leads next must hold its trims back too. */
+    @Tag(109)
+    public record HeadStart(int shard) implements Message {}
+
     /** Asks the catalog's leader for the settings by which history may now be given up. */
     @Tag(113)
     public record ReadSettings() implements ToShard<InForce> {
@@ -66,6 +70,7 @@ public final class UpkeepProtocol implements Vocabulary.Protocol {
      *
      * @param oldThrough the end of the last file that is past retention and its grace by this replica's running clock, or 0
      * @param excessThrough the end of the last file that must go to keep this replica's node within its size, or 0
+     * @param excessSoonThrough the same for the end of a head start, if writes go on as they have
      * @param endFile whether the open file has grown too large a share of that size
      * @param openStart names the open file
      * @param lapsedThrough like {@code oldThrough}, but with the files that are in their grace
@@ -76,13 +81,14 @@ public final class UpkeepProtocol implements Vocabulary.Protocol {
             int shard,
             long oldThrough,
             long excessThrough,
+            long excessSoonThrough,
             boolean endFile,
             long openStart,
             long lapsedThrough,
             ClusterSettings settings)
             implements Message {
         boolean isEmpty() {
-            return lapsedThrough == 0 && excessThrough == 0 && !endFile;
+            return lapsedThrough == 0 && excessThrough == 0 && excessSoonThrough == 0 && !endFile;
         }
     }
 }

@@ -34,6 +34,38 @@ class EarliestTest extends Story {
     }
 
     @Test
+    void norIsOneWhoseShardsChangeTheirLeaders() {
+        startAtTheSizeLimit();
+        GroupOptions options = GroupOptions.of("search", "changes");
+        world.await(cluster.operator.groups().checkpoints("search", "changes", Start.earliest()));
+
+        leaderOf(0).stop();
+        pass(4);
+
+        assertEveryStreamGetsAChange(join(options));
+        stopLoad();
+    }
+
+    @Test
+    void readersThatKeepStartingThereDoNotMakeANodeOutgrowItsSize() {
+        startAtTheSizeLimit(200_000);
+        long before = node(0).counter("history_stored_bytes");
+        pass(10);
+        long bytesASecond = (node(0).counter("history_stored_bytes") - before) / 10;
+        long most = 0;
+
+        for (int i = 0; i < 4 * 200_000 / bytesASecond; i++) {
+            SimReader reader = reader(0).limit(1).open();
+            world.runFor(Duration.ofMillis(500));
+            assertThat(reader.failure()).isNull();
+            most = Math.max(most, node(0).counter("history_stored_bytes"));
+        }
+
+        assertThat(most).isBetween(200_000 - 5 * bytesASecond, 200_000 + 3 * bytesASecond);
+        stopLoad();
+    }
+
+    @Test
     void norIsANewGroup() {
         startAtTheSizeLimit();
         GroupWorker worker = join(GroupOptions.of("search", "changes").startingAt(Start.earliest()));
@@ -65,7 +97,11 @@ class EarliestTest extends Story {
     }
 
     private void startAtTheSizeLimit() {
-        Policy policy = new Policy(Policy.DEFAULT.retention(), 20_000, Policy.DEFAULT.replaceAfter());
+        startAtTheSizeLimit(20_000);
+    }
+
+    private void startAtTheSizeLimit(long bytes) {
+        Policy policy = new Policy(Policy.DEFAULT.retention(), bytes, Policy.DEFAULT.replaceAfter());
         start(new Plan(3, 2, policy, SMALL), 40, 2);
         startLoad(i -> "key" + i);
         pass(20);
