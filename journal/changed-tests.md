@@ -5,8 +5,8 @@ A review by someone who wrote none of the changes judged each from its diff, and
 | Test | Why it changed | As strict? |
 | --- | --- | --- |
 | `CostsTest`, idle partitions | It failed once receipts were shorter: journal segments follow the size of checkpoints. | **No.** The journal is held to 240 bytes a partition, and its files are not counted. |
-| `DirectoryTest` | It failed once stored pieces were read whole. Each run now has its own piece. | **No.** A piece of several partitions is not covered. |
-| `KafkaProducersTest`, an unanswered batch | Its seven batches now name two connections. | **No.** The old input is not covered, though new cases cover more. |
+| `DirectoryTest` | Stored pieces are read whole, so it reads through the step that cuts them. That step now goes by the directory. | Yes, on its first input and with its first assertions |
+| `KafkaProducersTest`, an unanswered batch | Its seven batches named two connections, since the old input failed. | Yes, now. The review found that it was not, so the intake was mended and both inputs run. |
 | `ManagementTest` | A new group's revision starts at the shard's stamp. | Nearly. It should assert a revision above 0. |
 | `TopicsTest` | One fast clock no longer reaches a stamp, so all of a shard's are set. | Cannot tell. Nothing asserts that the stamps differ. |
 | `FencesTest` | It waits for a saved copy of the catalog before a restart. | In its assertions. It would hide a node that saves late. |
