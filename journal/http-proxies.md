@@ -27,7 +27,7 @@ by itself, since a killed process sends no `close_notify`; nginx does not ask fo
 | Always end lines with a line that is no change | It helps only a program that checks for it, and breaks each one that takes every line for a change. |
 | **The examples ask for `progress`, and check the last line** | Done. It is the same check with nothing broken: a program that checks but forgets to ask fails on its first run. |
 
-What is left: a hop that turns a reset into a plain close, between nginx and a node without TLS, hides the cut from a program
+Later [replaced by chunks for all](bugs/cut-read-behind-a-tunnel.md), because of what was left: a hop that turns a reset into a plain close, between nginx and a node without TLS, hides the cut from a program
 that does not check. And a reset may discard the last line, with its error; the reader gets that error when it resumes.
 
 ## Silence

@@ -10,6 +10,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [another-clusters-file](another-clusters-file.md) | A command failed for the settings file of another local cluster |
 | [body-half-saved-with-429](body-half-saved-with-429.md) | A valid HTTP body got 429 with most of it saved |
 | [callback-stopped-the-client](callback-stopped-the-client.md) | One reader's failure in onReady stopped the whole client |
+| [clients-shut-out-nodes](clients-shut-out-nodes.md) | Clients at the connection limit shut out other nodes and the frontends |
 | [clocks-trimmed-fresh-changes](clocks-trimmed-fresh-changes.md) | Two clocks that were ahead deleted fresh changes |
 | [close-hid-unsaved-writes](close-hid-unsaved-writes.md) | close() returned normally with writes that were not saved |
 | [commit-during-a-leave](commit-during-a-leave.md) | A commit during a leave never completed |
@@ -17,6 +18,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [copy-stopped-at-kafka-records](copy-stopped-at-kafka-records.md) | `tail --json` piped into `put` stopped at some Kafka records, and dropped timestamps |
 | [cursor-taken-for-another](cursor-taken-for-another.md) | A cursor was taken for that of something else |
 | [cut-off-majority-during-a-recovery](cut-off-majority-during-a-recovery.md) | A majority that is cut off acknowledges writes during a forced recovery |
+| [cut-read-behind-a-tunnel](cut-read-behind-a-tunnel.md) | A cut HTTP/1.0 read looked complete behind a tunnel |
 | [damage-passed-as-a-torn-write](damage-passed-as-a-torn-write.md) | On an only copy, damage to the journal's end passed as a torn write |
 | [dead-kafka-member](dead-kafka-member.md) | A dead Kafka member blocked `group seek` and `group drop` for good |
 | [dead-shard-stalled-all-producers](dead-shard-stalled-all-producers.md) | One shard without a majority stalled idempotent Kafka producers that did not use it |
@@ -29,6 +31,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [earliest-hid-kept-changes](earliest-hid-kept-changes.md) | After the retention was raised, `earliest` hid changes that were kept |
 | [earliest-overran-the-size](earliest-overran-the-size.md) | Starts at `earliest` let a node outgrow `retention.size` by 8 s of writes |
 | [empty-founder-second-cluster](empty-founder-second-cluster.md) | A founder on an empty disk started a second cluster |
+| [empty-lines-reserved-memory](empty-lines-reserved-memory.md) | A body of empty lines was charged as the most changes |
 | [empty-recovery-dropped-groups](empty-recovery-dropped-groups.md) | A shard that was recovered empty dropped its groups unannounced |
 | [failed-repair-counted-as-sound](failed-repair-counted-as-sound.md) | A repair whose sync failed counted as sound after a restart |
 | [false-end-of-partition](false-end-of-partition.md) | A Kafka consumer was told that it was at a partition's end while older records waited |
@@ -99,6 +102,8 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [slow-consumer-starved-a-partition](slow-consumer-starved-a-partition.md) | A Kafka consumer that polled seldom got nothing of some partitions for minutes |
 | [sound-offset-of-a-new-feed-refused](sound-offset-of-a-new-feed-refused.md) | A Kafka consumer was refused a sound offset after its feed was made anew |
 | [stalled-node-safe-to-stop](stalled-node-safe-to-stop.md) | A needed node was called safe to stop as soon as it stalled |
+| [stranger-outstayed-its-limit](stranger-outstayed-its-limit.md) | An HTTP connection without a token stayed for good if it stopped reading |
+| [strangers-took-all-places](strangers-took-all-places.md) | Connections without a token could take all places of a port |
 | [stream-needed-its-former-shards](stream-needed-its-former-shards.md) | A stream could not be opened at its end while a shard that it once had was down |
 | [streams-without-changelogs](streams-without-changelogs.md) | The manual led Kafka Streams joins to wrong results |
 | [tail-ended-early](tail-ended-early.md) | tail exited 0 with changes missing |

@@ -28,7 +28,6 @@ import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
-import io.netty.handler.codec.http.LastHttpContent;
 import java.io.IOException;
 import java.io.OutputStreamWriter;
 import java.util.ArrayList;
@@ -260,7 +259,9 @@ final class Exchange {
         if (!streaming) {
             streaming = true;
             HttpResponse response = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
-            Framing.begin(channel, request, response);
+            // Also for HTTP/1.0, against RFC 9112: nginx asks in it, and nothing but chunks shows it a cut on every
+            // route.
+            HttpUtil.setTransferEncodingChunked(response, true);
             // A proxy that gathers or compresses a stream holds its changes back.
             headers.set("X-Accel-Buffering", "no").set(HttpHeaderNames.CACHE_CONTROL, "no-store, no-transform");
             channel.write(withHeaders(response, type));
@@ -350,7 +351,7 @@ final class Exchange {
         }
     }
 
-    /** Closes without the last chunk, or with a reset, so that the reader's HTTP library does not take the answer for complete. */
+    /** Closes without the last chunk, so that the reader's HTTP library does not take the answer for complete. */
     private void breakOff() {
         if (!ended) {
             keepAlive = false;
@@ -376,9 +377,6 @@ final class Exchange {
             if (keepAlive && written.isSuccess()) {
                 site.loop.execute(connection::onAnswered);
             } else {
-                if (last instanceof LastHttpContent && written.isSuccess()) {
-                    Framing.complete(channel);
-                }
                 channel.close();
             }
         });

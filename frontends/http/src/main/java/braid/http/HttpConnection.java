@@ -3,11 +3,11 @@ package braid.http;
 import braid.host.Loop;
 import braid.host.real.InputBuffer;
 import braid.host.real.MemoryBudget;
+import braid.host.real.Places;
 import braid.host.real.Sockets;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
-import braid.server.Settings;
 import braid.wire.Bytes;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -80,12 +80,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     @Override
     public void channelActive(ChannelHandlerContext context) {
         closeAfter(IDLE_MICROS);
-        int most = Settings.maxConnectionsIn(site.context.configuration());
-        if (site.connections.getAndUpdate(open -> Math.min(open + 1, most)) == most) {
-            BraidException full = new BraidException(
-                    ErrorCode.OVERLOADED,
-                    "This node is at its limit of " + most + " HTTP connections. Try later, or another node.",
-                    1000);
+        try {
+            if (!site.context.isSecured()) {
+                Places.seat(channel, "HTTP connections");
+            }
+        } catch (BraidException full) {
             unwelcome = full;
             deadline.cancel();
             deadline = site.loop.schedule(UNWELCOME_MICROS, () -> refuseAndClose(full));
@@ -129,7 +128,6 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         body.clear();
         unfinished.close();
         unanswered.close();
-        site.connections.addAndGet(unwelcome == null ? -1 : 0);
         for (Exchange exchange = exchanges.poll(); exchange != null; exchange = exchanges.poll()) {
             exchange.end();
         }
@@ -186,6 +184,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     private void onComplete(HttpRequest request) {
         deadline.cancel();
+        if (isStranger()) {
+            deadline = site.loop.schedule(IDLE_MICROS, this::closeIfStranger);
+        }
         Bytes whole = Bytes.of(body.finish(Unpooled.EMPTY_BUFFER, 0));
         exchanges.add(new Exchange(site, channel, request, whole, this));
         head = null;
@@ -245,6 +246,17 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             bytes += exchange.body().length();
         }
         unanswered.set(bytes);
+    }
+
+    private boolean isStranger() {
+        return site.context.isSecured() && channel.attr(MemoryBudget.TOKEN).get() == null;
+    }
+
+    /** A stranger that takes no answers must not stay for longer than one that does. */
+    private void closeIfStranger() {
+        if (isStranger()) {
+            Sockets.closeNow(channel);
+        }
     }
 
     private void closeAfter(long micros) {

@@ -21,7 +21,6 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /** Serves HTTP clients. */
@@ -30,8 +29,6 @@ public final class HttpFrontend implements Frontend {
 
     /** Each loop makes the JSON of the pages that its readers want, so more of them repeat more work. */
     private static final int MOST_LOOPS = 4;
-
-    private final AtomicInteger connections = new AtomicInteger();
 
     @Override
     public FrontendSettings settings() {
@@ -65,7 +62,7 @@ public final class HttpFrontend implements Frontend {
 
     @Override
     public Consumer<DuplexChannel> open(FrontendContext context) {
-        Site site = new Site(context, connections);
+        Site site = new Site(context);
         return channel -> {
             channel.config().setWriteBufferWaterMark(WATER_MARKS);
             channel.pipeline().addLast(new OutputMeter(context.budget(), channel, () -> {}));

@@ -4,7 +4,6 @@ import braid.host.Loop;
 import braid.host.real.MemoryBudget;
 import braid.server.FrontendContext;
 import java.time.Duration;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.zip.Deflater;
 
 /** What the connections of one loop share. */
@@ -22,20 +21,16 @@ final class Site {
     final Excerpts excerpts;
     final Deflater deflater = new Deflater(Deflater.BEST_SPEED, true);
 
-    /** How many are open on all the node's loops. */
-    final AtomicInteger connections;
-
     /** How many streams this loop's workers are reading. */
     int streamsOfWorkers;
 
     final Backlogs backlogs = new Backlogs();
 
-    Site(FrontendContext context, AtomicInteger connections) {
+    Site(FrontendContext context) {
         this.context = context;
         this.loop = context.loop();
         this.budget = context.budget();
         this.origins = new OriginGuard(context);
-        this.connections = connections;
         this.excerpts = new Excerpts(context);
         this.reception = new Reception(this);
         this.bearers = new Bearers(context);

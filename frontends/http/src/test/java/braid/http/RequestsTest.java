@@ -10,7 +10,8 @@ import braid.local.ClusterPlan;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
-import java.net.Socket;
+import java.net.URI;
+import java.net.URLConnection;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -117,10 +118,11 @@ final class RequestsTest extends FrontendFixture {
 
     @Test
     void quietLinesKeepAProxyFromTimingOutAndStayOneChangeEach() throws IOException {
-        try (Socket socket = curl.connect("GET " + changes + "?format=lines&limit=1 HTTP/1.0\r\n\r\n")) {
-            socket.setSoTimeout(60_000); // As nginx does.
-            BufferedReader answer = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
-            while (!answer.readLine().isEmpty()) {}
+        URLConnection request = URI.create("http://" + curl.address() + changes + "?format=lines&limit=1")
+                .toURL()
+                .openConnection();
+        request.setReadTimeout(60_000); // As nginx does.
+        try (BufferedReader answer = new BufferedReader(new InputStreamReader(request.getInputStream(), UTF_8))) {
             assertThat(answer.read()).isEqualTo(' ');
             curl.post(changes, lines(0, 1)).ok();
             assertThat(answer.lines().map(line -> Curl.json(line).get("key").asText()))

@@ -2,10 +2,11 @@ package braid.kafka;
 
 import braid.host.Loop;
 import braid.host.real.MemoryBudget;
+import braid.host.real.Places;
 import braid.link.Futures;
+import braid.model.BraidException;
 import braid.server.Callers;
 import braid.server.FrontendContext;
-import braid.server.Settings;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import java.util.LinkedHashSet;
@@ -36,7 +37,6 @@ final class Broker {
     /** Reads on behalf of all callers, each of which has claimed its partitions itself. */
     final Caller own;
 
-    private final int maxConnections;
     private final Set<Connection> connections = new LinkedHashSet<>();
 
     Broker(FrontendContext context, ByteBufAllocator allocator) {
@@ -53,7 +53,6 @@ final class Broker {
         this.directory = new Directory(loop, own.client, context.nodeId());
         this.cache = new Cache(this);
         this.coordinator = new Coordinator(loop, directory);
-        this.maxConnections = Settings.maxConnectionsIn(context.configuration());
         loop.every(SWEEP_MICROS, this::sweep);
         context.onTroubleChange(() -> List.copyOf(connections).forEach(this::sendAwayIfInTrouble));
     }
@@ -68,8 +67,12 @@ final class Broker {
     void accept(Channel channel, String host) {
         Connection connection = new Connection(this, channel, host, new Login(context.isSecured() ? null : own));
         connections.add(connection);
-        if (connections.size() > maxConnections) {
-            connection.drop("the frontend has " + maxConnections + " connections already");
+        try {
+            if (!context.isSecured()) {
+                Places.seat(channel, "Kafka connections");
+            }
+        } catch (BraidException full) {
+            connection.drop(full.getMessage());
         }
         sendAwayIfInTrouble(connection);
     }

@@ -8,6 +8,7 @@ import braid.model.ErrorCode;
 import braid.model.Limits;
 import braid.wire.Envelope;
 import braid.wire.MalformedException;
+import braid.wire.Message;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.List;
@@ -39,6 +40,7 @@ final class ConnectionInput {
     private boolean inputEnded;
     private boolean toNode;
     private boolean deaf;
+    private boolean placed;
 
     ConnectionInput(NettyConnection connection, NettyLoop loop, Supplier<MemoryBudget.Share> shares) {
         this.connection = connection;
@@ -140,7 +142,7 @@ final class ConnectionInput {
                 connection.abort(String.valueOf(garbage.getMessage()));
                 break;
             }
-            if (envelope == null || (envelope.message() instanceof Hello hello && !believes(hello))) {
+            if (envelope == null || !admits(envelope.message())) {
                 break;
             }
             connection.tell(envelope);
@@ -158,16 +160,23 @@ final class ConnectionInput {
         }
     }
 
-    private boolean believes(Hello hello) {
+    /** The first message shows whether the other side is a node, or needs a client's place. */
+    private boolean admits(Message message) {
         try {
-            HandshakeLimits.checkClaim(tls, hello);
-            decoder.frames.setLimit(Limits.FRAME_BYTES);
-            if (hello.node() != LinkProtocol.CLIENT) {
-                connection.expectNode();
+            if (message instanceof Hello hello) {
+                HandshakeLimits.checkClaim(tls, hello);
+                decoder.frames.setLimit(Limits.FRAME_BYTES);
+                if (hello.node() != LinkProtocol.CLIENT) {
+                    connection.expectNode();
+                }
+            }
+            if (!placed) {
+                connection.takePlace();
+                placed = true;
             }
             return true;
-        } catch (BraidException impostor) {
-            refuse(0, impostor);
+        } catch (BraidException refusal) {
+            refuse(0, refusal);
             return false;
         }
     }

@@ -78,6 +78,18 @@ final class NettyConnection implements Connection {
     void expectNode() {
         input.expectNode();
         output.expectNode();
+        giveUpPlace();
+    }
+
+    /** Gives the other side a client's place, if it needs one, or throws {@code OVERLOADED}. */
+    void takePlace() {
+        Places.seat(requireNonNull(channel), "connections");
+    }
+
+    private void giveUpPlace() {
+        if (channel != null) {
+            Places.exempt(channel);
+        }
     }
 
     /** Takes over a channel, or closes it if it has come too late. */
@@ -130,6 +142,7 @@ final class NettyConnection implements Connection {
         output.copyMessages();
         if (state == State.OPEN) {
             state = State.CLOSING;
+            giveUpPlace();
             loop.schedule(LINGER_MICROS, () -> abort("closed by this side"));
             shutDownIfDone();
         }

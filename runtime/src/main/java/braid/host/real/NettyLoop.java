@@ -50,6 +50,11 @@ public final class NettyLoop implements Loop, AutoCloseable {
         return network;
     }
 
+    /** Returns the places of the port that this loop listens on. */
+    public Places places() {
+        return network.places;
+    }
+
     NettyNetwork sockets() {
         return network;
     }

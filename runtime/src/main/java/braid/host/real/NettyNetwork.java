@@ -5,10 +5,7 @@ import static braid.model.Invariants.check;
 import braid.host.Connection;
 import braid.host.Network;
 import braid.link.Futures;
-import braid.link.LinkProtocol.Failure;
 import braid.model.BraidException;
-import braid.model.ErrorCode;
-import braid.wire.Envelope;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -21,7 +18,6 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -30,6 +26,7 @@ final class NettyNetwork implements Network {
     private static final long ACCEPT_PAUSE_MICROS = 1_000_000;
 
     final Resolver resolver;
+    final Places places;
     private final LentBuffer buffer = new LentBuffer();
     private final LentBuffer tlsBuffer = new LentBuffer();
     private final Reads reads = new Reads(buffer);
@@ -39,13 +36,13 @@ final class NettyNetwork implements Network {
     private final Queue<NettyConnection> unflushed = new ArrayDeque<>();
     private final Queue<NettyConnection> awaited = new ArrayDeque<>();
     private final List<SocketThread> socketThreads = new CopyOnWriteArrayList<>();
-    private final AtomicInteger accepted = new AtomicInteger();
     private int nextThread;
 
     NettyNetwork(NettyLoop loop, NetworkOptions options) {
         this.loop = loop;
         this.options = options;
         this.resolver = new Resolver(loop);
+        this.places = new Places(options.maxConnections());
     }
 
     @Override
@@ -152,14 +149,8 @@ final class NettyNetwork implements Network {
         NettyConnection connection = home.newConnection(home.unflushed::add);
         connection.attach(channel, () -> {});
         connection.abortUnless(home.loop.eventLoop().register(channel));
-        ChannelFuture unused = channel.closeFuture().addListener(closed -> accepted.decrementAndGet());
-        if (accepted.incrementAndGet() <= options.maxConnections()) {
-            start.accept(connection);
-        } else {
-            String why = "This node has its limit of " + options.maxConnections() + " connections. Use another node.";
-            connection.send(new Envelope(0, new Failure(ErrorCode.OVERLOADED, why, 1000)));
-            connection.close();
-        }
+        places.enter(channel);
+        start.accept(connection);
     }
 
     /** Ends the socket threads, after what has been handed to them. */

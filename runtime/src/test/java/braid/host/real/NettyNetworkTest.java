@@ -215,10 +215,16 @@ final class NettyNetworkTest {
             loop.execute(() -> connection.send(PING));
             server.next();
         }
-        connect(port);
+        Connection third = connect(port);
+        loop.execute(() -> third.send(PING));
         Failure refusal = (Failure) ((Envelope) client.next()).message();
         assertThat(refusal.code()).isEqualTo(ErrorCode.OVERLOADED);
         assertThat(refusal.retryAfterMillis()).isPositive();
+        assertThat(server.next()).isEqualTo(new Envelope(0, refusal));
+
+        Connection node = connect(port);
+        loop.execute(() -> node.send(AS_NODE));
+        assertThat(server.next()).isEqualTo(AS_NODE);
     }
 
     @Test

@@ -3,6 +3,7 @@ package braid.server;
 import braid.host.real.Address;
 import braid.host.real.NettyLoop;
 import braid.host.real.NetworkOptions;
+import braid.host.real.Places;
 import braid.host.real.Sockets;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.ChannelFuture;
@@ -27,19 +28,27 @@ final class FrontendPort implements AutoCloseable {
     private final Frontend frontend;
     private final FrontendContext.Shared shared;
     private final Protection protection;
+    private final Places places;
     private final List<Worker> workers;
     private int next;
 
     /** Starts to listen, or throws a {@code BraidException} such as {@code PORT_IN_USE}. */
     FrontendPort(
-            Frontend frontend, FrontendContext.Shared shared, Protection protection, Consumer<Throwable> onFailure) {
+            Frontend frontend,
+            FrontendContext.Shared shared,
+            Protection protection,
+            Places atNode,
+            Consumer<Throwable> onFailure) {
         this.frontend = frontend;
         this.shared = shared;
         this.protection = protection;
         Address address = frontend.settings().listenIn(shared.configuration()).orElseThrow();
         InetSocketAddress resolved = address.resolve();
         String name = frontend.settings().listen().name().replace(".listen", "");
-        NetworkOptions options = protection.secure(NetworkOptions.DEFAULT);
+        this.places = new Places(Settings.maxConnectionsIn(shared.configuration()));
+        NetworkOptions secured = protection.secure(NetworkOptions.DEFAULT);
+        NetworkOptions options = secured.withHandlers(
+                secured.onAccept(), secured.onDial().andThen((channel, node) -> atNode.expectFrontend(channel)));
         this.workers = IntStream.range(
                         0, Math.min(frontend.mostLoops(), Runtime.getRuntime().availableProcessors()))
                 .mapToObj(number -> new Worker(new NettyLoop(name, options, onFailure)))
@@ -98,6 +107,7 @@ final class FrontendPort implements AutoCloseable {
             channel.config().setTcpNoDelay(true).setAllocator(PooledByteBufAllocator.DEFAULT);
             Sockets.keepAlive(channel);
             protection.accept(channel, frontend.needsTls());
+            places.enter(channel);
             opened.accept(channel);
         }
     }

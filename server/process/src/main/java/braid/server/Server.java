@@ -121,7 +121,8 @@ public final class Server implements AutoCloseable {
 
     private void open(Frontend frontend, Node node) {
         var shared = new FrontendContext.Shared(node, file, protection.frontendsToken(), budget);
-        frontends.add(new FrontendPort(frontend, shared, protection, failure::completeExceptionally));
+        frontends.add(
+                new FrontendPort(frontend, shared, protection, host.loop().places(), failure::completeExceptionally));
     }
 
     private static void haltAtEndOfInput() {
