@@ -47,6 +47,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [group-without-a-commit-skipped](group-without-a-commit-skipped.md) | A Kafka group without a commit skipped a new topic's first records, or expired ones |
 | [groups-open-to-any-token](groups-open-to-any-token.md) | A token with no right on a feed could see, seize or take the name of a group |
 | [head-start-lost-with-the-leader](head-start-lost-with-the-leader.md) | A start at `earliest` expired at once if a leader changed |
+| [held-hand-off-not-shown](held-hand-off-not-shown.md) | A hand-off that held an HTTP worker was shown nowhere |
 | [hidden-names-by-number](hidden-names-by-number.md) | Any token could list the names of tables and feeds that it may not see |
 | [history-read-expands-a-window](history-read-expands-a-window.md) | One read of history ended a majority of the nodes |
 | [http-worker-starved-streams](http-worker-starved-streams.md) | An HTTP worker that was behind got one stream at a time |
@@ -77,6 +78,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [one-clock-misdated-every-later-change](one-clock-misdated-every-later-change.md) | One clock that was ahead for two seconds misdated every later change |
 | [open-files-did-not-mend-each-other](open-files-did-not-mend-each-other.md) | Replicas that were damaged in different places of the open file did not mend each other |
 | [openapi-required-stream](openapi-required-stream.md) | The OpenAPI file required a field that the default read leaves out |
+| [page-for-each-hand-off](page-for-each-hand-off.md) | After a resize of a wide feed, an HTTP worker waited for seconds |
 | [peek-skipped-a-new-stream](peek-skipped-a-new-stream.md) | tail --group left out the first changes of a new stream |
 | [postgres-copy-stalled-or-died](postgres-copy-stalled-or-died.md) | The example PostgresCopy stalled behind a paused worker, and died of a long key |
 | [prefix-group-stuck-at-a-hand-off](prefix-group-stuck-at-a-hand-off.md) | A group on a prefix feed hung at a hand-off |
@@ -88,6 +90,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [refused-write-saved-later](refused-write-saved-later.md) | A write that a node had refused was saved later, over newer ones |
 | [repeated-name-in-a-value](repeated-name-in-a-value.md) | A JSON value in which a name repeated was refused |
 | [replica-without-history](replica-without-history.md) | A replica without its history counted as a sound copy |
+| [resize-left-streams-uneven](resize-left-streams-uneven.md) | Repeated resizes left streams uneven |
 | [restart-beside-bad-link](restart-beside-bad-link.md) | One bad link and one restart stop shards (open) |
 | [restart-beside-full-disk](restart-beside-full-disk.md) | With one full disk, an approved restart left shards without a leader |
 | [restore-after-a-recovery-told-nobody](restore-after-a-recovery-told-nobody.md) | After a recovery and then a restore, `--restored` told neither HTTP writers nor Kafka consumers |

@@ -3,6 +3,7 @@ package braid.group;
 import braid.catalog.Catalog;
 import braid.model.Feed;
 import braid.model.HandOff;
+import braid.model.Position;
 import braid.protocol.GroupProtocol.GroupStatus;
 import braid.protocol.GroupProtocol.KafkaGroup;
 import braid.protocol.GroupProtocol.KafkaPartition;
@@ -16,6 +17,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Describes a group for its operators, all but its lag. */
 final class Statuses {
@@ -32,6 +34,9 @@ final class Statuses {
         for (int stream = 0; stream < group.seats().size(); stream++) {
             Member holder = group.member(group.seats().get(stream).holder());
             HandOff handOff = reports.waitingAt(group, stream);
+            if (handOff == null && feed != null && group.kind() == Kind.CHECKPOINTS) {
+                handOff = handOffAt(feed, stream, group.seats().get(stream).position());
+            }
             List<Integer> givers = handOff == null ? List.of() : reports.missingAt(group, handOff);
             streams.add(new StreamStatus(
                     group.feed().name(),
@@ -44,6 +49,13 @@ final class Statuses {
                     Lag.NONE));
         }
         return new GroupStatus(group.summary(name), streams);
+    }
+
+    /** Readers over HTTP report no waits. They commit their arrival at a hand-off. */
+    private static @Nullable HandOff handOffAt(Feed feed, int stream, Position checkpoint) {
+        long since = feed.layoutAt(checkpoint.stamp() + 1).since();
+        HandOff next = checkpoint.equals(Position.endOf(since)) ? feed.nextHandOff(stream, checkpoint) : null;
+        return next != null && next.stamp() == since ? next : null;
     }
 
     private static List<StreamStatus> ofKafka(KafkaGroup group, Catalog catalog) {

@@ -8,7 +8,10 @@ import braid.model.Limits;
 import braid.model.Table;
 import braid.protocol.AdminProtocol.Shape;
 import braid.protocol.AdminProtocol.Span;
+import java.util.Arrays;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.stream.Stream;
 
 /** Makes a feed's next layout from its present one. The results have no version or stamp yet. */
 public final class Layouts {
@@ -79,7 +82,22 @@ public final class Layouts {
         }
         Slots slots = new Slots(feed);
         int parts = feed.shards() % streams == 0 ? 1 : slots.partsOfShardFor(streams, GRAINS_PER_STREAM);
-        return Leveller.level(feed, slots.grains(parts, feed.layout()), streams);
+        List<Grain> grains = slots.grains(parts, feed.layout());
+        long light = grains.stream().mapToLong(Grain::weight).sum() / streams / (2 * GRAINS_PER_STREAM);
+        while (true) {
+            Layout next = Leveller.level(feed, grains, streams);
+            if (isEven(next, grains)) {
+                return next;
+            }
+            // Earlier layouts have cut the shards unevenly, or the partitions lie unevenly in them.
+            List<Grain> finer = grains.stream()
+                    .flatMap(grain -> grain.weight() > light ? slots.halves(grain).stream() : Stream.of(grain))
+                    .toList();
+            if (finer.size() == grains.size()) {
+                return next;
+            }
+            grains = finer;
+        }
     }
 
     /** Returns the grains whose load a rebalance starts by measuring. */
@@ -107,6 +125,13 @@ public final class Layouts {
                 (long) streams * prefixes <= MAX_STREAM_PREFIXES,
                 "A feed's streams times its prefixes may come to %d. Take fewer streams.",
                 MAX_STREAM_PREFIXES);
+    }
+
+    private static boolean isEven(Layout layout, List<Grain> grains) {
+        long[] partitions = new long[layout.streams()];
+        grains.forEach(grain -> partitions[layout.streamOf(grain.from())] += grain.weight());
+        LongSummaryStatistics sizes = Arrays.stream(partitions).summaryStatistics();
+        return sizes.getMax() - sizes.getMin() <= Math.max(1, sizes.getMin() / GRAINS_PER_STREAM);
     }
 
     /** Takes along the empty slots that follow in the same shard, so that moves of neighbours join up. */

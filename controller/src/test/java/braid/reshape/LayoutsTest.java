@@ -34,6 +34,33 @@ class LayoutsTest {
         assertThat(feed.layout().starts()).hasSizeLessThanOrEqualTo(2 * (32 + streams));
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void streamsDifferByAQuarterAtMostAfterAnySeriesOfResizes(long seed) {
+        feed = Feed.create(1, 1, "orders", List.of(new Table(1, "orders", 1024, "", 12)), List.of(), 4);
+        IntStream.concat(IntStream.of(5, 7, 12), new Random(seed).ints(20, 1, 49))
+                .forEach(streams -> {
+                    if (streams != feed.streams()) {
+                        var sizes = apply(Layouts.resize(feed, streams)).streams(List.of()).subList(0, streams).stream()
+                                .mapToLong(stream -> stream.partitionsAfter())
+                                .summaryStatistics();
+                        assertThat(4 * sizes.getMax()).as("%s", sizes).isLessThanOrEqualTo(5 * sizes.getMin());
+                    }
+                });
+    }
+
+    @Test
+    void noStreamOfAPrefixFeedStaysEmptyBesideOneWithTwoPartitions() {
+        List<String> prefixes =
+                IntStream.range(0, 24).mapToObj(i -> "wh" + i + "/").toList();
+        feed = Feed.create(9, 1, "warehouses", List.of(new Table(2, "stock", 10_000, "/", 12)), prefixes, 1);
+        apply(Layouts.resize(feed, 6));
+        apply(Layouts.resize(feed, 12));
+
+        assertThat(apply(Layouts.resize(feed, 24)).streams(List.of()))
+                .allMatch(stream -> stream.partitionsAfter() == 1);
+    }
+
     @Test
     void moveTakesExactlyTheNamedPartitionsOfItsTableAlsoAcrossTheLastShard() {
         List<Span> spans = List.of(new Span(7, 7), new Span(29_000, 29_999));

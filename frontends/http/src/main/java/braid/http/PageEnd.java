@@ -50,6 +50,12 @@ final class PageEnd {
         leastLagMillis = Math.min(leastLagMillis, lagMillis);
     }
 
+    /** Hears that one of several streams has come to a hand-off. A resize brings the others to theirs at about the same time. */
+    void onArrival() {
+        deadline = Math.min(deadline, loop.nowMicros() + HOLD_MICROS);
+        sendAfter(Math.min(PAUSE_MICROS, deadline - loop.nowMicros()));
+    }
+
     void cancel() {
         timer.cancel();
     }

@@ -54,12 +54,11 @@ final class ReadRoutes {
     }
 
     /** Says which givers of a hand-off a group has not committed up to it. */
-    static CompletableFuture<List<Integer>> waitingFor(Groups groups, String group, String feed, HandOff handOff) {
-        return groups.checkpoints(group, feed, null)
-                .thenApply(checkpoints -> handOff.givers().stream()
-                        .filter(giver -> giver >= checkpoints.size()
-                                || checkpoints.get(giver).position().isBefore(Position.endOf(handOff.stamp())))
-                        .toList());
+    static CompletableFuture<List<Integer>> waitingFor(CompletableFuture<List<Cursor>> ofGroup, HandOff handOff) {
+        return ofGroup.thenApply(checkpoints -> handOff.givers().stream()
+                .filter(giver -> giver >= checkpoints.size()
+                        || checkpoints.get(giver).position().isBefore(Position.endOf(handOff.stamp())))
+                .toList());
     }
 
     private void read(Exchange exchange) {
@@ -103,7 +102,7 @@ final class ReadRoutes {
                 .thenApply(saved ->
                         given.filter(cursor -> !isBehind(cursor, saved)).orElse(saved))
                 .thenCompose(start -> exchange.client().openReader(query.readOptions(Start.after(start), site)));
-        Readout.Group gate = handOff -> waitingFor(groups, group, query.feed(), handOff);
+        Readout.Group gate = handOff -> waitingFor(groups.checkpoints(group, query.feed(), null), handOff);
         exchange.when(opened, reader -> new Readout(site, exchange, query, reader, gate).start());
     }
 

@@ -110,7 +110,7 @@ final class Readout {
             exchange.after(FIRST_WORD_MICROS, () -> ifWritable(answer::progress));
             exchange.onEnd(
                     loop.every(HEARTBEAT_MICROS, () -> exchange.attempt(() -> ifWritable(answer::heartbeat)))::cancel);
-        } else if (!query.untilNow()) {
+        } else {
             pageEnd = new PageEnd(loop, () -> exchange.attempt(() -> end(false)));
             exchange.onEnd(pageEnd::cancel);
         }
@@ -181,7 +181,7 @@ final class Readout {
                 group.onFull();
             }
             end(batch == null && reader.isFinished() && !isAtHandOff());
-        } else if (pageEnd != null && answer.changes() > 0) {
+        } else if (pageEnd != null && !query.untilNow() && answer.changes() > 0) {
             pageEnd.onBatch(places.values().stream()
                     .mapToLong(place -> place.cursor().position().completeStamp())
                     .min()
@@ -196,7 +196,11 @@ final class Readout {
      */
     private void onHandOff(Cursor arrival, HandOff handOff) throws IOException {
         if (group == null || isArrival(reader, arrival)) {
-            end(false);
+            if (pageEnd == null || places.size() == 1) {
+                end(false);
+            } else {
+                pageEnd.onArrival();
+            }
             return;
         }
         exchange.when(group.waitingFor(handOff), givers -> {

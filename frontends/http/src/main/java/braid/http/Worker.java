@@ -28,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One request of a group's member. The coordinator has all of the member's state, so each of its requests may go to
@@ -42,6 +43,9 @@ final class Worker {
 
     /** A loop's readers share one link, which breaks for all of them beyond 16,384 subscriptions. Others have one each. */
     private static final int MOST_STREAMS_ON_A_LOOP = 6_000;
+
+    /** How long the group's checkpoints serve all of a page's streams that wait. Old ones can only make a stream wait longer. */
+    private static final long REUSE_MICROS = 100_000;
 
     /** The bits of a negative id that count recoveries. Other ids do not say. */
     private static final long RECOVERIES = 0xFFFF;
@@ -219,6 +223,8 @@ final class Worker {
         private final Site site;
         private final Query query;
         private final Synced synced;
+        private @Nullable CompletableFuture<List<Cursor>> checkpoints;
+        private long askedAt;
 
         Holding(Site site, Query query, Synced synced) {
             this.site = site;
@@ -228,7 +234,11 @@ final class Worker {
 
         @Override
         public CompletableFuture<List<Integer>> waitingFor(HandOff handOff) {
-            return ReadRoutes.waitingFor(exchange.client().groups(), group, query.feed(), handOff);
+            if (checkpoints == null || (checkpoints.isDone() && site.loop.nowMicros() - askedAt > REUSE_MICROS)) {
+                checkpoints = exchange.client().groups().checkpoints(group, query.feed(), null);
+                askedAt = site.loop.nowMicros();
+            }
+            return ReadRoutes.waitingFor(checkpoints, handOff);
         }
 
         @Override

@@ -115,6 +115,51 @@ final class WorkersTest extends FrontendFixture {
     }
 
     @Test
+    void aResizeOfAWideFeedCostsAWorkerFewPages() {
+        String feed = table + "-wide";
+        curl.post("/v1/tables", "{\"name\": \"" + feed + "\", \"partitions\": 4000, \"streams\": 200}")
+                .ok();
+        String worker = curl.post(group() + "/workers", "{\"feed\": \"" + feed + "\"}")
+                .ok()
+                .get("worker")
+                .asText();
+        String read = "/v1/feeds/" + feed + "/changes?until_now=true&group=" + table + "&worker=" + worker;
+        commit(curl, curl.get(read).ok()).ok();
+        curl.post("/v1/feeds/" + feed + "/resize", "{\"streams\": 300}").ok();
+        curl.post("/v1/tables/" + feed + "/changes", lines(0, 500)).ok();
+
+        List<String> got = new ArrayList<>();
+        int pages = 0;
+        for (; got.size() < 500; pages++) {
+            JsonNode page = curl.get(read).ok();
+            got.addAll(values(page));
+            commit(curl, page).ok();
+        }
+
+        assertThat(got).containsExactlyInAnyOrderElementsOf(numbers(0, 500));
+        assertThat(pages).as("pages, where 200 streams meet a hand-off").isLessThan(100);
+    }
+
+    @Test
+    void theGroupShowsTheHandOffThatHoldsAWorker() {
+        String stalled = join("");
+        String held = join("");
+        int giver = streams(page(curl, stalled)).get(0);
+        int taker = streams(page(curl, held)).get(0);
+        curl.post("/v1/feeds/" + table + "/move", "{\"from\": %d, \"percent\": 50, \"to\": %d}".formatted(giver, taker))
+                .ok();
+        curl.post(changes, lines(0, 100)).ok();
+
+        JsonNode waiting;
+        do {
+            commit(curl, curl.get(read(held) + "&wait=1s").ok()).ok();
+            waiting = curl.get(group()).ok().at("/streams/" + taker + "/waiting");
+        } while (waiting.isNull());
+
+        assertThat(waiting.get("for_streams")).map(JsonNode::asInt).containsExactly(giver);
+    }
+
+    @Test
     void aJavaWorkerAndAnHttpWorkerShareOneGroup() {
         String worker = join("");
         try (BraidClient client = BraidClient.connect(cluster.servers());
