@@ -6,6 +6,7 @@ import braid.model.ClusterSettings;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Table;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -22,16 +23,41 @@ public interface Catalog {
     /**
      * An operator forced a shard back to life, and what readers had of it above {@code stamp} may be gone.
      *
-     * @param restored if the operator restored the whole cluster instead, that stamp for every shard
+     * @param restored if the cluster was restored instead, that stamp for every shard, or {@link #SPARED}
      * @param recordedAt with that, a stamp that each shard closed just before the restore was recorded
+     * @param noticedIn with that, the id of the term in which each shard found that it was on copies, or 0
+     * @param shift with that, what is added to Kafka offsets from now on. It is random, since the history that was given
+     *     up may have used the same eras.
      */
-    record Recovery(int shard, long stamp, List<Long> restored, List<Long> recordedAt) {
+    record Recovery(
+            int shard, long stamp, List<Long> restored, List<Long> recordedAt, List<Integer> noticedIn, long shift) {
+        /** A shard has kept everything. */
+        public static final long SPARED = Long.MAX_VALUE;
+
         public Recovery(int shard, long stamp) {
-            this(shard, stamp, List.of(), List.of());
+            this(shard, stamp, List.of(), List.of(), List.of(), 0);
         }
 
-        public static Recovery ofAll(List<Long> stamps, List<Long> recordedAt) {
-            return new Recovery(SHARD, Collections.min(stamps), stamps, recordedAt);
+        public static Recovery ofAll(List<Long> stamps, List<Long> recordedAt, List<Integer> noticedIn, long shift) {
+            return new Recovery(SHARD, Collections.min(stamps), stamps, recordedAt, noticedIn, shift);
+        }
+
+        /** Returns those that concern any of some shards, each of which begins an era of their Kafka offsets. */
+        public static List<Recovery> concerning(Collection<Integer> shards, List<Recovery> all) {
+            return all.stream()
+                    .filter(recovery -> shards.stream().anyMatch(recovery::concerns))
+                    .toList();
+        }
+
+        /** Returns the shift of each era but the first, if these recoveries follow a feed's first era. */
+        public static List<Long> shiftsOf(int firstEra, List<Recovery> recoveries) {
+            List<Long> shifts = new ArrayList<>(Collections.nCopies(firstEra, 0L));
+            long shift = 0;
+            for (Recovery recovery : recoveries) {
+                shift = recovery.isRestore() ? recovery.shift : shift;
+                shifts.add(shift);
+            }
+            return shifts;
         }
 
         public boolean isRestore() {
@@ -39,12 +65,12 @@ public interface Catalog {
         }
 
         public boolean concerns(int other) {
-            return isRestore() || other == shard;
+            return other == shard || (other >= 0 && other < restored.size() && restored.get(other) != SPARED);
         }
 
         /** Returns the stamp up to which a shard is sure to be as it was. */
         public long keptIn(int other) {
-            return isRestore() ? restored.get(other) : other == shard ? stamp : Long.MAX_VALUE;
+            return isRestore() ? restored.get(other) : other == shard ? stamp : SPARED;
         }
     }
 
@@ -119,6 +145,12 @@ public interface Catalog {
             }
         }
         return false;
+    }
+
+    /** Returns whether the restore that a shard noticed in the term with an id has been recorded. */
+    default boolean hasRecorded(int shard, int termId) {
+        return recoveries().stream()
+                .anyMatch(recovery -> shard < recovery.noticedIn.size() && recovery.noticedIn.get(shard) == termId);
     }
 
     /** Returns whether a node is so slow that any other should do its work. {@link #onChange} tells of changes. */

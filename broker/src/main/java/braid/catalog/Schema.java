@@ -19,6 +19,9 @@ public final class Schema {
     /** There is one, named by the empty string, from a loss of the catalog's past until an operator gives the settings. */
     public static final Kind<Doubt> DOUBT = new Kind<>("doubt/", Doubt.class);
 
+    /** There is one, named by the empty string, once the catalog has started from copies of its folders. */
+    public static final Kind<Noted> NOTED = new Kind<>("restored/", Noted.class);
+
     /** By node. */
     public static final Kind<Member> MEMBER = new Kind<>("node/", Member.class);
 
@@ -59,6 +62,9 @@ public final class Schema {
 
     /** The recovery or restore with this number may have undone a change of the settings, so nothing is trimmed. */
     public record Doubt(int recovery) {}
+
+    /** The catalog has put in doubt what it may have lost by the restore that the term with this id found. */
+    public record Noted(int termId) {}
 
     /** The Kafka offsets of the dropped feeds with such names were all of lower eras than this. */
     public record UsedEras(int count) {}

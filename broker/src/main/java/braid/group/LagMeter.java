@@ -1,5 +1,7 @@
 package braid.group;
 
+import braid.catalog.Catalog.Recovery;
+import braid.catalog.Schema;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.Cursor;
@@ -13,7 +15,7 @@ import braid.peer.NodeContext;
 import braid.protocol.GroupProtocol.GroupStatus;
 import braid.protocol.GroupProtocol.Lag;
 import braid.protocol.GroupProtocol.StreamStatus;
-import braid.protocol.KafkaProtocol;
+import braid.protocol.Numbering;
 import braid.shard.ShardProtocol.Count;
 import braid.shard.ShardProtocol.Counted;
 import braid.shard.ShardProtocol.Earliest;
@@ -131,10 +133,17 @@ final class LagMeter {
         }
         Map<Integer, PartitionSet> partitions =
                 feed.partitionsOf(place.stream, feed.layouts().get(0));
+        Schema.Definition definition = context.catalog().get(Schema.FEED, feed.id());
+        long processed = Numbering.countIn(
+                place.offset,
+                Recovery.shiftsOf(
+                        definition == null ? 0 : definition.firstEra(),
+                        Recovery.concerning(
+                                partitions.keySet(), context.catalog().recoveries())));
         LongFunction<CompletableFuture<Long>> unprocessed = through -> {
             List<CompletableFuture<Long>> parts = new ArrayList<>();
             partitions.forEach((shard, set) -> parts.add(count(shard, set, through, Stamps.NONE)));
-            return sum(parts).thenApply(changes -> changes - place.offset % KafkaProtocol.ERA_OFFSETS);
+            return sum(parts).thenApply(changes -> changes - processed);
         };
         return unprocessed.apply(NOW).thenCompose(changes -> {
             if (changes < 0) {

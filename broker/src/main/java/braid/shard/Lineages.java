@@ -10,10 +10,8 @@ import braid.protocol.WriteProtocol.Batch;
 import braid.protocol.WriteProtocol.SessionOpened;
 import braid.shard.ShardProtocol.ClosePast;
 import braid.shard.ShardProtocol.Epoch;
-import braid.shard.ShardProtocol.ReadColdStart;
 import braid.shard.ShardProtocol.ReadEpoch;
 import braid.shard.ShardProtocol.ReadSessionStart;
-import braid.shard.ShardProtocol.Stamped;
 import java.util.concurrent.CompletableFuture;
 
 /** How a shard's leader tells writers and readers whether its log is the one that they have known. */
@@ -35,9 +33,6 @@ public final class Lineages {
                         shard.closedStamp(),
                         catalog.recoveries().size(),
                         shard.tenure().now())));
-        shards.serve(
-                ReadColdStart.class,
-                (shard, read) -> completedFuture(new Stamped(shard.marks().coldStartAfter())));
         shards.serve(
                 ClosePast.class,
                 (shard, close) -> closedUnlessAt(shard, close.stamp() + 1, close.stamp() + 1)

@@ -12,7 +12,14 @@ public final class LogMarks {
     private static final Step FIRST_EPOCH = new Step(Stamps.NONE - 1, 1);
 
     /** The state in a checkpoint. */
-    record Saved(List<Step> epochs, List<Step> starts, long coldStartAfter) {}
+    record Saved(
+            List<Step> epochs,
+            List<Step> starts,
+            long coldStartAfter,
+            @Nullable Restore restore) {}
+
+    /** The log may have gone back to a stamp, as the term with this id found. */
+    public record Restore(int id, long after) {}
 
     /** For each stamp, the id of the term in which it was closed. */
     final Timeline epochs;
@@ -21,11 +28,13 @@ public final class LogMarks {
     private final Timeline starts;
 
     private long coldStartAfter;
+    private @Nullable Restore restore;
 
     LogMarks(@Nullable Saved saved) {
         epochs = new Timeline(saved == null ? List.of(FIRST_EPOCH) : saved.epochs);
         starts = new Timeline(saved == null ? List.of() : saved.starts);
         coldStartAfter = saved == null ? Stamps.NONE : saved.coldStartAfter;
+        restore = saved == null ? null : saved.restore;
     }
 
     /** Returns the stamp through which retention had given up the shard's changes, as far as readers were told by then. */
@@ -48,10 +57,18 @@ public final class LogMarks {
         return coldStartAfter;
     }
 
+    /** Returns the last start from copies of the folders, if there has been one. */
+    public @Nullable Restore restore() {
+        return restore;
+    }
+
     void onTermStart(long lastStamp, TermStart start) {
         epochs.add(new Step(lastStamp, start.id()));
         if (start.cold()) {
             coldStartAfter = lastStamp;
+        }
+        if (start.restored()) {
+            restore = new Restore(start.id(), lastStamp);
         }
     }
 
@@ -67,6 +84,6 @@ public final class LogMarks {
     }
 
     Saved toCheckpoint() {
-        return new Saved(epochs.steps(), starts.steps(), coldStartAfter);
+        return new Saved(epochs.steps(), starts.steps(), coldStartAfter, restore);
     }
 }

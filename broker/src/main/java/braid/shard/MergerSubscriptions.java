@@ -39,7 +39,7 @@ final class MergerSubscriptions {
     }
 
     boolean canServe() {
-        return shard.replica().isTrusted() && shard.replica().isInTouch();
+        return shard.replica().isTrusted() && shard.replica().isInTouch() && !shard.isHeld();
     }
 
     void pump() {
@@ -75,6 +75,9 @@ final class MergerSubscriptions {
     }
 
     BraidException refusal() {
+        if (shard.isHeld()) {
+            return shard.awaitingRecord();
+        }
         String why = shard.replica().isTrusted() ? "is out of touch with a majority" : "has not caught up";
         return new BraidException(
                 ErrorCode.UNAVAILABLE,

@@ -3,6 +3,7 @@ package braid.shard;
 import static braid.model.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
+import braid.catalog.Catalog;
 import braid.history.Manifest;
 import braid.link.Futures;
 import braid.link.Link;
@@ -70,6 +71,10 @@ public final class Shard implements StateMachine {
     private boolean writtenSinceSeal;
     private long stampToClose = Stamps.NONE;
     private long ledTerm;
+    /** The term in which the observers take this replica for the leader, or 0. */
+    private long servedTerm;
+
+    private boolean held;
     private boolean awaitsIntakes;
     /** Counts the times that the state was replaced, which outdates the seals under way. */
     private int generation;
@@ -125,8 +130,24 @@ public final class Shard implements StateMachine {
         return writtenSinceSeal;
     }
 
+    /**
+     * Returns whether the shard has started from copies, and this node's catalog has no record of that yet. It then serves
+     * nobody, since the record is what tells clients of a restore.
+     */
+    public boolean isHeld() {
+        return held;
+    }
+
+    /** Commits an entry as {@link #close} does, also while the shard is held. */
+    public CompletableFuture<Long> closeForRecord() {
+        return proposer.wantEntry(Stamps.NONE);
+    }
+
     /** Commits a command, and returns its stamp. After {@code NOT_LEADER} it may or may not have been committed. */
     public CompletableFuture<Long> submit(Command command) {
+        if (held) {
+            return CompletableFuture.failedFuture(awaitingRecord());
+        }
         return replica.isLeader()
                 ? proposer.propose(command)
                 : CompletableFuture.failedFuture(shards.leading.notLeader(id()));
@@ -147,6 +168,9 @@ public final class Shard implements StateMachine {
      * committed before the call, so this is also the way to read the present.
      */
     public CompletableFuture<Long> close(long stamp) {
+        if (held) {
+            return CompletableFuture.failedFuture(awaitingRecord());
+        }
         return awaitsIntakes && replica.isLeader()
                 ? CompletableFuture.failedFuture(awaitingIntakes())
                 : proposer.wantEntry(stamp);
@@ -265,8 +289,8 @@ public final class Shard implements StateMachine {
                 proposer.abandon();
             }
             ledTerm = term;
-            shards.tell(observer -> observer.onLeadership(this, term != 0));
         }
+        tellOfLeadership();
         if (replica.leader() != Replica.NO_LEADER) {
             context.leaders().learn(id(), replica.leader());
         }
@@ -293,7 +317,7 @@ public final class Shard implements StateMachine {
         generation++;
         shards.forget(this);
         proposer.abandon();
-        if (ledTerm != 0) {
+        if (servedTerm != 0) {
             shards.tell(observer -> observer.onLeadership(this, false));
         }
         watches.refuseAll();
@@ -305,9 +329,41 @@ public final class Shard implements StateMachine {
         if (entry.termStart() != null) {
             marks.onTermStart(closedStamp, entry.termStart());
             sessions.forgetByCountOnly();
+            held = lacksRecord();
+            if (held) {
+                watches.refuseAll();
+            }
         }
         closedStamp = entry.stamp();
         windowBytes += entry.payload().length() + ENTRY_OVERHEAD_BYTES;
+    }
+
+    /** Lets a shard that was held serve, once the catalog has its record. */
+    void onCatalogChanged() {
+        if (held && !lacksRecord()) {
+            held = false;
+            tellOfLeadership();
+        }
+    }
+
+    BraidException awaitingRecord() {
+        return new BraidException(
+                ErrorCode.UNAVAILABLE,
+                "Shard %d has started from copied folders, and serves once the restore is recorded. That takes a leader in every shard: see 'braid cluster status'."
+                        .formatted(id()));
+    }
+
+    private boolean lacksRecord() {
+        LogMarks.Restore restore = marks.restore();
+        return restore != null && id() != Catalog.SHARD && !context.catalog().hasRecorded(id(), restore.id());
+    }
+
+    private void tellOfLeadership() {
+        long term = held ? 0 : ledTerm;
+        if (term != servedTerm) {
+            servedTerm = term;
+            shards.tell(observer -> observer.onLeadership(this, term != 0));
+        }
     }
 
     private BraidException awaitingIntakes() {
@@ -380,6 +436,7 @@ public final class Shard implements StateMachine {
         sessions = new ProducerStates(saved.sessions);
         registers = new Registers(saved.registers);
         marks = new LogMarks(saved.marks);
+        held = lacksRecord();
         closedStamp = checkpoint.stamp();
         blocks.clear();
         windowBytes = 0;

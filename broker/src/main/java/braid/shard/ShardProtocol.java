@@ -152,10 +152,6 @@ public final class ShardProtocol implements Vocabulary.Protocol {
     @Tag(77)
     public record Epoch(int id) implements Message {}
 
-    /** Asks where the log ended when all its replicas last started from their disks. */
-    @Tag(78)
-    public record ReadColdStart(int shard) implements ToShard<Stamped> {}
-
     /** Sets registers, all or none: {@code CONFLICT} if any is not as expected. Answers with their new stamp. */
     @Tag(68)
     public record UpdateRegisters(int shard, List<Registers.Put> puts) implements ToShard<Stamped> {}

@@ -93,12 +93,15 @@ public final class Shards {
         this.leading = new Leading(context);
 
         SoleCopies.requireWhole(context);
+        Anchor anchor = new Anchor(context.host());
         this.replicas = Replicas.open(
                 context.host(),
                 context.self(),
                 new PeerTransport(context.peers()),
                 this::create,
                 context.config().tuning().windowBytes());
+        anchor.start(replicas);
+        context.catalog().onChange(this::releaseRecorded);
         replicas.keptSegments()
                 .allow(
                         (long) WINDOWS_PER_KEPT_SEGMENT
@@ -150,12 +153,26 @@ public final class Shards {
                 .toList();
     }
 
+    /** Returns the shards that are {@linkplain Shard#isHeld held} here. */
+    public List<Integer> held() {
+        return byId.values().stream().filter(Shard::isHeld).map(Shard::id).toList();
+    }
+
     public void observe(Observer observer) {
         observers.add(observer);
     }
 
-    /** Returns a shard that this node leads, or throws {@code NOT_LEADER}. */
+    /** Returns a shard that this node leads, or throws {@code NOT_LEADER}, or {@code UNAVAILABLE} while it is held. */
     public Shard led(int id) {
+        Shard shard = ledOrHeld(id);
+        if (shard.isHeld()) {
+            throw shard.awaitingRecord();
+        }
+        return shard;
+    }
+
+    /** Does the same as {@link #led}, but also returns a shard that is {@linkplain Shard#isHeld held}. */
+    public Shard ledOrHeld(int id) {
         Shard shard = byId.get(id);
         if (shard == null || !shard.replica().isLeader()) {
             throw leading.notLeader(id);
@@ -208,6 +225,12 @@ public final class Shards {
         }
         if (!diskSpace.admit(batch.changes().length())) {
             throw new BraidException(ErrorCode.OVERLOADED, "The disk of node " + context.self() + " is nearly full.");
+        }
+    }
+
+    private void releaseRecorded() {
+        if (!held().isEmpty()) {
+            context.loop().execute(() -> all().forEach(Shard::onCatalogChanged));
         }
     }
 

@@ -30,6 +30,7 @@ final class SoleCopies {
                 .toList();
         if (disk.list(CONSENT).contains(CONSENT)) {
             LOG.warn("Found the file {}: giving up whatever follows damage in the journal", CONSENT);
+            Anchor.markRestored(disk);
             LostCommits.giveUp(disk);
             disk.delete(CONSENT);
             disk.syncFolder();
@@ -39,7 +40,7 @@ final class SoleCopies {
                     ("The journal is damaged or missing, and this node has the only copy of %s: starting would lose"
                                     + " acknowledged writes. Nothing was changed. Restore a backup of the data folder."
                                     + " Or, to give up all that follows the damage, create an empty file named %s in"
-                                    + " the data folder, start the node, and run 'braid cluster recover --restored --force'.")
+                                    + " the data folder, and start the node.")
                             .formatted(sole.isEmpty() ? "some shards" : Words.shards(sole), CONSENT));
         }
     }

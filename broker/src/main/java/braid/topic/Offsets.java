@@ -107,12 +107,17 @@ final class Offsets {
         };
         // The eras of dropped feeds of this name have kept nothing.
         List<CompletableFuture<Long>> eras = new ArrayList<>(Collections.nCopies(firstEra, completedFuture(0L)));
-        recoveries.stream()
-                .filter(recovery -> partitions.keySet().stream().anyMatch(recovery::concerns))
-                .forEach(recovery -> eras.add(keptBy(recovery, recoveries)));
+        List<Recovery> own = Recovery.concerning(partitions.keySet(), recoveries);
+        own.forEach(recovery -> eras.add(keptBy(recovery, recoveries)));
         return found.thenCombine(
                 Futures.all(eras),
-                (point, kept) -> new Offset(point.changes, point.stamp, recoveries.size(), kept, firstEra));
+                (point, kept) -> new Offset(
+                        point.changes,
+                        point.stamp,
+                        recoveries.size(),
+                        kept,
+                        firstEra,
+                        Recovery.shiftsOf(firstEra, own)));
     }
 
     private CompletableFuture<Long> keptBy(Recovery recovery, List<Recovery> all) {

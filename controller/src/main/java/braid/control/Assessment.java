@@ -102,6 +102,7 @@ final class Assessment {
     private boolean takesWrites(int shard) {
         ReplicaStatus leader = census.leaderOf(shard);
         return leader != null
+                && !census.isHeld(shard)
                 && leader.members().hasMajority(node -> !census.isDiskFull(node) && isReached(leader, node));
     }
 
@@ -196,13 +197,14 @@ final class Assessment {
         return List.copyOf(blockers);
     }
 
-    private static @Nullable String troubleOf(
-            Holding holding, @Nullable ReplicaStatus leader, List<Integer> waitingFor) {
+    private @Nullable String troubleOf(Holding holding, @Nullable ReplicaStatus leader, List<Integer> waitingFor) {
         if (leader == null) {
             return waitingFor.isEmpty()
                     ? "no leader yet."
                     : "no majority, waiting for " + nodes(waitingFor)
                             + ". If their data is gone for good, see 'braid cluster recover'.";
+        } else if (census.isHeld(holding.shard())) {
+            return "started from copied folders, and held until the restore is recorded, which takes a leader in every shard.";
         } else if (holding.isMoving()) {
             return "being copied to "
                     + nodes(holding.target().stream()

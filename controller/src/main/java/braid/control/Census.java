@@ -5,8 +5,10 @@ import braid.raft.Role;
 import braid.replication.ReplicaStatus;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -14,10 +16,12 @@ import org.jspecify.annotations.Nullable;
 final class Census {
     private final Map<Integer, Report> reports = new TreeMap<>();
     private final Map<Integer, ReplicaStatus> leaders = new HashMap<>();
+    private final Set<Integer> held = new HashSet<>();
 
     Census(List<Report> answers) {
         for (Report report : answers) {
             reports.put(report.node(), report);
+            held.addAll(report.held());
             for (ReplicaStatus replica : report.replicas()) {
                 if (replica.role() == Role.LEADER && replica.inTouch()) {
                     leaders.merge(replica.shard(), replica, (one, other) -> one.term() > other.term() ? one : other);
@@ -42,6 +46,11 @@ final class Census {
     boolean lacksHistory(int node, int shard) {
         Report report = reports.get(node);
         return report != null && report.incomplete().contains(shard);
+    }
+
+    /** Returns whether some replica of a shard waits for the record of a restore. */
+    boolean isHeld(int shard) {
+        return held.contains(shard);
     }
 
     boolean isLed(int shard) {

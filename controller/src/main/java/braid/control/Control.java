@@ -27,7 +27,7 @@ public final class Control {
         ReplicaReconciler reconciler = new ReplicaReconciler(context, shards, catalog, joiner, handover);
 
         spreader.start();
-        new Refresher(context, shards, catalog, spreader).start();
+        new Refresher(context, shards, catalog, spreader, editor).start();
         greeter.start();
         founders.start();
         new Twins(context, shards.replicas(), catalog).start();
@@ -39,6 +39,7 @@ public final class Control {
         new FailureDetector(context, shards.replicas(), catalog).start();
         new SlowCheck(context, shards).start(editor);
         new ShardRecovery(context, shards, catalog, editor, surveyor, spreader).start();
+        new Restores(context, shards, catalog, editor).start();
         new Registrar(context, shards, catalog, editor, surveyor).start(spreader);
         new SettingsAdopter(context.config(), catalog, editor).start();
         new SettingsEditor(context, catalog, editor, surveyor).start();

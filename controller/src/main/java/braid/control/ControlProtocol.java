@@ -63,6 +63,7 @@ public final class ControlProtocol implements Vocabulary.Protocol {
      * How one node is.
      *
      * @param incomplete the shards of which its history is damaged, or has not been checked since it started
+     * @param held the shards that serve nobody here until their restore is recorded
      */
     record Report(
             int node,
@@ -71,7 +72,8 @@ public final class ControlProtocol implements Vocabulary.Protocol {
             boolean diskFull,
             List<ReplicaStatus> replicas,
             long historyBytes,
-            List<Integer> incomplete) {}
+            List<Integer> incomplete,
+            List<Integer> held) {}
 
     /** A shard's leader says that the shard's voters are now its target. */
     @Tag(168)

@@ -8,6 +8,7 @@ import braid.catalog.CatalogCopy;
 import braid.catalog.Edition;
 import braid.catalog.Fact;
 import braid.catalog.Kind;
+import braid.catalog.Schema;
 import braid.link.Futures;
 import braid.link.LinkProtocol;
 import braid.link.LinkProtocol.Done;
@@ -19,6 +20,7 @@ import braid.peer.Leaders;
 import braid.peer.NodeContext;
 import braid.protocol.AdminProtocol.GetTicket;
 import braid.protocol.AdminProtocol.Ticket;
+import braid.shard.LogMarks;
 import braid.shard.Registers;
 import braid.shard.Shard;
 import braid.shard.Shards;
@@ -26,10 +28,12 @@ import braid.wire.Message;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Changes the catalog, on its leader, one change at a time.
@@ -128,6 +132,11 @@ public final class Editor {
         return shard != null && shard.replica().isLeader() && shard.replica().isInTouch();
     }
 
+    /** Completes once the leader's copy is known to be the present one. It waits for no change but the note of a restore. */
+    CompletableFuture<Long> confirm(Shard own) {
+        return unnotedRestoreOf(own) == null ? own.close(Stamps.NONE) : inTurn(shard -> shard.close(Stamps.NONE));
+    }
+
     /** Sees to it that the changes asked for after this call get higher stamps. */
     void raiseStamps(long stamp) {
         var unused = inTurn(shard -> shard.close(stamp)); // If it fails, so do they.
@@ -160,7 +169,10 @@ public final class Editor {
         CompletableFuture<R> result = new CompletableFuture<>();
         waiting.add(() -> Futures.whenDone(
                 context.loop(),
-                completedFuture(Catalog.SHARD).thenApply(shards::led).thenCompose(step),
+                completedFuture(Catalog.SHARD)
+                        .thenApply(shards::led)
+                        .thenCompose(this::noteRestore)
+                        .thenCompose(step),
                 value -> {
                     context.loop().execute(this::runNext);
                     result.complete(value);
@@ -174,6 +186,25 @@ public final class Editor {
             context.loop().execute(this::runNext);
         }
         return result;
+    }
+
+    /** A catalog that has started from copies puts in doubt what it may have lost, before it decides or confirms anything. */
+    private CompletableFuture<Shard> noteRestore(Shard shard) {
+        Schema.Noted due = unnotedRestoreOf(shard);
+        if (due == null) {
+            return completedFuture(shard);
+        }
+        return commit(shard, draft -> {
+            draft.put(Schema.NOTED, "", due);
+            draft.put(Schema.DOUBT, "", new Schema.Doubt(catalog.recoveries().size()));
+            return shard;
+        });
+    }
+
+    private Schema.@Nullable Noted unnotedRestoreOf(Shard shard) {
+        LogMarks.Restore restore = shard.marks().restore();
+        Schema.Noted due = restore == null ? null : new Schema.Noted(restore.id());
+        return Objects.equals(due, catalog.get(Schema.NOTED, "")) ? null : due;
     }
 
     private void runNext() {

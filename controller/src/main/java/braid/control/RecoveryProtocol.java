@@ -8,12 +8,14 @@ import braid.link.LinkProtocol.Done;
 import braid.link.Request;
 import braid.peer.ToShard;
 import braid.protocol.AdminProtocol.Recovered;
+import braid.shard.LogMarks;
 import braid.wire.Message;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** What nodes say to each other during and after a forced recovery. Tags 350 to 359. */
+/** What nodes say to each other during and after a forced recovery or a restore. Tags 350 to 359. */
 public final class RecoveryProtocol implements Vocabulary.Protocol {
     /** Tells the catalog's survivor to carry out its forced recovery, with the newest copy. */
     @Tag(350)
@@ -46,4 +48,20 @@ public final class RecoveryProtocol implements Vocabulary.Protocol {
 
     @Tag(356)
     record LastTable(int id) implements Message {}
+
+    /** The sender leads a shard that is held until its restore is recorded. */
+    @Tag(357)
+    record RestoreNoticed() implements ToCatalog<Done> {}
+
+    @Tag(358)
+    record ReadLastStart(int shard) implements ToShard<LastStart> {}
+
+    /**
+     * How a shard last started.
+     *
+     * @param coldStartAfter where its log ended when all its replicas last started from their disks
+     * @param closed the stamp of an entry that it has committed for this answer
+     */
+    @Tag(359)
+    record LastStart(long coldStartAfter, LogMarks.@Nullable Restore restore, long closed) implements Message {}
 }

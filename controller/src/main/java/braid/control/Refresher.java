@@ -5,7 +5,6 @@ import braid.catalog.CatalogCopy;
 import braid.control.ControlProtocol.Refresh;
 import braid.host.Loop;
 import braid.link.Futures;
-import braid.model.Stamps;
 import braid.peer.NodeContext;
 import braid.shard.Shard;
 import braid.shard.Shards;
@@ -22,14 +21,16 @@ final class Refresher {
     private final Shards shards;
     private final CatalogCopy catalog;
     private final Spreader spreader;
+    private final Editor editor;
     private boolean refreshing;
     private @Nullable CompletableFuture<Void> nextRefresh;
 
-    Refresher(NodeContext context, Shards shards, CatalogCopy catalog, Spreader spreader) {
+    Refresher(NodeContext context, Shards shards, CatalogCopy catalog, Spreader spreader, Editor editor) {
         this.context = context;
         this.shards = shards;
         this.catalog = catalog;
         this.spreader = spreader;
+        this.editor = editor;
     }
 
     void start() {
@@ -90,7 +91,7 @@ final class Refresher {
     private CompletableFuture<?> askAbove() {
         Shard own = shards.get(Catalog.SHARD);
         if (own != null && own.replica().isLeader()) {
-            return own.close(Stamps.NONE);
+            return editor.confirm(own);
         }
         OptionalInt parent = spreader.parent();
         if (parent.isPresent()) {

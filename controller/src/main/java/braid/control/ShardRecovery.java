@@ -19,27 +19,17 @@ import braid.link.Futures;
 import braid.link.LinkProtocol.Done;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
-import braid.model.Stamps;
 import braid.model.Words;
 import braid.peer.NodeContext;
-import braid.peer.ToShard;
 import braid.protocol.AdminProtocol.PlanRecovery;
-import braid.protocol.AdminProtocol.RecordRestore;
 import braid.protocol.AdminProtocol.Recover;
 import braid.protocol.AdminProtocol.Recovered;
 import braid.protocol.AdminProtocol.Recoveries;
-import braid.protocol.AdminProtocol.Restored;
-import braid.shard.ShardProtocol.Close;
-import braid.shard.ShardProtocol.ReadColdStart;
-import braid.shard.ShardProtocol.Stamped;
 import braid.shard.Shards;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntFunction;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 
 /**
  * The operator's override for shards that have lost their majority. The node that is asked makes a plan, which the client
@@ -87,7 +77,6 @@ final class ShardRecovery {
                                         census -> carryOut(asked.plan(), new RecoveryPlanner(catalog, census))));
         shards.serve(RecordRecoveries.class, (shard, request) -> editor.edit(draft -> record(draft, request.steps())));
         shards.serve(TakenOver.class, (shard, request) -> editor.edit(draft -> finish(draft, request.outcomes())));
-        editor.serve(RecordRestore.class, this::recordRestore);
         previews.start();
         new CatalogRecovery(context, shards, catalog, editor).start();
         new Survivor(context, shards, catalog).start();
@@ -230,28 +219,6 @@ final class ShardRecovery {
         return Futures.retrying(context.loop(), WAIT_MICROS, attempt);
     }
 
-    /** A Kafka offset has no room for an epoch, so only an operator's word can tell its holder of a restore. */
-    private CompletableFuture<Restored> recordRestore(RecordRestore request) {
-        require(catalog.charter().formed(), "The cluster has not formed yet, so nothing was restored.");
-        return askAll(ReadColdStart::new)
-                .thenCompose(stamps -> askAll(shard -> new Close(shard, Stamps.NONE))
-                        .thenCompose(now -> editor.decide(draft -> {
-                            if (!request.preview() && !isRecorded(request.ticket())) {
-                                Catalog.Recovery all = Catalog.Recovery.ofAll(stamps, now);
-                                draft.put(
-                                        new Forced(0, all, context.self(), List.of(), request.ticket()),
-                                        catalog.recoveries().size());
-                            }
-                            return new Restored(Collections.max(stamps));
-                        })));
-    }
-
-    private CompletableFuture<List<Long>> askAll(IntFunction<ToShard<Stamped>> question) {
-        return Futures.all(IntStream.range(0, catalog.shards())
-                .mapToObj(shard -> context.leaders().call(question.apply(shard)).thenApply(Stamped::stamp))
-                .toList());
-    }
-
     private CompletableFuture<?> catchUp(Census census) {
         return census.reports().stream()
                 .filter(report -> report.edition().isAfter(catalog.edition()))
@@ -262,9 +229,5 @@ final class ShardRecovery {
 
     private CompletableFuture<Void> fetchFrom(int node) {
         return spreader.fetchFrom(node).thenRun(() -> {});
-    }
-
-    private boolean isRecorded(long ticket) {
-        return catalog.all(Schema.RECOVERY, "").stream().anyMatch(forced -> forced.ticket() == ticket);
     }
 }

@@ -71,6 +71,7 @@ final class Surveyor {
                         .filter(Objects::nonNull)
                         .toList(),
                 historyBytes.getAsLong(),
-                shards.lackingHistory());
+                shards.lackingHistory(),
+                shards.held());
     }
 }

@@ -35,6 +35,7 @@ final class ReadinessCheck {
 
     private static final String BEHIND = "Still catching up on ";
     private static final String LACKS_HISTORY = "Still checking or repairing the history of ";
+    private static final String HELD = "Waiting for the record of a restore of ";
     private static final String OUT_OF_TOUCH = "Not in touch with a majority of ";
 
     private final NodeContext context;
@@ -85,6 +86,9 @@ final class ReadinessCheck {
         Replica replica = shard.replica();
         if (!replica.isInTouch() || replica.leader() == Replica.NO_LEADER) {
             return completedFuture(OUT_OF_TOUCH);
+        }
+        if (shard.isHeld()) {
+            return completedFuture(HELD);
         }
         // An only copy has no repair to wait for.
         if (!shard.logs().history().isWhole() && replica.members().voters().size() > 1) {

@@ -37,6 +37,20 @@ public interface Disk {
         }
     }
 
+    /**
+     * What a copy of a file does not share with it.
+     *
+     * @param number the file system's, which it may give out again
+     * @param born when the file was made, or 0 if that is not known
+     * @param changed when its content, owner or rights last changed
+     */
+    record Identity(long number, long born, long changed) {
+        /** Is false, too, for a file that has been changed and whose birth is not known. */
+        public boolean isSameFileAs(Identity other) {
+            return number == other.number && (changed == other.changed || (born != 0 && born == other.born));
+        }
+    }
+
     /** Opens a file, or throws {@link java.nio.file.NoSuchFileException}. */
     File open(String name) throws IOException;
 
@@ -45,6 +59,9 @@ public interface Disk {
 
     /** Returns the names that start with a prefix, sorted. */
     List<String> list(String prefix) throws IOException;
+
+    /** Returns a file's identity, or throws {@link java.nio.file.NoSuchFileException}. */
+    Identity identityOf(String name) throws IOException;
 
     /** Renames a file in one step, replacing any of the new name. */
     void rename(String from, String to) throws IOException;

@@ -25,9 +25,15 @@ public final class KafkaProtocol implements Vocabulary.Protocol {
 
     /**
      * A forced recovery that may have taken changes from a stream begins a new <em>era</em> of its offsets. An offset
-     * is its era times this, plus the number of changes before it.
+     * is its era times this, plus the era's shift, plus the number of changes before it.
      */
     public static final long ERA_OFFSETS = 1_000_000_000_000_000L;
+
+    /** A shift is 0 until a restore, and then a random multiple of this. */
+    public static final long SHIFT_STEP = 10_000_000;
+
+    /** Shifts are below this, which leaves an era room for 10^14 changes. */
+    public static final long SHIFT_LIMIT = 900_000_000_000_000L;
 
     /** Returns the shards in each section but the last. Intakes are stored by it, so it must never change. */
     public static int sectionSize(int shards) {
@@ -103,9 +109,11 @@ public final class KafkaProtocol implements Vocabulary.Protocol {
      * @param eras for each of those that concerns the stream, how many of its changes were sure to be kept, or {@link
      *     #NONE} if a later one has been trimmed since
      * @param firstEra how many of those eras, at the start, are of dropped feeds with this one's name
+     * @param shifts for each of those eras, what is added to its offsets
      */
     @Tag(214)
-    public record Offset(long changes, long stamp, int recoveries, List<Long> eras, int firstEra) implements Message {
+    public record Offset(long changes, long stamp, int recoveries, List<Long> eras, int firstEra, List<Long> shifts)
+            implements Message {
         public static final long NONE = -1;
     }
 

@@ -16,10 +16,17 @@ import java.util.List;
  *
  * @param recoveries how many forced recoveries the cluster had had
  * @param eras the position at which each era but the first begins
+ * @param shifts what each of those adds to its offsets, so that they differ from those of a history that a restore gave up
  */
-public record Numbering(int recoveries, List<Long> eras) {
+public record Numbering(int recoveries, List<Long> eras, List<Long> shifts) {
     public static Numbering of(Offset answer) {
-        return new Numbering(answer.recoveries(), answer.eras());
+        return new Numbering(answer.recoveries(), answer.eras(), answer.shifts());
+    }
+
+    /** Returns the number of changes that an offset names, whether or not it is safe. */
+    public static long countIn(long offset, List<Long> shifts) {
+        long era = offset / ERA_OFFSETS;
+        return offset % ERA_OFFSETS - (era < 1 || era > shifts.size() ? 0 : shifts.get((int) era - 1));
     }
 
     /** Returns the offset of the change that follows a position. */
@@ -28,7 +35,7 @@ public record Numbering(int recoveries, List<Long> eras) {
         while (era > 0 && eras.get(era - 1) > position) {
             era--;
         }
-        return era * ERA_OFFSETS + position;
+        return era == 0 ? position : era * ERA_OFFSETS + shifts.get(era - 1) + position;
     }
 
     /** Returns the offset of a consumer that has read up to a position. Clients wait for an end that is higher. */
@@ -42,15 +49,15 @@ public record Numbering(int recoveries, List<Long> eras) {
         if (era > eras.size()) {
             return Long.MAX_VALUE;
         }
-        long position = era == 0 ? offset : Math.max(offset % ERA_OFFSETS, eras.get((int) era - 1));
-        for (int later = (int) era; later < eras.size(); later++) {
-            if (position > eras.get(later)) {
-                throw new BraidException(
-                        ErrorCode.CURSOR_UNSAFE,
-                        "Offset " + offset
-                                + " is from before a forced recovery, which may have lost changes that this reader has"
-                                + " seen, or of a dropped feed of this name. Check your copy, then seek to a time or to the beginning.");
-            }
+        long count = countIn(offset, shifts);
+        long position = era == 0 ? offset : Math.max(count, eras.get((int) era - 1));
+        if ((era > 0 && count < 0)
+                || eras.subList((int) era, eras.size()).stream().anyMatch(kept -> position > kept)) {
+            throw new BraidException(
+                    ErrorCode.CURSOR_UNSAFE,
+                    "Offset " + offset
+                            + " is from before a forced recovery or a restore, which may have lost changes that this reader has"
+                            + " seen, or of a dropped feed of this name. Check your copy, then seek to a time or to the beginning.");
         }
         return position;
     }

@@ -168,7 +168,12 @@ final class Election {
     }
 
     private Vote vote(boolean isBinding) {
-        return new Vote(isBinding, self.isTrusted(), self.state().blank(), self.mayFound());
+        return new Vote(
+                isBinding,
+                self.isTrusted(),
+                self.state().blank(),
+                self.mayFound(),
+                self.state().copied());
     }
 
     /** Returns how many ticks to leave to the reachable voters that come before this one. */

@@ -135,6 +135,7 @@ final class Following {
         }
         if (!self.isTrusted() && trustIndex != 0 && saved() >= trustIndex) {
             self.becomeTrusted();
+            self.ceaseToBeCopied();
             ackDue = true;
         }
         if (ackDue || saved() > reportedSaved) {

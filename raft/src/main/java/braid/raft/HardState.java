@@ -10,25 +10,31 @@ import org.jspecify.annotations.Nullable;
  * @param neverLed whether, as far as the catalog knows, the shard has yet to have a leader
  * @param firstMembers the members according to whoever made the replica, which hold until the log names others
  * @param predecessor the replica that this node had before, if one was removed
+ * @param copied whether its folder is a copy, of any age, and it has since neither led nor caught up
  */
 public record HardState(
         long term,
         boolean blank,
         boolean neverLed,
         Members firstMembers,
-        @Nullable Tombstone predecessor) {
+        @Nullable Tombstone predecessor,
+        boolean copied) {
     /** Returns the state of a replica that is made empty. */
     public static HardState blank(long term, boolean neverLed, Members members) {
-        return new HardState(term, true, neverLed, members, null);
+        return new HardState(term, true, neverLed, members, null, false);
     }
 
     /** Returns this state for a replica that follows a removed one, which shows whether the shard has had a leader. */
     public HardState after(Tombstone removed) {
         long highest = Math.max(term, removed.term());
-        return new HardState(highest, blank, neverLed && highest == 0, firstMembers, removed);
+        return new HardState(highest, blank, neverLed && highest == 0, firstMembers, removed, copied);
     }
 
     HardState with(long newTerm, boolean isBlank, boolean isNeverLed) {
-        return new HardState(newTerm, isBlank, isNeverLed, firstMembers, predecessor);
+        return new HardState(newTerm, isBlank, isNeverLed, firstMembers, predecessor, copied);
+    }
+
+    HardState withCopied(boolean isCopied) {
+        return new HardState(term, blank, neverLed, firstMembers, predecessor, isCopied);
     }
 }

@@ -37,13 +37,31 @@ final class Leadership {
         this.self = self;
         this.wantedVoters = wantedVoters;
         boolean cold = votes.values().stream().noneMatch(cast -> cast.vote().trusted());
-        firstIndex = appendOwn(members, new TermStart(self.environment.random().nextInt() | 1, cold));
+        boolean restored = self.log.lastIndex() > 0 && restsOnCopies(votes);
+        firstIndex = appendOwn(members, new TermStart(self.environment.random().nextInt() | 1, cold, restored));
+        self.ceaseToBeCopied();
         votes.forEach((node, cast) -> {
             Progress voter = follower(node);
             if (voter != null) {
                 voter.onHeard(cast.incarnation(), cast.vote().trusted());
             }
         });
+    }
+
+    /** Returns whether all the disks that had some committed entry may have been replaced, and one of them by a copy. */
+    private boolean restsOnCopies(Map<Integer, Ballot.Cast> votes) {
+        if (votes.isEmpty()) { // A forced recovery.
+            return self.state().copied();
+        }
+        List<RaftMessage.Vote> doubtful = votes.values().stream()
+                .map(Ballot.Cast::vote)
+                .filter(vote -> vote.copied() || vote.blank())
+                .toList();
+        return doubtful.size() >= Math.min(2, votes.size())
+                && doubtful.stream().anyMatch(RaftMessage.Vote::copied)
+                && !self.members()
+                        .hasMajority(node -> votes.containsKey(node)
+                                && votes.get(node).vote().trusted());
     }
 
     /** Returns the index of the term's first entry. */

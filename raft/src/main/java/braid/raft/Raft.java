@@ -218,6 +218,11 @@ public final class Raft {
         self.onKnownToHaveBeenLed();
     }
 
+    /** This replica has just started from a copy of its folder. */
+    public void onCopied() {
+        self.becomeCopied();
+    }
+
     // Commands
 
     public long propose(long stamp, Bytes payload) {

@@ -49,9 +49,11 @@ public record RaftMessage(int shard, long term, long from, long to, Body body) {
      *
      * @param blank as in {@link HardState}
      * @param mayFound whether the voter knows of no sign that the shard has had a leader
+     * @param copied as in {@link HardState}
      */
     @Tag(4)
-    public record Vote(boolean binding, boolean trusted, boolean blank, boolean mayFound) implements Body {}
+    public record Vote(boolean binding, boolean trusted, boolean blank, boolean mayFound, boolean copied)
+            implements Body {}
 
     /**
      * Entries from the leader. With none, it is a commit notice, or a probe if it wants an ack.

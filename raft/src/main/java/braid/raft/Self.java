@@ -89,6 +89,18 @@ final class Self {
         }
     }
 
+    void becomeCopied() {
+        state = state.withCopied(true);
+        environment.writeState(state);
+    }
+
+    /** The log must by now have the entry that says whether the copy was a restore. */
+    void ceaseToBeCopied() {
+        if (state.copied()) {
+            promise(state.withCopied(false));
+        }
+    }
+
     void onKnownToHaveBeenLed() {
         if (state.neverLed()) {
             state = state.with(term(), state.blank(), false);

@@ -5,5 +5,6 @@ package braid.raft;
  *
  * @param id random, and never 0. The term's number would repeat after all disks were restored from older copies.
  * @param cold whether no voter was trusted, so that only their disks vouch for the log before it
+ * @param restored whether so many of those disks were copies that the log before it may lack committed entries
  */
-public record TermStart(int id, boolean cold) {}
+public record TermStart(int id, boolean cold, boolean restored) {}

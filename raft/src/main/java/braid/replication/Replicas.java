@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -109,6 +110,15 @@ public final class Replicas {
         journal.markEndWhile(() -> replicas.all.stream().anyMatch(HostedReplica::isOnlyCopy));
         host.loop().every(Raft.TICK_MICROS, replicas::tick);
         return replicas;
+    }
+
+    /** Tells the replicas, before any message, that their folder is a copy. Completes once they have saved that. */
+    public CompletableFuture<Void> markCopied() {
+        all.forEach(replica -> replica.touch().onCopied());
+        CompletableFuture<Void> saved = new CompletableFuture<>();
+        commits.whenDurable(() -> saved.complete(null));
+        wake();
+        return saved;
     }
 
     /** Takes a {@link PeerMessage}. */

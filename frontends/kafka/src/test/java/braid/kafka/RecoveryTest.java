@@ -1,11 +1,14 @@
 package braid.kafka;
 
 import static braid.protocol.KafkaProtocol.ERA_OFFSETS;
+import static braid.protocol.KafkaProtocol.SHIFT_STEP;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import braid.model.BraidException;
 import braid.protocol.Numbering;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -57,7 +60,7 @@ class RecoveryTest {
     }
 
     @Test
-    void offsetFromAfterABackupIsRefusedOnceTheRestoreIsRecorded(@TempDir Path folder) {
+    void offsetFromAfterABackupIsRefusedAfterItsRestore(@TempDir Path folder) {
         try (TestCluster cluster = new TestCluster(folder, Map.of("cluster.shards", "2"))) {
             cluster.createTable("orders", 1);
             cluster.write("orders", 0, 10);
@@ -71,23 +74,24 @@ class RecoveryTest {
                 }
             }
 
-            cluster.braid.await(cluster.braid.admin().recordRestore());
-
             try (var stale = consumerAt(cluster, 20);
                     var safe = consumerAt(cluster, 10)) {
                 assertThatThrownBy(() -> TestCluster.take(stale, 1)).isInstanceOf(TopicAuthorizationException.class);
-                assertThat(TestCluster.take(safe, 30))
+                List<Long> offsets = TestCluster.take(safe, 30).stream()
                         .map(ConsumerRecord::offset)
-                        .isEqualTo(LongStream.range(ERA_OFFSETS + 10, ERA_OFFSETS + 40)
-                                .boxed()
-                                .toList());
+                        .toList();
+                long first = offsets.get(0);
+                assertThat(first / ERA_OFFSETS).isEqualTo(1);
+                assertThat(first % SHIFT_STEP).isEqualTo(10);
+                assertThat(offsets)
+                        .isEqualTo(LongStream.range(first, first + 30).boxed().toList());
             }
         }
     }
 
     @Test
     void laterRecoveryThatGoesFurtherBackEndsTheEraBeforeIt() {
-        Numbering twice = new Numbering(2, List.of(10L, 20L));
+        Numbering twice = new Numbering(2, List.of(10L, 20L), List.of(0L, 0L));
         assertThat(twice.positionOf(ERA_OFFSETS + 20)).isEqualTo(20);
         assertThat(twice.offsetAt(20)).isEqualTo(ERA_OFFSETS + 20);
         assertThat(twice.offsetAfter(20)).isEqualTo(2 * ERA_OFFSETS + 20);
@@ -95,7 +99,7 @@ class RecoveryTest {
         assertThatThrownBy(() -> twice.positionOf(11)).isInstanceOf(BraidException.class);
         assertThatThrownBy(() -> twice.positionOf(ERA_OFFSETS + 21)).isInstanceOf(BraidException.class);
 
-        Numbering further = new Numbering(2, List.of(10L, 4L));
+        Numbering further = new Numbering(2, List.of(10L, 4L), List.of(0L, 0L));
         assertThat(further.offsetAfter(4)).isEqualTo(2 * ERA_OFFSETS + 4);
         assertThat(further.offsetAfter(12)).isEqualTo(2 * ERA_OFFSETS + 12);
         assertThat(further.positionOf(4)).isEqualTo(4);
@@ -104,12 +108,14 @@ class RecoveryTest {
     }
 
     /** One node's disk goes back in time, and the other two are emptied. */
-    private static void loseTenChangesThatItHasRead(TestCluster cluster, KafkaConsumer<String, String> consumer) {
+    private static void loseTenChangesThatItHasRead(TestCluster cluster, KafkaConsumer<String, String> consumer)
+            throws IOException {
         cluster.braid.await(cluster.braid.admin().awaitReady());
         cluster.write("orders", 10, 20);
         assertThat(TestCluster.take(consumer, 20)).hasSize(20);
         List.of(0, 1, 2).forEach(cluster.nodes::kill);
         cluster.nodes.restoreDisk(0);
+        Files.createFile(cluster.nodes.dataDir(0).resolve("moved")); // It stands for a node that lagged, not a backup.
         cluster.nodes.wipeDisk(1);
         cluster.nodes.wipeDisk(2);
         List.of(0, 1, 2).forEach(cluster.nodes::start);

@@ -46,6 +46,11 @@ final class FaultyDisk implements Disk {
     }
 
     @Override
+    public Identity identityOf(String name) throws IOException {
+        return disk.identityOf(name);
+    }
+
+    @Override
     public void rename(String from, String to) throws IOException {
         disk.rename(from, to);
     }

@@ -3,6 +3,7 @@ package braid.host.real;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Objects.requireNonNull;
 
 import braid.host.Disk;
 import braid.wire.Bytes;
@@ -16,11 +17,15 @@ import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /** A folder of real files, which only one node can use at a time. Safe on any thread. */
@@ -70,6 +75,15 @@ public final class FileDisk implements Disk, Closeable {
     }
 
     @Override
+    public Identity identityOf(String name) throws IOException {
+        Map<String, Object> file = Files.readAttributes(folder.resolve(name), "unix:ino,creationTime,ctime");
+        return new Identity(
+                (Long) requireNonNull(file.get("ino")),
+                knowsBirths() ? nanosOf(file, "creationTime") : 0,
+                nanosOf(file, "ctime"));
+    }
+
+    @Override
     public void rename(String from, String to) throws IOException {
         try {
             Files.move(folder.resolve(from), folder.resolve(to), StandardCopyOption.ATOMIC_MOVE);
@@ -101,6 +115,16 @@ public final class FileDisk implements Disk, Closeable {
                 file.close();
             }
         }
+    }
+
+    /** Where Java cannot learn a birth it gives the time of the last write, which a copy can keep. */
+    private boolean knowsBirths() throws IOException {
+        BasicFileAttributes times = Files.readAttributes(folder, BasicFileAttributes.class);
+        return !times.creationTime().equals(times.lastModifiedTime());
+    }
+
+    private static long nanosOf(Map<String, Object> attributes, String time) {
+        return ((FileTime) requireNonNull(attributes.get(time))).to(TimeUnit.NANOSECONDS);
     }
 
     /** Java reports ENOSPC only as text, in the machine's language, so the free space is asked as well. */

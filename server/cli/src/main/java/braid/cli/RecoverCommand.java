@@ -17,7 +17,8 @@ import picocli.CommandLine.Parameters;
         description = {
             "Force shards that have lost their majority for good back to life, each from its best surviving replica.",
             "Acknowledged changes may be lost. Without --force it only shows the risk.",
-            "With --restored, tell Kafka clients that all nodes were started from older copies of their folders."
+            "With --restored, record that all disks were rolled back before the last start. Copied folders are noticed without it.",
+            "That tells Kafka clients, HTTP writers and workers, and readers with 48-character cursors."
         },
         footer = {
             "  braid cluster recover all",
@@ -76,7 +77,7 @@ final class RecoverCommand extends ClientCommand {
         String keptUntil = Stamps.toInstant(outcome.stamp()).toString();
         output().print(
                         new Restore(force, keptUntil),
-                        "When all nodes last started, their logs ended at %s. Kafka consumers whose offsets were later %s an error.%s"
+                        "When all nodes last started, their logs ended at %s. Kafka consumers that were further, and HTTP writers and workers from before, %s an error.%s"
                                 .formatted(
                                         keptUntil,
                                         force ? "now get" : "would get",

@@ -23,6 +23,7 @@ public final class SimDisk implements Disk {
     /** A copy of a folder, as a backup would take it. */
     public static final class Image {
         private final Map<String, SimFile> files = new TreeMap<>();
+        private long births;
 
         private Image() {}
     }
@@ -56,6 +57,7 @@ public final class SimDisk implements Disk {
     private long bytesWritten;
     private long syncs;
     private int openFiles;
+    private long births;
 
     SimDisk(RandomGenerator random) {
         this.random = random;
@@ -73,6 +75,7 @@ public final class SimDisk implements Disk {
                 throw new FullException("No room for " + name);
             }
             SimFile file = new SimFile();
+            file.birth = ++births;
             changeFolder(folder -> folder.put(name, file));
         }
         return open(name);
@@ -81,6 +84,12 @@ public final class SimDisk implements Disk {
     @Override
     public List<String> list(String prefix) {
         return files.keySet().stream().filter(name -> name.startsWith(prefix)).toList();
+    }
+
+    @Override
+    public Identity identityOf(String name) throws IOException {
+        long birth = existing(name).birth;
+        return new Identity(0, birth, birth);
     }
 
     @Override
@@ -144,11 +153,19 @@ public final class SimDisk implements Disk {
     public Image copy() {
         Image image = new Image();
         files.forEach((name, file) -> image.files.put(name, file.copy()));
+        image.births = births;
         return image;
     }
 
-    /** Puts a copy in place of all files. The machine should be down. */
+    /** Puts copies in place of all files, as {@code cp} would. The machine should be down. */
+    public void copyIn(Image image) {
+        restore(image);
+        files.values().forEach(file -> file.birth = ++births);
+    }
+
+    /** Takes all blocks back to an image, as a snapshot would, which leaves no trace. The machine should be down. */
     public void restore(Image image) {
+        births = Math.max(births, image.births);
         files.clear();
         image.files.forEach((name, file) -> files.put(name, file.copy()));
         settleFolder();

@@ -18,6 +18,9 @@ final class SimFile {
 
     private record Resize(long size) implements Change {}
 
+    /** How many files its disk had made before it. */
+    long birth;
+
     /** Shared with {@link #syncedPages} and with copies, so a page is replaced rather than changed. */
     private final List<byte[]> pages = new ArrayList<>();
 
@@ -144,6 +147,7 @@ final class SimFile {
         SimFile copy = new SimFile();
         copy.pages.addAll(pages);
         copy.size = size;
+        copy.birth = birth;
         copy.sync();
         return copy;
     }

@@ -39,7 +39,7 @@ final class Disaster {
         this.log = log;
     }
 
-    /** Copies all disks, of stopped nodes or of running ones, and after a while puts the copies back. */
+    /** Copies all disks, of stopped nodes or of running ones, and after a while puts back their files or their blocks. */
     void restoreAfter(long micros) {
         boolean stopped = random.nextBoolean();
         log.accept("backing up " + (stopped ? "stopped" : "running") + " nodes");
@@ -53,12 +53,18 @@ final class Disaster {
         cluster.nodes.forEach(SimNode::startIfDown);
         world.runFor(micros);
 
-        log.accept("restoring");
+        boolean blocks = !stopped && micros % 2 == 0;
+        log.accept(blocks ? "rolling the disks back" : "restoring");
         cluster.nodes.forEach(node -> node.host.crash());
         loss.onHistoryEnded();
         forgetLayouts.run();
         for (SimNode node : cluster.nodes) {
-            node.host.disk().restore(copies.get(node.id()));
+            if (blocks) {
+                loss.onRolledBack();
+                node.host.disk().restore(copies.get(node.id()));
+            } else {
+                node.host.disk().copyIn(copies.get(node.id()));
+            }
             world.schedule(random.nextLong(300_000), node::startIfDown);
         }
     }

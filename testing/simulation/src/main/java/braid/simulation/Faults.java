@@ -349,7 +349,7 @@ final class Faults {
         if (backup == null) {
             unlucky.host.disk().wipe();
         } else {
-            unlucky.host.disk().restore(backup);
+            unlucky.host.disk().copyIn(backup);
         }
     }
 

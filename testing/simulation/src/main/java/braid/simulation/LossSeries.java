@@ -125,7 +125,7 @@ final class LossSeries {
         List<SimDisk.Image> backup = cluster.pick(backups);
         log.accept("restoring backup " + backups.indexOf(backup));
         cluster.nodes.forEach(node -> node.host.crash());
-        cluster.nodes.forEach(node -> node.host.disk().restore(backup.get(node.id())));
+        cluster.nodes.forEach(node -> node.host.disk().copyIn(backup.get(node.id())));
         cluster.nodes.forEach(SimNode::restart);
         awaitHealth();
         if (random.nextBoolean()) {

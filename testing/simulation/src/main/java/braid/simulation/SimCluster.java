@@ -291,7 +291,8 @@ final class SimCluster {
     private boolean isCaughtUp(SimNode node, int shard) {
         return replicasOf(shard).contains(node)
                 && shardOn(node, shard).replica().isTrusted()
-                && shardOn(node, shard).replica().isInTouch();
+                && shardOn(node, shard).replica().isInTouch()
+                && !shardOn(node, shard).isHeld();
     }
 
     /** Returns what forgets the layouts that are made from now on, for when the catalog goes back to this moment. */

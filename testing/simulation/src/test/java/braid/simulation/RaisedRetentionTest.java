@@ -12,6 +12,8 @@ import braid.testing.SimDisk;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Once a longer retention is set, nothing is deleted or passed over by the shorter one. */
 class RaisedRetentionTest extends Story {
@@ -92,19 +94,24 @@ class RaisedRetentionTest extends Story {
         assertKeptUntilTheRetentionIsGiven();
     }
 
-    @Test
-    void norDoesOneThatARestoreHasLost() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norDoesOneThatARestoreHasLost(boolean ofFiles) {
         start(new Plan(6, 4, keeping(SHORT), SMALL), 40, 1);
         save(200, i -> keyIn(3));
         List<SimDisk.Image> backup =
                 cluster.nodes.stream().map(node -> node.host.disk().copy()).toList();
         keepAll();
-        cluster.nodes.forEach(node -> node.host.kill());
-        cluster.nodes.forEach(node -> node.host.disk().restore(backup.get(node.id())));
-        cluster.nodes.forEach(SimNode::restart);
-        awaitHealth();
 
-        world.await(cluster.operator.admin().recordRestore());
+        if (ofFiles) {
+            restore(backup, Duration.ZERO);
+        } else {
+            cluster.nodes.forEach(node -> node.host.kill());
+            cluster.nodes.forEach(node -> node.host.disk().restore(backup.get(node.id())));
+            cluster.nodes.forEach(SimNode::restart);
+            awaitHealth();
+            world.await(cluster.operator.admin().recordRestore());
+        }
 
         assertKeptUntilTheRetentionIsGiven();
     }

@@ -81,7 +81,7 @@ final class RestoredGroupsTest extends Story {
     }
 
     @Test
-    void anHttpWorkerIsToldOfARecordedRestoreButNotOfARestart() {
+    void anHttpWorkerIsToldOfARestoreButNotOfARestart() {
         SimHttp http = new SimHttp(cluster, "http-worker");
         String read = "GET /v1/feeds/changes/changes?wait=1s&group=team&worker=";
         String joining = "POST /v1/groups/team/workers";
@@ -91,8 +91,6 @@ final class RestoredGroupsTest extends Story {
         assertThat(SimHttp.errorIn(call(http, read + id, ""))).isNull();
 
         restore(backup);
-        world.await(cluster.operator.admin().recordRestore());
-        pass(1);
         assertThat(SimHttp.errorIn(call(http, read + id, ""))).isEqualTo(ErrorCode.CURSOR_UNSAFE);
 
         String next =
@@ -114,7 +112,7 @@ final class RestoredGroupsTest extends Story {
         put("lost");
         String lost = call(http, read, "").required("commit").toString();
 
-        restore(backup);
+        rollBack(backup);
         assertThat(SimHttp.errorIn(call(http, commit, lost))).isEqualTo(ErrorCode.CURSOR_UNSAFE);
         assertThat(call(http, read, "").required("changes").toString()).contains("kept");
     }
@@ -147,7 +145,7 @@ final class RestoredGroupsTest extends Story {
         long lost = enter(3, 600_000);
         assertThat(lost).isGreaterThan(first);
 
-        restore(backup);
+        rollBack(backup);
         pass(10);
         Sync sync = new Sync(GROUP, 2, Purpose.COMMIT, 0, 0, List.of(), new JoinedAfter(0));
         assertThat(world.await(client.call(sync)).grants().get(0).epoch()).isGreaterThan(lost);
@@ -195,6 +193,14 @@ final class RestoredGroupsTest extends Story {
         CompletableFuture<JsonNode> answer = new CompletableFuture<>();
         http.call(request, body, answer::complete);
         return world.await(answer);
+    }
+
+    /** Restores in the way that no node notices. */
+    private void rollBack(List<SimDisk.Image> backup) {
+        cluster.nodes.forEach(node -> node.host.kill());
+        cluster.nodes.forEach(node -> node.host.disk().restore(backup.get(node.id())));
+        cluster.nodes.forEach(SimNode::restart);
+        awaitHealth();
     }
 
     private void restore(List<SimDisk.Image> backup) {

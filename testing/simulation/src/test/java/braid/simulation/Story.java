@@ -227,7 +227,7 @@ abstract class Story {
     void restore(List<SimDisk.Image> copies, Duration clockOffset) {
         cluster.nodes.forEach(node -> node.host.kill());
         for (SimNode node : cluster.nodes) {
-            node.host.disk().restore(copies.get(node.id()));
+            node.host.disk().copyIn(copies.get(node.id()));
             node.setClockOffset(clockOffset);
             node.restart();
         }

@@ -14,8 +14,8 @@ final class CursorCheck {
     /** Earlier releases gave 48 characters. */
     private static final Pattern CURSOR = Pattern.compile("[A-Za-z0-9_-]{48}|[A-Za-z0-9_-]{64}");
 
-    /** After a loss, offsets go on higher by a multiple of this. */
-    private static final long OFFSET_JUMP = 1_000_000_000_000_000L;
+    /** After a loss, offsets go on higher by a multiple of this, which is more than any stream of a run holds. */
+    private static final long OFFSET_JUMP = 10_000_000L;
 
     private record Offset(Stream stream, long offset) {}
 

@@ -167,7 +167,6 @@ record Losses(Scene scene, LocalCluster cluster, Faults faults, Random random) {
         long until = gap();
         all.forEach(cluster::restoreDisk);
         faults.heal();
-        scene.retrying("restored", () -> faults.ask(Admin::recordRestore));
         end(true, complete, from, until, until);
         return began;
     }

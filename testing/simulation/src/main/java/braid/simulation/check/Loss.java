@@ -22,6 +22,7 @@ public final class Loss {
     private final List<Notice> notices = new ArrayList<>();
     private long endedAt = Write.NEVER;
     private long lastShardAt;
+    private boolean traceless;
 
     Loss(History history, long backedUpAt) {
         this.history = history;
@@ -38,6 +39,15 @@ public final class Loss {
     /** The history that is given up has ended, so every write from now on belongs to the new one. */
     public void onHistoryEnded() {
         endedAt = history.now();
+    }
+
+    /** The disks' blocks have gone back, which no node can tell from a power cut. */
+    public void onRolledBack() {
+        traceless = true;
+    }
+
+    boolean isTraceless() {
+        return traceless;
     }
 
     /** A writer has been told that the shard of a write has lost some of its earlier ones. */

@@ -1,6 +1,6 @@
 package braid.simulation.check;
 
-import static braid.protocol.KafkaProtocol.ERA_OFFSETS;
+import static braid.protocol.KafkaProtocol.SHIFT_STEP;
 import static braid.simulation.check.Promises.require;
 
 import braid.model.Feed;
@@ -38,11 +38,7 @@ public final class PartitionReading {
     /** The consumer was due {@code due}, and got a record with this offset and this sequence number in its header. */
     public void onRecord(long due, long offset, Write write, long sequence) {
         boolean crossesEra = history.loss() != null && offset > due;
-        require(
-                offset == due || (crossesEra && offset % ERA_OFFSETS == due % ERA_OFFSETS),
-                "Offsets skip",
-                this,
-                offset);
+        require(offset == due || (crossesEra && offset % SHIFT_STEP == due % SHIFT_STEP), "Offsets skip", this, offset);
         delivered.add(new Delivery(offset, write, sequence));
     }
 
@@ -56,16 +52,16 @@ public final class PartitionReading {
         abandoned = true;
     }
 
-    /** Returns whether it began before a restore. Offsets say nothing of one that nobody announces. */
+    /** Returns whether it began before a restore that left no trace, of which offsets say nothing. */
     public boolean spansARestore() {
         Loss loss = history.loss();
-        return loss != null && loss.isRestore() && !loss.hasEndedBefore(openedAt);
+        return loss != null && loss.isTraceless() && !loss.hasEndedBefore(openedAt);
     }
 
     /** Returns whether a consumer at an offset is past all that is known to be saved, and holds nothing that was lost. */
     public boolean isCaughtUp(Feed whole, long offset) {
         List<Write> saved = history.savedIn(whole, viewIn(whole));
-        return offset >= 0 && offset % ERA_OFFSETS >= saved.size() && firstStray(whole, saved) == null;
+        return offset >= 0 && offset % SHIFT_STEP >= saved.size() && firstStray(whole, saved) == null;
     }
 
     @Override
@@ -93,7 +89,7 @@ public final class PartitionReading {
                 this,
                 stray);
         require(
-                delivered.get(delivered.size() - 1).offset / ERA_OFFSETS == stray.offset / ERA_OFFSETS,
+                delivered.get(delivered.size() - 1).offset / SHIFT_STEP == stray.offset / SHIFT_STEP,
                 "A consumer went on from lost changes to a new era",
                 this,
                 stray);
@@ -110,7 +106,7 @@ public final class PartitionReading {
             int index = last >= 0 && last + 1 < saved.size() && saved.get(last + 1) == each.write
                     ? last + 1
                     : saved.indexOf(each.write);
-            long unknownBefore = each.offset % ERA_OFFSETS - index;
+            long unknownBefore = each.offset % SHIFT_STEP - index;
             if (index < 0
                     || (last >= 0 && index != last + 1)
                     || unknownBefore < 0

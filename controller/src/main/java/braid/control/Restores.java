@@ -1,0 +1,137 @@
+package braid.control;
+
+import static braid.protocol.Arguments.require;
+import static braid.protocol.KafkaProtocol.SHIFT_LIMIT;
+import static braid.protocol.KafkaProtocol.SHIFT_STEP;
+
+import braid.catalog.Catalog.Recovery;
+import braid.catalog.CatalogCopy;
+import braid.catalog.Schema;
+import braid.catalog.Schema.Forced;
+import braid.control.RecoveryProtocol.LastStart;
+import braid.control.RecoveryProtocol.ReadLastStart;
+import braid.control.RecoveryProtocol.RestoreNoticed;
+import braid.link.Futures;
+import braid.link.LinkProtocol.Done;
+import braid.model.Stamps;
+import braid.peer.NodeContext;
+import braid.protocol.AdminProtocol.RecordRestore;
+import braid.protocol.AdminProtocol.Restored;
+import braid.shard.LogMarks;
+import braid.shard.Shard;
+import braid.shard.Shards;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Records a restore, which is how the clients that carry no epoch learn of it. A shard that has started from copies is
+ * {@linkplain Shard#isHeld held} until then, and its leader asks for the record. An operator asks for it after a restore
+ * that left no trace. One record covers all shards, so it takes an answer from each.
+ */
+final class Restores {
+    private static final Logger LOG = LoggerFactory.getLogger(Restores.class);
+    private static final long LOOK_MICROS = 100_000;
+
+    private final NodeContext context;
+    private final Shards shards;
+    private final CatalogCopy catalog;
+    private final Editor editor;
+    private @Nullable CompletableFuture<Done> recording;
+
+    Restores(NodeContext context, Shards shards, CatalogCopy catalog, Editor editor) {
+        this.context = context;
+        this.shards = shards;
+        this.catalog = catalog;
+        this.editor = editor;
+    }
+
+    void start() {
+        context.dispatcher().serve(ReadLastStart.class, (link, read) -> lastStartOf(shards.ledOrHeld(read.shard())));
+        shards.serve(RestoreNoticed.class, (shard, noticed) -> recordNoticed());
+        editor.serve(RecordRestore.class, this::recordAnnounced);
+        look();
+    }
+
+    private void look() {
+        Runnable again = () -> context.loop().schedule(LOOK_MICROS, this::look);
+        if (shards.all().stream()
+                .anyMatch(shard -> shard.isHeld() && shard.replica().isLeader())) {
+            Futures.whenDone(
+                    context.loop(),
+                    context.leaders().callOnce(new RestoreNoticed()),
+                    done -> again.run(),
+                    refusal -> again.run());
+        } else {
+            again.run();
+        }
+    }
+
+    private static CompletableFuture<LastStart> lastStartOf(Shard shard) {
+        return shard.closeForRecord()
+                .thenApply(closed -> new LastStart(
+                        shard.marks().coldStartAfter(), shard.marks().restore(), closed));
+    }
+
+    private CompletableFuture<Done> recordNoticed() {
+        if (recording == null || recording.isDone()) {
+            recording = askAll().thenCompose(starts -> editor.edit(draft -> record(draft, starts, false, 0)));
+        }
+        return recording.copy();
+    }
+
+    private CompletableFuture<Restored> recordAnnounced(RecordRestore request) {
+        require(catalog.charter().formed(), "The cluster has not formed yet, so nothing was restored.");
+        return askAll().thenCompose(starts -> editor.decide(draft -> {
+            if (!request.preview() && !isRecorded(request.ticket())) {
+                record(draft, starts, true, request.ticket());
+            }
+            return new Restored(
+                    starts.stream().mapToLong(LastStart::coldStartAfter).max().orElseThrow());
+        }));
+    }
+
+    private CompletableFuture<List<LastStart>> askAll() {
+        return Futures.all(IntStream.range(0, catalog.shards())
+                .mapToObj(shard -> context.leaders().call(new ReadLastStart(shard)))
+                .toList());
+    }
+
+    /** Spares the shards whose last start has its record, since a second would void the offsets given out after it. */
+    private void record(Draft draft, List<LastStart> starts, boolean announced, long ticket) {
+        List<Long> kept = new ArrayList<>();
+        List<Long> recordedAt = new ArrayList<>();
+        List<Integer> noticedIn = new ArrayList<>();
+        for (int shard = 0; shard < starts.size(); shard++) {
+            LastStart start = starts.get(shard);
+            LogMarks.Restore restore = start.restore();
+            long stamp = Recovery.SPARED;
+            int termId = 0;
+            if (restore != null && !catalog.hasRecorded(shard, restore.id())) {
+                stamp = restore.after();
+                termId = restore.id();
+            } else if (announced && !catalog.wasRestoredAfter(start.coldStartAfter(), shard)) {
+                stamp = start.coldStartAfter();
+            }
+            kept.add(stamp);
+            noticedIn.add(termId);
+            recordedAt.add(stamp == Recovery.SPARED ? Stamps.NONE : start.closed());
+        }
+        if (kept.stream().anyMatch(stamp -> stamp != Recovery.SPARED)) {
+            long shift = SHIFT_STEP * context.loop().random().nextLong(1, SHIFT_LIMIT / SHIFT_STEP);
+            Recovery restore = Recovery.ofAll(kept, recordedAt, noticedIn, shift);
+            LOG.warn("Recording a restore, which keeps all up to {}", Stamps.toInstant(restore.stamp()));
+            draft.put(
+                    new Forced(0, restore, context.self(), List.of(), ticket),
+                    catalog.recoveries().size());
+        }
+    }
+
+    private boolean isRecorded(long ticket) {
+        return catalog.all(Schema.RECOVERY, "").stream().anyMatch(forced -> forced.ticket() == ticket);
+    }
+}

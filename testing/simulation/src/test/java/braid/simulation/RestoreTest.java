@@ -1,0 +1,257 @@
+package braid.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import braid.catalog.Catalog;
+import braid.client.BraidClient;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.protocol.AdminProtocol.ClusterStatus;
+import braid.protocol.KafkaProtocol.ClaimOffset;
+import braid.protocol.KafkaProtocol.FindOffset;
+import braid.protocol.KafkaProtocol.Goal;
+import braid.protocol.KafkaProtocol.Offset;
+import braid.protocol.Numbering;
+import braid.testing.SimDisk;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which starts count as a restore, with no word from an operator. A Kafka offset stands for the clients that carry no epoch. */
+final class RestoreTest extends Story {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3, 6})
+    void anOffsetFromAfterTheBackupIsRefusedAndAnOlderOneResumes(int nodes) {
+        start(nodes, 2, 20, 1);
+        long kept = put(10);
+        List<SimDisk.Image> backup = backUp();
+        long lost = put(20);
+
+        restore(backup, Duration.ZERO);
+        put(50);
+
+        assertUnsafe(lost);
+        assertThat(positionOf(kept)).isEqualTo(10);
+        assertThat(recoveries()).hasSize(1);
+    }
+
+    @Test
+    void neitherARestartNorTheOperatorsWordRecordsItAgain() {
+        start(3, 2, 20, 1);
+        restore(backUp(), Duration.ZERO);
+        long next = put(10);
+
+        world.await(cluster.operator.admin().recordRestore());
+        backUp();
+
+        assertThat(recoveries()).hasSize(1);
+        assertThat(positionOf(next)).isEqualTo(10);
+    }
+
+    @Test
+    void offsetsOfAnEarlierRestoreOfTheSameBackupAreRefused() {
+        start(3, 2, 20, 1);
+        put(10);
+        List<SimDisk.Image> backup = backUp();
+        restore(backup, Duration.ZERO);
+        long lost = put(20);
+
+        restore(backup, Duration.ZERO);
+        put(50);
+
+        assertThatThrownBy(() -> world.await(cluster.operator.call(new ClaimOffset(changes.id(), 0, lost, 1, false))))
+                .isInstanceOfSatisfying(
+                        BraidException.class,
+                        why -> assertThat(why.code()).isIn(ErrorCode.CURSOR_UNSAFE, ErrorCode.CURSOR_FOREIGN));
+    }
+
+    @Test
+    void offsetsOfARecoveryThatTheBackupLacksAreRefused() {
+        start(3, 1, 20, 1);
+        put(10);
+        List<SimDisk.Image> backup = backUp();
+        for (int id : List.of(0, 1)) {
+            node(id).host.crash();
+            node(id).host.disk().wipe();
+        }
+        pass(4);
+        world.await(cluster.operator.admin().recoverAll());
+        cluster.nodes.forEach(SimNode::startIfDown);
+        awaitHealth();
+        long lost = put(20);
+
+        restore(backup, Duration.ZERO);
+        put(50);
+
+        assertUnsafe(lost);
+    }
+
+    @Test
+    void noShardServesBeforeTheRestoreIsRecorded() {
+        start(6, 2, 20, 2);
+        List<SimNode> late = cluster.replicasOf(1);
+        List<SimDisk.Image> backup = backUp();
+        cluster.nodes.forEach(node -> node.host.kill());
+        cluster.nodes.forEach(node -> node.host.disk().copyIn(backup.get(node.id())));
+        cluster.nodes.stream().filter(node -> !late.contains(node)).forEach(SimNode::restart);
+        pass(35);
+
+        CompletableFuture<?> write = newClient().writer().put("orders", keyIn(0), "new");
+        pass(5);
+        assertThat(write).isNotDone();
+        ClusterStatus status = world.await(newClient().admin().status());
+        assertThat(status.problems()).anyMatch(problem -> problem.contains("held until the restore is recorded"));
+
+        late.forEach(SimNode::restart);
+        world.await(write);
+        assertThat(recoveries()).hasSize(1);
+    }
+
+    @Test
+    void aRestoreWithoutOneNodesCopyGoesOnAfterAForcedRecovery() {
+        start(3, 2, 20, 1);
+        put(10);
+        List<SimDisk.Image> backup = backUp();
+        long lost = put(20);
+        cluster.nodes.forEach(node -> node.host.kill());
+        for (int id : List.of(0, 1)) {
+            node(id).host.disk().copyIn(backup.get(id));
+            node(id).restart();
+        }
+        pass(4);
+
+        world.await(cluster.operator.admin().recoverAll());
+        put(50);
+
+        assertUnsafe(lost);
+        assertThat(recoveries()).anyMatch(Catalog.Recovery::isRestore);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void foldersThatAreCopiedOneAtATimeOnlyCatchUp(boolean allRestart) {
+        start(3, 2, 20, 1);
+        for (SimNode node : cluster.nodes) {
+            put(10);
+            (allRestart ? cluster.nodes : List.of(node)).forEach(each -> each.host.kill());
+            node.host.disk().copyIn(node.host.disk().copy());
+            cluster.nodes.forEach(SimNode::startIfDown);
+            awaitHealth();
+        }
+
+        assertThat(put(10)).isEqualTo(40);
+        assertThat(recoveries()).isEmpty();
+    }
+
+    @Test
+    void aClusterThatIsSaidToHaveMovedTellsNobodyButItsNextRestoreDoes() {
+        start(3, 2, 20, 1);
+        put(10);
+        cluster.nodes.forEach(node -> node.host.kill());
+        cluster.nodes.forEach(node -> node.host.disk().copyIn(node.host.disk().copy()));
+        startWithFile("moved");
+        assertThat(put(10)).isEqualTo(20);
+        assertThat(recoveries()).isEmpty();
+
+        restore(backUp(), Duration.ZERO);
+        assertThat(recoveries()).hasSize(1);
+    }
+
+    @Test
+    void aSnapshotOfBlocksCountsAsARestoreIfAFileSaysSo() {
+        start(3, 2, 20, 1);
+        put(10);
+        List<SimDisk.Image> backup = backUp();
+        long lost = put(20);
+        cluster.nodes.forEach(node -> node.host.kill());
+        cluster.nodes.forEach(node -> node.host.disk().restore(backup.get(node.id())));
+
+        startWithFile("restored");
+        put(50);
+        backUp();
+
+        assertUnsafe(lost);
+        assertThat(recoveries()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void powerCutsAtAnyPointNeitherHideARestoreNorMakeOneUp(int nodes) {
+        start(nodes, 2, 20, 1);
+        put(10);
+        List<SimDisk.Image> backup = backUp();
+        for (int operations = 0; operations < 40; operations++) {
+            long before = put(1);
+            int recorded = recoveries().size();
+            startThroughAPowerCut(operations);
+            assertThat(recoveries()).hasSize(recorded);
+            assertThat(put(1)).isEqualTo(before + 1);
+
+            cluster.nodes.forEach(node -> node.host.kill());
+            cluster.nodes.forEach(node -> node.host.disk().copyIn(backup.get(node.id())));
+            startThroughAPowerCut(operations);
+            assertThat(recoveries()).isNotEmpty();
+        }
+    }
+
+    private void startThroughAPowerCut(int operations) {
+        cluster.nodes.forEach(node -> node.host.kill());
+        cluster.nodes.forEach(SimNode::restart);
+        cluster.nodes.forEach(node -> node.host.crashAfterDiskOperations(operations));
+        pass(1);
+        cluster.nodes.forEach(node -> node.host.crash());
+        cluster.nodes.forEach(SimNode::restart);
+        awaitHealth();
+    }
+
+    private void startWithFile(String name) {
+        for (SimNode node : cluster.nodes) {
+            try {
+                node.host.disk().create(name).close();
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+            node.restart();
+        }
+        awaitHealth();
+    }
+
+    /** Writes outside the checked history, and returns the offset of a consumer that has read everything. */
+    private long put(int count) {
+        try (BraidClient client = newClient()) {
+            IntStream.range(0, count)
+                    .mapToObj(i -> client.writer().put("orders", "key" + i, "value"))
+                    .toList()
+                    .forEach(world::await);
+        }
+        Offset end = end();
+        return Numbering.of(end).offsetAt(end.changes());
+    }
+
+    private Offset end() {
+        return world.await(cluster.operator.call(new FindOffset(changes.id(), 0, Goal.LATEST, 0)));
+    }
+
+    private long positionOf(long offset) {
+        return Numbering.of(end()).positionOf(offset);
+    }
+
+    private void assertUnsafe(long offset) {
+        assertRefused(ErrorCode.CURSOR_UNSAFE, () -> positionOf(offset));
+    }
+
+    private List<Catalog.Recovery> recoveries() {
+        return leaderOf(Catalog.SHARD).node().context().catalog().recoveries();
+    }
+
+    private BraidClient newClient() {
+        return cluster.client(cluster.newHost("application"));
+    }
+}
