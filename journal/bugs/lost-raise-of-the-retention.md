@@ -12,6 +12,6 @@ die, and it is recovered from a copy that never heard of the raise. The survivor
 
 **Cost.** History grows until the operator has run that command, and can fill the disks. The catalog has one more kind of record.
 
-**Left.** A restore that nobody records is not noticed. Its files go on from the ages that they had in the backup, by the backup's retention.
+**Left.** A rollback of whole disks is [not noticed](restore-is-not-noticed.md). Its files go on from the ages that they had in the backup, by the backup's retention.
 
 **Test.** `RaisedRetentionTest.aRaiseThatARecoveryOfTheCatalogHasLostTrimsNothing`, and the test after it.
