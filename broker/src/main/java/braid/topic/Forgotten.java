@@ -17,11 +17,12 @@ import net.jpountz.xxhash.XXHashFactory;
 /**
  * What is left of the marks of idle producers: a hash of the batch that each would send next. That lets one go on
  * without a guess. A batch from an unknown producer may as well have overtaken its first, which would then be lost.
+ * A second hash says only that the mark existed, so that a late retry does not pass for a new producer's first batch.
  */
 final class Forgotten {
     private static final String BUCKETS = "intake/next/";
     private static final int BUCKET_COUNT = 256;
-    private static final int HASHES_PER_BUCKET = 128;
+    private static final int HASHES_PER_BUCKET = 256;
     private static final XXHash64 HASH = XXHashFactory.safeInstance().hash64();
 
     /** The newest hash is first. */
@@ -34,8 +35,29 @@ final class Forgotten {
         this.shard = shard;
     }
 
-    void add(String mark, int epoch, int next) {
-        long hash = hashOf(mark, epoch, next);
+    void add(String mark) {
+        add(hashOf(mark));
+    }
+
+    /** Lets a batch through, until the next loss. {@code loss} is the stamp of the last one, or 0. */
+    void expect(String mark, int epoch, int next, long loss) {
+        add(hashOf(mark, epoch, next, loss));
+    }
+
+    boolean includes(String mark) {
+        return has(hashOf(mark));
+    }
+
+    boolean expects(String mark, int epoch, int sequence, long loss) {
+        return has(hashOf(mark, epoch, sequence, loss));
+    }
+
+    void takeChanges(List<Put> puts) {
+        changed.forEach((key, bucket) -> puts.add(new Put(key, Put.ANY, Records.encode(Bucket.class, bucket))));
+        changed.clear();
+    }
+
+    private void add(long hash) {
         long[] older = bucketOf(hash).hashes;
         long[] hashes = new long[Math.min(older.length + 1, HASHES_PER_BUCKET)];
         hashes[0] = hash;
@@ -43,14 +65,8 @@ final class Forgotten {
         changed.put(keyOf(hash), new Bucket(hashes));
     }
 
-    boolean expects(String mark, int epoch, int sequence) {
-        long hash = hashOf(mark, epoch, sequence);
+    private boolean has(long hash) {
         return Arrays.stream(bucketOf(hash).hashes).anyMatch(each -> each == hash);
-    }
-
-    void takeChanges(List<Put> puts) {
-        changed.forEach((key, bucket) -> puts.add(new Put(key, Put.ANY, Records.encode(Bucket.class, bucket))));
-        changed.clear();
     }
 
     private Bucket bucketOf(long hash) {
@@ -67,8 +83,12 @@ final class Forgotten {
         return BUCKETS + Math.floorMod(hash, BUCKET_COUNT);
     }
 
-    private static long hashOf(String mark, int epoch, int sequence) {
-        Bytes text = Bytes.utf8(mark + "/" + epoch + "/" + sequence);
+    private static long hashOf(String mark, int epoch, int sequence, long loss) {
+        return hashOf(mark + "/" + epoch + "/" + sequence + (loss == 0 ? "" : "/" + loss));
+    }
+
+    private static long hashOf(String name) {
+        Bytes text = Bytes.utf8(name);
         return HASH.hash(text.array(), text.offset(), text.length(), 0);
     }
 }

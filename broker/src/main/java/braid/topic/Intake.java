@@ -18,6 +18,7 @@ import braid.protocol.KafkaProtocol.ProducerBatch;
 import braid.protocol.LeaderTime;
 import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.Batch;
+import braid.shard.Confirmations;
 import braid.shard.Registers.Put;
 import braid.shard.Registers.Register;
 import braid.shard.Shard;
@@ -71,6 +72,8 @@ final class Intake {
 
     private static final long TIDY_MICROS = 1_000_000;
     private static final Outcome SAVED = new Outcome(null);
+    private static final Outcome UNCONFIRMED = new Outcome(Failure.of(new BraidException(
+            ErrorCode.UNAVAILABLE, "A shard that saved a part of the batch is down, or was recovered by force.")));
 
     /** Above the stamps that were once used as numbers. */
     private static final long FIRST_NUMBER = 1L << 62;
@@ -92,13 +95,14 @@ final class Intake {
         }
     }
 
-    /** Each batch has its shards, which are none if it is refused already, and its outcome so far. */
+    /** Each batch has its shards, which are none if it is refused already, and its outcome so far. Some are repeats. */
     private record Submission(
             List<ProducerBatch> batches,
             List<BitSet> shards,
             long bytes,
             @Nullable LeaderTime deadline,
             List<Outcome> outcomes,
+            BitSet repeats,
             CompletableFuture<Produced> answer) {}
 
     private static final class OpenRound {
@@ -116,6 +120,7 @@ final class Intake {
     private final NodeContext context;
     private final Shard shard;
     private final Forwarder forwarder;
+    private final Confirmations confirmations;
     private final Pacer pacer;
     private final ArrayDeque<Submission> waiting = new ArrayDeque<>();
     private final ArrayDeque<OpenRound> open = new ArrayDeque<>();
@@ -144,6 +149,7 @@ final class Intake {
         this.context = context;
         this.shard = shard;
         this.forwarder = new Forwarder(context.loop(), proxy);
+        this.confirmations = new Confirmations(context);
         this.pacer = new Pacer(context.loop(), context.beat()::micros, this::commitRound);
         this.producers = new Producers(context, shard);
         this.introductions = new Introductions(context, shard.id(), this::onIntroduced);
@@ -170,13 +176,37 @@ final class Intake {
             return CompletableFuture.completedFuture(Produced.late(now));
         }
         Submission submission = new Submission(
-                batches, new ArrayList<>(), bytes, deadline, new ArrayList<>(), new CompletableFuture<>());
+                batches,
+                new ArrayList<>(),
+                bytes,
+                deadline,
+                new ArrayList<>(),
+                new BitSet(),
+                new CompletableFuture<>());
         batches.forEach(batch -> validate(batch, submission));
         submission.shards.forEach(introductions::begin);
         waiting.add(submission);
         waitingBytes += bytes;
+        long begunAt = context.loop().nowMicros();
         advance();
-        return submission.answer;
+        return submission.answer.thenCompose(produced -> confirm(submission, produced, begunAt));
+    }
+
+    /** Asks the shards again about what they did not save just now, in case a recovery has given it up meanwhile. */
+    private CompletableFuture<Produced> confirm(Submission submission, Produced produced, long begunAt) {
+        boolean slow = context.loop().nowMicros() - begunAt > Confirmations.FRESH_MICROS;
+        if (produced.wasLate() || (!slow && submission.repeats.isEmpty())) {
+            return CompletableFuture.completedFuture(produced);
+        }
+        List<CompletableFuture<Outcome>> outcomes = new ArrayList<>();
+        for (int i = 0; i < submission.batches.size(); i++) {
+            Outcome outcome = submission.outcomes.get(i);
+            boolean doubted = submission.repeats.get(i) || (slow && outcome.equals(SAVED));
+            outcomes.add(confirmations
+                    .confirm(doubted ? submission.shards.get(i) : new BitSet(), head.recoveries)
+                    .handle((kept, doubt) -> doubt == null ? outcome : UNCONFIRMED));
+        }
+        return Futures.all(outcomes).thenApply(all -> new Produced(all, produced.time()));
     }
 
     void onAnswer(Ack ack) {
@@ -288,7 +318,8 @@ final class Intake {
     /** Rounds are answered in order, so a repeat is answered only after the round that holds its first copy. */
     private void advance() {
         List<Submission> answered = new ArrayList<>();
-        for (OpenRound round : open.stream().takeWhile(this::isSettled).toList()) {
+        for (OpenRound round :
+                open.stream().takeWhile(each -> !hasLoss() && isSettled(each)).toList()) {
             round.unanswered.forEach(this::refuseHeldUp);
             answered.addAll(round.unanswered);
             round.unanswered.clear();
@@ -381,8 +412,7 @@ final class Intake {
             Submission submission = waiting.remove();
             for (int i = 0; i < submission.batches.size(); i++) {
                 if (submission.outcomes.get(i).refusal() == null) {
-                    submission.outcomes.set(
-                            i, admit(submission.batches.get(i), submission.shards.get(i), splitter, room));
+                    submission.outcomes.set(i, admit(submission, i, splitter, room));
                 }
             }
             submissions.add(submission);
@@ -456,7 +486,9 @@ final class Intake {
         }
     }
 
-    private Outcome admit(ProducerBatch batch, BitSet shards, Splitter splitter, long room) {
+    private Outcome admit(Submission submission, int index, Splitter splitter, long room) {
+        ProducerBatch batch = submission.batches.get(index);
+        BitSet shards = submission.shards.get(index);
         if (!stalled.isEmpty()
                 && (shards.intersects(stalled) || isHeldUp(batch) || splitter.weight() + batch.weight() > room)) {
             producers.onHeldUp(batch);
@@ -466,9 +498,12 @@ final class Intake {
             splitter.requireTable(batch);
             if (producers.accept(batch, uptime())) {
                 splitter.add(batch, shards);
+            } else {
+                submission.repeats.set(index);
             }
             return SAVED;
         } catch (BraidException refusal) {
+            submission.repeats.set(index, refusal.code() == ErrorCode.ALREADY_EXISTS);
             return new Outcome(Failure.of(refusal));
         }
     }

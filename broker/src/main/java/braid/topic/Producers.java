@@ -17,7 +17,9 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,7 +47,7 @@ final class Producers {
     private static final long IDLE_MICROS = 86_400_000_000L;
     private static final long SWEEP_MICROS = 10_000_000;
 
-    /** A producer that has been silent for so long is taken to have no unanswered batch. */
+    /** A producer that has been silent for so long most likely has no unanswered batch. */
     static final long RETRY_MICROS = 900_000_000;
 
     /** An id has this bit, which the stamps that were once ids lack, then a count of recoveries, then random bits. */
@@ -149,10 +151,7 @@ final class Producers {
             if (gaps.isLasting(key, batch, now)) {
                 throw batch.epoch() < mark.epoch ? fenced() : fence(key, batch, mark.fences, mark.doubt(), now);
             }
-            throw new BraidException(
-                    ErrorCode.OUT_OF_ORDER,
-                    "The batch with epoch %d and sequence number %d is not the producer's next."
-                            .formatted(batch.epoch(), batch.sequence()));
+            throw outOfTurn(batch);
         }
         if (!sameEpoch && mark.traces().mayInclude(batch, now)) {
             throw fence(key, batch, mark.fences, mark.doubt(), now);
@@ -200,10 +199,16 @@ final class Producers {
         Register stored = shard.registers().get(key);
         Register lostMarks = shard.registers().get(LOST_MARKS);
         if (stored == null) {
-            if (isRecent(lostMarks, now) && recoveriesBefore(batch.producer()) < lossIn(lostMarks).recoveries) {
-                throw fenceWithoutAMark(key, batch, requireNonNull(lostMarks), now);
+            boolean goesOn =
+                    batch.sequence() > 0 && forgotten.expects(key, batch.epoch(), batch.sequence(), lastLoss());
+            if (!goesOn && lostMarks != null && recoveriesBefore(batch.producer()) < lossIn(lostMarks).recoveries) {
+                throw fenceWithoutAMark(key, batch, lostMarks, now);
             }
-            boolean goesOn = batch.sequence() > 0 && forgotten.expects(key, batch.epoch(), batch.sequence());
+            if (!goesOn && forgotten.includes(key)) {
+                throw batch.sequence() == 0 || gaps.isLasting(key, batch, now)
+                        ? fenceBlindly(key, batch, RECENT_BATCHES, Doubt.NONE, now)
+                        : outOfTurn(batch);
+            }
             return new Mark(
                     batch.producer(),
                     batch.epoch(),
@@ -215,13 +220,10 @@ final class Producers {
                     Doubt.NONE);
         }
         Mark mark = markIn(stored);
-        // However late a repeat comes, it must not be called saved.
-        boolean repeats = batch.epoch() == mark.epoch && isBefore(batch.sequence(), mark.next);
-        if (isAfter(lostMarks, stored) && (repeats || isRecent(lostMarks, now))) {
+        if (isAfter(lostMarks, stored)) {
             throw fenceWithoutAMark(key, batch, requireNonNull(lostMarks), now);
         }
-        Register lostChanges = shard.registers().get(LOST_CHANGES);
-        if (isAfter(lostChanges, stored) && (repeats || isRecent(lostChanges, now))) {
+        if (isAfter(shard.registers().get(LOST_CHANGES), stored)) {
             throw fence(
                     key,
                     batch,
@@ -285,6 +287,13 @@ final class Producers {
         return known == null ? Traces.NONE : known.traces();
     }
 
+    private static BraidException outOfTurn(ProducerBatch batch) {
+        return new BraidException(
+                ErrorCode.OUT_OF_ORDER,
+                "The batch with epoch %d and sequence number %d is not the producer's next."
+                        .formatted(batch.epoch(), batch.sequence()));
+    }
+
     private static BraidException fenced() {
         return new BraidException(
                 ErrorCode.WRITER_FORGOTTEN,
@@ -319,8 +328,9 @@ final class Producers {
             if (marks <= FEW_MARKS || now - mark.usedAt < (marks > MAX_MARKS / 2 ? RETRY_MICROS : IDLE_MICROS)) {
                 break;
             }
-            if (mark.fences == 0) {
-                forgotten.add(register.key(), mark.epoch, mark.next);
+            forgotten.add(register.key());
+            if (mark.fences == 0 && register.stamp() > lastLoss()) {
+                forgotten.expect(register.key(), mark.epoch, mark.next, lastLoss());
             }
             puts.add(new Put(register.key(), Put.ANY, null));
             marks--;
@@ -341,13 +351,18 @@ final class Producers {
         return loss != null && loss.stamp() > mark.stamp();
     }
 
-    private static boolean isRecent(@Nullable Register loss, long now) {
-        return loss != null && now - lossIn(loss).at < RETRY_MICROS;
+    /** Returns the stamp of the entry that recorded the last loss, or 0. */
+    private long lastLoss() {
+        return Stream.of(LOST_MARKS, LOST_CHANGES)
+                .map(shard.registers()::get)
+                .filter(Objects::nonNull)
+                .mapToLong(Register::stamp)
+                .max()
+                .orElse(0);
     }
 
-    private static Loss lossIn(@Nullable Register register) {
-        return Records.decode(
-                Loss.class, requireNonNull(requireNonNull(register).value()));
+    private static Loss lossIn(Register register) {
+        return Records.decode(Loss.class, requireNonNull(register.value()));
     }
 
     private static Mark markIn(Register register) {

@@ -32,7 +32,7 @@ public final class Assurance {
 
     /** To be called once all parts are saved. Completes if there was a moment at which none of them was lost. */
     public CompletableFuture<Void> confirm() {
-        return shards.cardinality() > 1 && context.loop().nowMicros() - begunAt > Confirmations.FRESH_MICROS
+        return context.loop().nowMicros() - begunAt > Confirmations.FRESH_MICROS
                 ? context.confirm(shards, recoveriesAtFirstSave)
                 : CompletableFuture.completedFuture(null);
     }

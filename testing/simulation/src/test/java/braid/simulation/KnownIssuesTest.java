@@ -9,37 +9,12 @@ import braid.client.ReadOptions;
 import braid.client.Reader;
 import braid.client.Start;
 import braid.model.BraidException;
-import braid.model.ChangeFormat;
 import braid.model.ErrorCode;
-import braid.protocol.KafkaProtocol.NewProducer;
-import braid.protocol.KafkaProtocol.Produce;
-import braid.protocol.KafkaProtocol.ProducerBatch;
-import braid.wire.ByteWriter;
-import braid.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
 
 /** The README's known issues that need simulated time or messages. The others are in testing/known-issues. */
 class KnownIssuesTest extends Story {
-    @ExpectedToFail
-    void aQuietKafkaProducerIsToldOfItsLoss() {
-        start(6, 2, 20, 1);
-        long quiet = world.await(cluster.operator.call(new NewProducer())).id();
-        SimNode survivor = followerOf(1);
-        network.isolate(survivor.name());
-        assertThat(isSaved(quiet, 0)).isTrue();
-        recoverFrom(survivor);
-        assertThat(read(ReadOptions.feed("changes").untilNow())).isEmpty();
-
-        long busy = world.await(cluster.operator.call(new NewProducer())).id();
-        for (int minute = 0; minute < 17; minute++) {
-            assertThat(isSaved(busy, minute)).isTrue();
-            pass(60);
-        }
-
-        assertThat(isSaved(quiet, 1)).as(SYMPTOM).isFalse();
-    }
-
     @ExpectedToFail
     void aReaderOfLostChangesGetsNoNewerOnes() {
         start(9, 3, 30, 3);
@@ -85,15 +60,6 @@ class KnownIssuesTest extends Story {
 
     private static boolean isNewsOfTheCatalog(Object message) {
         return message.getClass().getSimpleName().equals("Delta"); // The class is not public.
-    }
-
-    /** Sends an idempotent producer's record for shard 1 through the intake of shard 0. */
-    private boolean isSaved(long producer, int sequence) {
-        ByteWriter record = new ByteWriter();
-        ChangeFormat.write(record, Bytes.utf8(keyIn(1)), Bytes.utf8("value"), List.of());
-        var batch = new ProducerBatch(orders.id(), 0, producer, 0, sequence, 1, record.view());
-        var produced = world.await(cluster.operator.call(new Produce(0, List.of(batch))));
-        return produced.outcomes().get(0).refusal() == null;
     }
 
     /** Adds the values that have come, and the code of a failure. */
