@@ -10,9 +10,14 @@ second came back, and the client got 200 for changes that were gone.
 **Fix.** A frontend notes how many recoveries its node knew of when the first part was saved (`Assurance`). If there are more when the answer is about to leave, it
 gives a retryable refusal. A numbered writer's retry then gets the shard's verdict.
 
-**What is left.** An answer that leaves before the node has heard of any recovery is given, and the recovery then loses an acknowledged write, as it says it may.
-An idempotent producer's intake likewise answers between two commands, and tells the producer at its next batch. So the audit keeps its allowance.
+That node may have been paused or cut off, and not have heard. So a write that has taken over a second is acknowledged only after each of its shards has
+committed another entry, under a leader that knows of no more recoveries (`Confirmations`). An intake does the same, also for a retry that it would answer
+from a producer's mark, and it answers nothing once it knows of a loss. A quicker write needs no check, since no shard is lost and recovered within a second.
 
-**Cost.** A request that spans any recovery may be refused though nothing of it was lost.
+An answer can still be slow on its way to the client. It was true when it was given.
 
-**Test.** `LateWritesTest`: `aWriteIsNotAcknowledgedAfterARecoveryHasGivenUpAPartOfIt`.
+**Cost.** A request that spans any recovery may be refused though nothing of it was lost. A slow write or an idempotent retry waits for one more entry in each
+of its shards, which all that wait together share.
+
+**Tests.** `LateWritesTest`: `aWriteIsNotAcknowledgedAfterARecoveryHasGivenUpAPartOfIt` and `norIsItAcknowledgedByANodeThatHasNotHeardOfTheRecovery`.
+`LostBatchesTest.aRetryIsNotCalledSavedByAnIntakeThatHasNotHeardOfItsLoss`.
