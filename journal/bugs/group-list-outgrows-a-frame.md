@@ -11,7 +11,8 @@ fits no frame is replaced by `TOO_LARGE`, which names it, and the connection sta
 
 **Cost.** One request for each 16 shards. `ListGroups` and `GroupList` have a new field.
 
-**Left.** Monitoring still puts all groups into one message. With over 16 MiB of names the overview gets `TOO_LARGE`. By the
-code, a node whose replicas hold so many also counts as silent when another gathers the groups' lags. Those messages need pages too.
+**Monitoring** had the same mistake twice. A node's answer now has at most 32,768 characters of names, and crowded shards' leaders are asked one by one.
+A report keeps 5 MiB of groups and as much of findings, those with workers first, and a finding says how many it leaves out. The groups of a
+crowded shard without a leader are not listed.
 
 **Tests.** `ManyGroupsTest` and `NettyNetworkTest.aReplyThatFitsNoFrameBecomesARefusalAndTheConnectionStays`.

@@ -34,7 +34,6 @@ final class LagRound {
     private final Sighting sighting;
     private final BatchedCounts counts;
     private final GroupProbe probe;
-    private final List<String> names;
     private final List<GroupProgress> measured = new ArrayList<>();
     private final Map<StreamOf, Long> keptMillis = new HashMap<>();
     private final boolean isAllLed;
@@ -46,17 +45,16 @@ final class LagRound {
         this.sighting = sighting;
         this.counts = new BatchedCounts(context, remoteQueries, sighting, previous == null ? null : previous.counts);
         this.probe = new GroupProbe(context, counts::count, previous == null ? null : previous.probe);
-        this.names = sighting.groups();
         this.isAllLed =
                 IntStream.range(0, context.catalog().shards()).allMatch(shard -> sighting.leaderOf(shard) != null);
     }
 
     /** Returns the groups by name. */
     CompletableFuture<List<GroupProgress>> run() {
-        return measureFrom(0);
+        return sighting.groups(remoteQueries).thenCompose(names -> measureFrom(names, 0));
     }
 
-    private CompletableFuture<List<GroupProgress>> measureFrom(int first) {
+    private CompletableFuture<List<GroupProgress>> measureFrom(List<String> names, int first) {
         if (first == names.size()) {
             measured.sort(Comparator.comparing(progress -> progress.group().name()));
             return completedFuture(measured);
@@ -64,7 +62,7 @@ final class LagRound {
         // The groups so far are the only guide to how many streams the next ones have.
         int end = Math.min(names.size(), first + (first == 0 ? 1 : Math.max(1, STREAMS_A_STEP / mostStreams)));
         return Futures.all(names.subList(first, end).stream().map(this::measure).toList())
-                .thenCompose(done -> measureFrom(end));
+                .thenCompose(done -> measureFrom(names, end));
     }
 
     private CompletableFuture<Void> measure(String name) {

@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Measures this node. What is counted for a shard is counted on its leader alone, so that sums over nodes are right. */
 final class Probe {
+    /** How much of the groups' names an answer has. Many nodes' answers travel in one frame. */
+    private static final long NAMES_CHARACTERS = 32 << 10;
+
     static final long UNKNOWN = -1;
 
     /** A partition is busy for this long after a change. */
@@ -119,6 +122,7 @@ final class Probe {
                 describe(led),
                 List.of(),
                 List.of(),
+                List.of(),
                 tallies.tables(),
                 tallies.feeds(),
                 List.of());
@@ -126,6 +130,19 @@ final class Probe {
 
     private Seen health(long free) {
         List<Shard> all = shards.all();
+        List<String> groups = new ArrayList<>();
+        List<Integer> crowded = new ArrayList<>();
+        long room = NAMES_CHARACTERS;
+        for (Shard shard : all) {
+            List<String> names = shard.id() == Catalog.SHARD ? List.of() : GroupProbe.namesIn(shard);
+            long characters = names.stream().mapToLong(String::length).sum();
+            if (characters <= room) {
+                groups.addAll(names);
+                room -= characters;
+            } else {
+                crowded.add(shard.id());
+            }
+        }
         return new Seen(
                 context.self(),
                 wallMillis(),
@@ -139,10 +156,8 @@ final class Probe {
                         .filter(shard -> !shard.logs().history().damage().isEmpty())
                         .map(Shard::id)
                         .toList(),
-                all.stream()
-                        .filter(shard -> shard.id() != Catalog.SHARD)
-                        .flatMap(shard -> GroupProbe.namesIn(shard).stream())
-                        .toList(),
+                groups,
+                crowded,
                 List.of(),
                 List.of(),
                 context.counters().tenants().heaviest());

@@ -24,6 +24,7 @@ public final class ProbeProtocol implements Vocabulary.Protocol {
      * @param freeBytes -1 if its disk did not say
      * @param calm its disk takes writes, and all its replicas and their followers are trusted and in touch
      * @param groups the names in all its replicas, so that a group is still listed while its shard has no leader
+     * @param crowdedShards those whose names are too many to be among them
      * @param tables by cell, over the shards that it leads
      * @param feeds by stream, over the same
      */
@@ -37,6 +38,7 @@ public final class ProbeProtocol implements Vocabulary.Protocol {
             List<Led> led,
             List<Integer> damagedShards,
             List<String> groups,
+            List<Integer> crowdedShards,
             List<Tally> tables,
             List<Tally> feeds,
             List<Use> heaviest)

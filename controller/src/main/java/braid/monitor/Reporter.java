@@ -96,7 +96,7 @@ final class Reporter {
         CompletableFuture<Sighting> looking = sighting.within(0);
         return status.within(0)
                 .thenCompose(cluster -> looking.thenCombine(measuring, (seen, measured) -> {
-                    List<Finding> findings = examine(cluster, seen, measured.orElse(List.of()));
+                    List<Finding> findings = new ArrayList<>(examine(cluster, seen, measured.orElse(List.of())));
                     if (measured.isEmpty()) {
                         findings.add(GroupDoctor.unmeasured());
                     }
@@ -195,7 +195,7 @@ final class Reporter {
                 .thenComparing(ofAbandoned::contains)
                 .thenComparing(Finding::severity)
                 .thenComparing(Finding::ailment));
-        return findings;
+        return Digest.ofFindings(findings, measured);
     }
 
     private static Summary summaryOf(ClusterStatus cluster, Optional<List<GroupProgress>> measured) {
@@ -213,7 +213,6 @@ final class Reporter {
     }
 
     private static @Nullable List<GroupLag> lagsOf(Optional<List<GroupProgress>> measured) {
-        return measured.map(all -> all.stream().map(GroupProgress::lag).toList())
-                .orElse(null);
+        return measured.map(Digest::ofGroups).orElse(null);
     }
 }

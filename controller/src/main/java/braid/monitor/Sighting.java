@@ -2,6 +2,7 @@ package braid.monitor;
 
 import braid.catalog.Catalog;
 import braid.catalog.Schema.Member;
+import braid.group.CoordinatorProtocol.ListInShard;
 import braid.link.Futures;
 import braid.monitor.ProbeProtocol.Look;
 import braid.monitor.ProbeProtocol.Seen;
@@ -12,6 +13,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -87,11 +90,23 @@ final class Sighting {
                         .allMatch(shard -> Objects.equals(leaderOf(shard.shard()), shard.leader()));
     }
 
-    List<String> groups() {
-        return nodes.stream()
-                .flatMap(seen -> seen.groups().stream())
-                .distinct()
-                .sorted()
-                .toList();
+    /** Gives the names of all groups. The leaders of crowded shards are asked one by one, so that no reply is too large. */
+    CompletableFuture<List<String>> groups(RemoteQueries remoteQueries) {
+        Set<String> names = new TreeSet<>();
+        Set<Integer> crowded = new TreeSet<>();
+        for (Seen seen : nodes) {
+            names.addAll(seen.groups());
+            crowded.addAll(seen.crowdedShards());
+        }
+        CompletableFuture<?> listed = CompletableFuture.completedFuture(null);
+        for (int shard : crowded) {
+            Integer leader = leaderOf(shard);
+            if (leader != null) {
+                listed = listed.thenCompose(before -> remoteQueries.ask(leader, new ListInShard(shard)))
+                        .thenAccept(list -> list.groups().forEach(group -> names.add(group.name())))
+                        .exceptionally(noLongerLeads -> null);
+            }
+        }
+        return listed.thenApply(all -> List.copyOf(names));
     }
 }

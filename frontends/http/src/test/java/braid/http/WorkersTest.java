@@ -151,7 +151,9 @@ final class WorkersTest extends FrontendFixture {
         curl.post(changes, lines(0, 100)).ok();
 
         JsonNode waiting;
+        int pages = 0;
         do {
+            assertThat(++pages).as("pages before the wait is shown").isLessThan(30);
             commit(curl, curl.get(read(held) + "&wait=1s").ok()).ok();
             waiting = curl.get(group()).ok().at("/streams/" + taker + "/waiting");
         } while (waiting.isNull());

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import braid.client.Start;
 import braid.protocol.GroupProtocol.GroupList;
 import braid.protocol.GroupProtocol.GroupSummary;
+import braid.protocol.MonitorProtocol.GetOverview;
+import braid.protocol.MonitorProtocol.Overview;
 import braid.wire.Records;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,5 +33,23 @@ class ManyGroupsTest extends Story {
                 .extracting(GroupSummary::name)
                 .isEqualTo(names);
         assertThat(replyBytes).isNotEmpty().allMatch(bytes -> bytes < 3 << 20);
+    }
+
+    @Test
+    void monitoringMeasuresAllOfTooManyGroupsAndSaysWhatItLeavesOut() {
+        start(3, 20, 20, 1);
+        IntStream.range(0, 9_000)
+                .mapToObj(i -> "%05d".formatted(i) + "\u8a9e".repeat(250))
+                .forEach(name -> world.await(cluster.operator.groups().checkpoints(name, "changes", Start.earliest())));
+
+        Overview overview;
+        do {
+            overview = world.await(cluster.operator.call(new GetOverview()));
+        } while (overview.groups() == null);
+
+        int leftOut = 9_000 - overview.groups().size();
+        assertThat(Records.encode(Overview.class, overview).length()).isLessThan(6 << 20);
+        assertThat(overview.findings())
+                .anyMatch(finding -> finding.cause().contains("leave out " + leftOut + " groups"));
     }
 }
