@@ -54,6 +54,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [image-made-a-group](image-made-a-group.md) | A page of another origin could make a group with an image tag |
 | [keyless-record-changed-partition](keyless-record-changed-partition.md) | A Kafka record without a key was read in another partition than its producer chose |
 | [lag-of-new-streams](lag-of-new-streams.md) | The metrics and the doctor left out a stopped group's lag in new streams |
+| [lapsed-lease-called-available](lapsed-lease-called-available.md) | A secured cluster that refused every client was called available, and its nodes were ready |
 | [large-bodies-admitted-together](large-bodies-admitted-together.md) | Eight valid write bodies at once ended a small node |
 | [large-value-stopped-a-producer](large-value-stopped-a-producer.md) | One value over the limit stopped a Java producer for two minutes |
 | [last-file-ignored-at-an-upgrade](last-file-ignored-at-an-upgrade.md) | An upgraded cluster ignored the retention in its last node's file |

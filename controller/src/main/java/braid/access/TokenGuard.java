@@ -96,6 +96,13 @@ final class TokenGuard implements Access {
     }
 
     @Override
+    public @Nullable String outage() {
+        return lease.isHeld() || context.catalog().shards() == 0
+                ? null
+                : lease.lapsed().getMessage();
+    }
+
+    @Override
     public void deliver(Link link, Message message, Consumer<Message> handler) {
         if (link.node() != LinkProtocol.CLIENT) {
             handler.accept(message);

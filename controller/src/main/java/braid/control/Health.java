@@ -10,6 +10,8 @@ import braid.peer.NodeContext;
 import braid.protocol.AdminProtocol.CheckReady;
 import braid.protocol.AdminProtocol.ClusterStatus;
 import braid.protocol.AdminProtocol.GetStatus;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -52,7 +54,19 @@ final class Health {
                 ? completedFuture(null)
                 : catalog.refresh().exceptionally(behind -> null);
         return fresh.thenCompose(done -> surveyor.surveyAll())
-                .thenApply(census -> Assessment.of(catalog, census, context.config()));
+                .thenApply(census -> Assessment.of(catalog, census, context.config()))
+                .thenApply(this::withOutage);
+    }
+
+    private ClusterStatus withOutage(ClusterStatus status) {
+        String outage = context.dispatcher().outage();
+        if (outage == null) {
+            return status;
+        }
+        List<String> problems = new ArrayList<>(status.problems());
+        problems.add(0, "No client is served here. " + outage);
+        return new ClusterStatus(
+                status.cluster(), false, false, status.nodes(), status.shards(), problems, status.settings());
     }
 
     private static ClusterStatus requireHealthy(ClusterStatus status) {

@@ -252,7 +252,9 @@ final class ClusterDoctor {
                 .forEach(stalled -> byFeed.computeIfAbsent(stalled.feed(), feed -> new ArrayList<>())
                         .addAll(stalled.streams())));
         String streams = Phrases.streams(byFeed);
-        return (shards.get(0).shard() == Catalog.SHARD ? " Tables, feeds and nodes cannot be changed." : "")
+        return (shards.get(0).shard() == Catalog.SHARD
+                        ? " Tables, feeds and nodes cannot be changed. After a minute a secured cluster serves no client."
+                        : "")
                 + (streams.isEmpty() ? "" : " Writes there are refused, and these wait: " + streams + ".");
     }
 

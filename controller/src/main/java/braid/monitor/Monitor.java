@@ -59,7 +59,8 @@ public final class Monitor {
     }
 
     public CompletableFuture<Readiness> readiness() {
-        String doubt = control.doubt();
+        String doubt =
+                control.doubt() != null ? control.doubt() : context.dispatcher().outage();
         return doubt != null
                 ? CompletableFuture.completedFuture(new Readiness(List.of(doubt)))
                 : readiness.within(REUSE_MICROS);

@@ -94,6 +94,21 @@ final class LaggingNodeTest {
     }
 
     @Test
+    void aNodeThatServesNoTokenIsNotReadyAndCallsTheClusterUnavailable() throws IOException {
+        world.host("db3").restart();
+        Node node = Node.start(world.host("db3"), configOf(3, 4), Security.of(Token.hashOf(first), "none"));
+        world.await(admin.admin().awaitReady());
+        world.host("db1").kill();
+        world.host("db2").kill();
+
+        world.runFor(Duration.ofMinutes(2));
+
+        assertThat(world.await(node.monitor().readiness()).reasons()).anyMatch(why -> why.contains("tokens"));
+        assertThat(world.await(connect(3, first).admin().status()).problems().get(0))
+                .contains("No client is served");
+    }
+
+    @Test
     void aNodeThatStartsCutOffServesNoTokenFromItsDisk() throws IOException {
         world.await(admin.admin().createTable("orders", 10));
         String leaver = create("leaver");

@@ -13,6 +13,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Leads each incoming message to the handler of its type. */
 public final class Dispatcher {
@@ -20,6 +21,11 @@ public final class Dispatcher {
     public interface Guard {
         /** Sees a link's greeting, before any of its messages. */
         default void greet(Link link, Hello hello) {}
+
+        /** Returns why every client is turned away just now, or null. */
+        default @Nullable String outage() {
+            return null;
+        }
 
         default void deliver(Link link, Message message, Consumer<Message> handler) {
             handler.accept(message);
@@ -52,6 +58,11 @@ public final class Dispatcher {
     /** Sets the guard, which sees every message and request, also those that have no handler. */
     public void guard(Guard only) {
         guard = only;
+    }
+
+    /** See {@link Guard#outage()}. */
+    public @Nullable String outage() {
+        return guard.outage();
     }
 
     void greet(Link link, Hello hello) {
