@@ -8,6 +8,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [absent-voter-beside-stuck-disk](absent-voter-beside-stuck-disk.md) | A leader gave up its only useful follower |
 | [acknowledged-after-its-part-was-lost](acknowledged-after-its-part-was-lost.md) | A write was acknowledged after a recovery had given up a part of it |
 | [another-clusters-file](another-clusters-file.md) | A command failed for the settings file of another local cluster |
+| [backfill-changed-places](backfill-changed-places.md) | After a backfill, results by event time were wrong |
 | [body-half-saved-with-429](body-half-saved-with-429.md) | A valid HTTP body got 429 with most of it saved |
 | [callback-stopped-the-client](callback-stopped-the-client.md) | One reader's failure in onReady stopped the whole client |
 | [clients-shut-out-nodes](clients-shut-out-nodes.md) | Clients at the connection limit shut out other nodes and the frontends |
@@ -66,6 +67,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [many-requests-for-a-wide-group](many-requests-for-a-wide-group.md) | Many requests for a group of many streams ended the node |
 | [mergers-hold-an-entry-of-each-shard](mergers-hold-an-entry-of-each-shard.md) | Teams that caught up on large values ended nodes |
 | [message-for-another-node](message-for-another-node.md) | A node took in messages that were meant for another at its address |
+| [mirror-copied-all-again](mirror-copied-all-again.md) | With checkpoints off, a MirrorMaker whose progress had expired copied everything again |
 | [missing-locale](missing-locale.md) | One missing locale mangled arguments |
 | [needless-errors-after-a-recovery](needless-errors-after-a-recovery.md) | After a forced recovery, clients that had lost nothing got final errors |
 | [neighbour-lifted-a-refusal](neighbour-lifted-a-refusal.md) | Another consumer on the host lifted the refusal of a Kafka offset beyond the end |
@@ -77,6 +79,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [old-layouts-stall-the-loop](old-layouts-stall-the-loop.md) | After hundreds of moves, opening a feed of many streams stalled every node |
 | [old-process-second-majority](old-process-second-majority.md) | The old process of a moved node formed a second majority |
 | [one-clock-misdated-every-later-change](one-clock-misdated-every-later-change.md) | One clock that was ahead for two seconds misdated every later change |
+| [one-topic-stopped-a-mirror](one-topic-stopped-a-mirror.md) | One topic stopped a whole MirrorMaker |
 | [open-files-did-not-mend-each-other](open-files-did-not-mend-each-other.md) | Replicas that were damaged in different places of the open file did not mend each other |
 | [openapi-required-stream](openapi-required-stream.md) | The OpenAPI file required a field that the default read leaves out |
 | [page-for-each-hand-off](page-for-each-hand-off.md) | After a resize of a wide feed, an HTTP worker waited for seconds |

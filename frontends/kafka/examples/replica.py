@@ -1,5 +1,5 @@
 """replica.py SERVERS FILE TOPIC...: keeps the rows of Debezium's topics in an SQLite file."""
-import atexit, json, sqlite3, sys
+import atexit, base64, json, sqlite3, sys
 from confluent_kafka import Consumer, KafkaException
 
 servers, file, *topics = sys.argv[1:]
@@ -43,6 +43,12 @@ def apply(topic, key, event, headers):
         db.execute("replace into rows values (?, ?, ?, ?, ?)", (topic, key, lsn, json.dumps(event["after"]), event["ts_ms"]))
 
 
+def stop_at_migration(prefix, logged):
+    topic = prefix + "." + base64.b64decode(logged["content"]).decode() if logged["prefix"] == "braid" else None
+    if topic in topics:
+        sys.exit(f"{topic} is gone, or now has other columns or values. Take a new snapshot.")
+
+
 def note(prefix, notice):
     """Removes all that was sent before a snapshot found a table empty, whether it has been read yet or not."""
     scan = notice["additional_data"]
@@ -62,7 +68,11 @@ while True:
         if message.error():
             raise KafkaException(message.error())
         if message.topic() in notifications:
-            note(message.topic().removesuffix(".notifications"), json.loads(message.value()))
+            prefix, notice = message.topic().removesuffix(".notifications"), json.loads(message.value())
+            if "message" in notice:
+                stop_at_migration(prefix, notice["message"])
+            else:
+                note(prefix, notice)
         elif message.value() is not None:  # A tombstone only repeats the delete before it.
             apply(message.topic(), message.key(), json.loads(message.value()), dict(message.headers() or []))
     if messages:

@@ -1,11 +1,8 @@
-"""A Kafka broker, MirrorMaker, and the manual's Debezium recipe."""
-import json, sqlite3
+"""A Kafka broker and MirrorMaker."""
+import json
 
 from . import kafka
 from .base import *
-from .postgres import Postgres
-
-EXAMPLES = ROOT / 'frontends/kafka/examples'
 
 
 def _properties(name, *lines):
@@ -36,34 +33,3 @@ def mirror(source, target, *lines):
     settings = _properties('mirror.properties', f'clusters={a},{b}', f'{a}.bootstrap.servers={source.kafka()}', f'{b}.bootstrap.servers={target.kafka()}',
                            f'{a}->{b}.enabled=true', 'plugin.discovery=service_load', f'sync.topic.configs.enabled={json.dumps(b == "kafka")}', *alone, *lines)
     return java('org.apache.kafka.connect.mirror.MirrorMaker', settings, classpath=jars('connect'))
-
-
-class Recipe:
-    """Copies one table of PostgreSQL through Debezium and Braid into SQLite, with the example files."""
-
-    def __init__(self, cluster, table, sql):
-        self.table, self.topic, self.postgres = table, f'shop.public.{table}', Postgres()
-        self.postgres.sql(sql)
-        worker = _properties('worker.properties', (EXAMPLES / 'worker.properties').read_text(), f'bootstrap.servers={cluster.kafka()}',
-                             'listeners=http://127.0.0.1:8083', 'plugin.discovery=service_load')
-        self.connect = java('org.apache.kafka.connect.cli.ConnectStandalone', worker, EXAMPLES / 'debezium.properties', classpath=jars('connect'))
-        need('the topic', lambda: kafka.partitions(cluster, self.topic))
-        self.replica = Program('replica', sys.executable, '-B', EXAMPLES / 'replica.py', cluster.kafka(), 'copy.db', self.topic)
-        need('the snapshot', lambda: self.stopped() or self.copy())
-
-    def stopped(self):
-        """Returns whether a program of the recipe has given up, and so told its user."""
-        return not self.replica.alive() or not self.connect.alive() or bool(self.connect.lines('Task is being killed'))
-
-    def source(self):
-        return self._sorted(self.postgres.sql(f'select row_to_json(t) from {self.table} t').splitlines())
-
-    def copy(self):
-        try:
-            return self._sorted(row for row, in sqlite3.connect('file:copy.db?mode=ro', uri=True, timeout=20).execute('select row from rows'))
-        except sqlite3.OperationalError:
-            return []
-
-    @staticmethod
-    def _sorted(rows):
-        return sorted(json.dumps(json.loads(row), sort_keys=True) for row in rows)

@@ -32,7 +32,6 @@
                 <dependency><groupId>org.apache.kafka</groupId><artifactId>connect-runtime</artifactId><version>4.3.2</version></dependency>
                 <dependency><groupId>org.apache.kafka</groupId><artifactId>connect-json</artifactId><version>4.3.2</version></dependency>
                 <dependency><groupId>org.apache.kafka</groupId><artifactId>connect-mirror</artifactId><version>4.3.2</version></dependency>
-                <dependency><groupId>io.debezium</groupId><artifactId>debezium-connector-postgres</artifactId><version>3.7.1.Final</version></dependency>
             </dependencies>
         </profile>
     </profiles>

@@ -60,7 +60,7 @@ final class Seeks {
         return call.caller()
                 .offset(feed, stream, which == LATEST_TIMESTAMP ? Goal.LATEST : Goal.EARLIEST, 0)
                 .thenCompose(edge -> which == EARLIEST_TIMESTAMP && edge.changes() > 0
-                        ? MirrorProgress.requireNoneIn(call.caller(), feed.name())
+                        ? MirrorProgress.requireNoneIn(call.broker(), feed.name())
                                 .thenApply(none -> edge)
                         : completedFuture(edge))
                 .thenApply(edge -> new ListOffsetsPartitionResponse()

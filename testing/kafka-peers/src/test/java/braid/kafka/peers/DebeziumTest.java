@@ -32,6 +32,8 @@ class DebeziumTest extends Peers {
     private static final String HEARTBEATS = "__debezium-heartbeat.shop";
     private static final String PYTHON = "/usr/bin/python3";
 
+    private static final Path EXAMPLES = Path.of("../../frontends/kafka/examples");
+
     private static final Duration OFTEN = Duration.ofMillis(200);
     private static final Duration NEVER = Duration.ofDays(1);
 
@@ -44,8 +46,9 @@ class DebeziumTest extends Peers {
     private Program connect;
 
     @BeforeEach
-    void startPostgres() throws IOException {
+    void startPostgres() throws Exception {
         postgres = new Postgres(folder);
+        postgres.execute(Files.readString(EXAMPLES.resolve("migrations.sql")));
     }
 
     @AfterEach
@@ -158,6 +161,9 @@ class DebeziumTest extends Peers {
     @CsvSource(delimiter = '|', textBlock = """
             update orders set id = id + 1 | two rows with the key
             alter table orders add region int default 1; insert into orders values (99) | now has
+            drop table orders; create table orders (id int primary key, state text); insert into orders values (99) | is gone
+            alter table orders alter state type text using upper(state) | other columns or values
+            create table next as select * from orders limit 3; alter table next add primary key (id); alter table orders rename to last; alter table next rename to orders | is gone
             """)
     void copyStopsAtWhatItCannotFollowAndIsRightAfterANewSnapshot(String change, String words) throws Exception {
         postgres.execute("""
@@ -171,8 +177,14 @@ class DebeziumTest extends Peers {
 
         connect.kill();
         Files.deleteIfExists(folder.resolve("connect.offsets"));
+        await("the slot's release", () -> postgres.query("select 1 from pg_replication_slots where active").isEmpty());
+        postgres.query("select pg_drop_replication_slot('debezium')");
         braid.await(braid.groups().seek("shop.db", Start.latest()));
-        startCopying();
+        Program again = startCopying();
+
+        postgres.execute("create index on orders (state); alter table orders alter state set default 'x'");
+        postgres.execute("create table other (id int); drop table other; insert into orders (id) values (100)");
+        awaitEqualRows(again);
     }
 
     private Program startCopying() throws Exception {
@@ -202,7 +214,7 @@ class DebeziumTest extends Peers {
     }
 
     private static Path example(String name) throws IOException {
-        Path example = Path.of("../../frontends/kafka/examples", name).toAbsolutePath();
+        Path example = EXAMPLES.resolve(name).toAbsolutePath();
         assertThat(Files.readString(Path.of("../../docs/debezium.md"))).contains(Files.readString(example));
         return example;
     }

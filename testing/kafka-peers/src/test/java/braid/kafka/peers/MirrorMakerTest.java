@@ -24,10 +24,14 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.apache.kafka.clients.admin.NewTopic;
 
 /** MirrorMaker 2 between Braid and a real Kafka broker. By default it runs a worker on the source too, for heartbeats. */
 class MirrorMakerTest extends Peers {
     private static final int SHARDS = 12;
+    private static final Path MANUAL = Path.of("../../docs/kafka.md");
 
     private final List<Program> running = new ArrayList<>();
 
@@ -65,28 +69,59 @@ class MirrorMakerTest extends Peers {
         await("the worker on Braid", () -> isAllUp() && countIn("heartbeats") > heartbeats);
     }
 
-    @Test
-    void intoBraidItStopsRatherThanCopyAgainOnceRetentionHasTakenItsProgress() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void intoBraidItStopsRatherThanCopyAgainOnceRetentionHasTakenItsProgress(boolean checkpoints) throws Exception {
+        String setting = "emit.checkpoints.enabled = " + checkpoints;
         String kafka = startKafka();
         try (var producer = new KafkaProducer<>(
                 Map.<String, Object>of("bootstrap.servers", kafka), new StringSerializer(), new StringSerializer())) {
             producer.send(new ProducerRecord<>("orders", "key", "value")).get();
         }
-        Program mirror = startMirror(kafka, "kafka->braid");
+        Program mirror = startMirror(kafka, "kafka->braid", setting);
         awaitTopic(kafkaServers(), "kafka.orders");
-        awaitTopic(kafkaServers(), "kafka.checkpoints.internal");
+        if (checkpoints) {
+            awaitTopic(kafkaServers(), "kafka.checkpoints.internal");
+        }
         read(kafkaServers(), "kafka.orders", 1);
         stop(mirror);
         expireEverything("mm2-offsets.kafka.internal");
 
-        Program again = startMirror(kafka, "kafka->braid");
+        Program again = startMirror(kafka, "kafka->braid", setting);
         await("an end or a second copy", () -> !again.process().isAlive() || countIn("kafka.orders") > 1);
         assertThat(countIn("kafka.orders")).isEqualTo(1);
         assertThat(again.output()).contains("Not authorized to access topics: [mm2-offsets.kafka.internal]");
     }
 
-    /** From Braid, only the replication factors differ from the defaults, since the broker is alone. */
-    private Program startMirror(String kafka, String flow) throws IOException {
+    @Test
+    void aTopicsOwnSettingsStopNoCopyIntoBraidAndALaterMirrorFromBraidCarriesTheLargestValue() throws Exception {
+        String kafka = startKafka("message.max.bytes = 2097152");
+        try (Admin admin = Admin.create(Map.of("bootstrap.servers", kafka));
+                var producer = new KafkaProducer<>(
+                        Map.<String, Object>of("bootstrap.servers", kafka), new StringSerializer(), new StringSerializer())) {
+            admin.createTopics(List.of(new NewTopic("audit", 1, (short) 1).configs(Map.of("retention.ms", "604800000"))))
+                    .all()
+                    .get();
+            producer.send(new ProducerRecord<>("audit", "key", "value")).get();
+        }
+        Program into = startMirror(kafka, "kafka->braid");
+        awaitTopic(kafkaServers(), "kafka.audit");
+        read(kafkaServers(), "kafka.audit", 1);
+        stop(into);
+        expireEverything("mm2-offsets.kafka.internal");
+
+        braid.await(braid.admin().createTable("documents", 1));
+        braid.await(braid.writer().put("documents", "large", "x".repeat(1 << 20)));
+        String noWorkerOnBraid = "kafka->braid.emit.heartbeats.enabled = false";
+        assertThat(Files.readString(MANUAL)).contains(noWorkerOnBraid);
+        startMirror(kafka, "braid->kafka", noWorkerOnBraid);
+        awaitTopic(kafka, "braid.documents");
+        assertThat(read(kafka, "braid.documents", 1).get(0)).hasSizeGreaterThan(1 << 20);
+    }
+
+    /** Only the manual's lines differ from the defaults, and the replication factors, since the broker is alone. */
+    private Program startMirror(String kafka, String flow, String... lines) throws IOException {
+        String manual = Files.readString(MANUAL).split("### MirrorMaker 2", -1)[1].split("```(properties)?", -1)[1];
         Path settings = Files.writeString(folder.resolve("mm2.properties"), """
                 clusters = braid, kafka
                 braid.bootstrap.servers = %s
@@ -96,11 +131,10 @@ class MirrorMakerTest extends Peers {
                 checkpoints.topic.replication.factor = 1
                 braid->kafka.heartbeats.topic.replication.factor = 1
                 kafka->braid.offset-syncs.topic.replication.factor = 1
-                kafka->braid.sync.topic.configs.enabled = false
                 kafka.offset.storage.replication.factor = 1
                 kafka.status.storage.replication.factor = 1
                 kafka.config.storage.replication.factor = 1
-                """.formatted(kafkaServers(), kafka, flow));
+                """.formatted(kafkaServers(), kafka, flow) + manual + String.join("\n", lines));
         Program mirror = start(
                 javaWith(mirrorMakersClassPath(), "org.apache.kafka.connect.mirror.MirrorMaker", settings.toString()));
         running.add(mirror);
@@ -165,7 +199,7 @@ class MirrorMakerTest extends Peers {
         }
     }
 
-    private String startKafka() throws IOException, InterruptedException {
+    private String startKafka(String... lines) throws IOException, InterruptedException {
         String broker = "127.0.0.1:" + freePort();
         String controller = "127.0.0.1:" + freePort();
         Path settings =
@@ -180,7 +214,7 @@ class MirrorMakerTest extends Peers {
                 offsets.topic.num.partitions = 1
                 offsets.topic.replication.factor = 1
                 group.initial.rebalance.delay.ms = 0
-                """.formatted(broker, controller, controller));
+                """.formatted(broker, controller, controller) + String.join("\n", lines));
         Program format = start(
                 java("kafka.tools.StorageTool", "format", "--cluster-id=" + Uuid.randomUuid(), "--config=" + settings));
         assertThat(format.process().waitFor()).as(format.output()).isZero();
