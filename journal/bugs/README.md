@@ -74,6 +74,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [new-epoch-saved-twice](new-epoch-saved-twice.md) | An idempotent Kafka producer's records were saved twice after a pause |
 | [new-table-with-a-lost-tables-changes](new-table-with-a-lost-tables-changes.md) | A new table had the changes of one that a recovered catalog had lost |
 | [new-write-failed-after-a-recovery](new-write-failed-after-a-recovery.md) | After a forced recovery, a new client's plain writes failed for good |
+| [newer-changes-before-the-error](newer-changes-before-the-error.md) | A reader of lost changes got newer ones before `CURSOR_UNSAFE` |
 | [offset-of-a-dropped-feed](offset-of-a-dropped-feed.md) | A Kafka offset of a dropped feed was accepted in the next feed of that name |
 | [old-address-kept-alive](old-address-kept-alive.md) | Nodes kept a moved node's old address alive between them |
 | [old-layouts-stall-the-loop](old-layouts-stall-the-loop.md) | After hundreds of moves, opening a feed of many streams stalled every node |
@@ -125,6 +126,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [worker-charged-for-idle-streams](worker-charged-for-idle-streams.md) | An HTTP worker of many streams got 429 for good |
 | [workers-unaware-of-a-loss](workers-unaware-of-a-loss.md) | Workers went on unaware after a restore or a recovery, or saved a checkpoint of the lost history |
 | [write-after-move-in-old-stream](write-after-move-in-old-stream.md) | A write that was sent after a move had returned went to the old stream |
+| [writer-forgotten-at-an-upgrade](writer-forgotten-at-an-upgrade.md) | After an upgrade, an HTTP writer was told of a recovery from before its time |
 | [writer-forgotten-too-soon](writer-forgotten-too-soon.md) | A retry got WRITER_FORGOTTEN after 12 other writers |
 | [writes-into-another-table](writes-into-another-table.md) | After a restore, a running writer's writes were saved in another table |
 | [wrong-stream-after-a-move](wrong-stream-after-a-move.md) | A read until now named the wrong stream |

@@ -28,18 +28,29 @@ public interface Catalog {
      * @param noticedIn with that, the id of the term in which each shard found that it was on copies, or 0
      * @param shift with that, what is added to Kafka offsets from now on. It is random, since the history that was given
      *     up may have used the same eras.
+     * @param millis when it was recorded, or 0 if that is not known
      */
     record Recovery(
-            int shard, long stamp, List<Long> restored, List<Long> recordedAt, List<Integer> noticedIn, long shift) {
+            int shard,
+            long stamp,
+            List<Long> restored,
+            List<Long> recordedAt,
+            List<Integer> noticedIn,
+            long shift,
+            long millis) {
         /** A shard has kept everything. */
         public static final long SPARED = Long.MAX_VALUE;
 
         public Recovery(int shard, long stamp) {
-            this(shard, stamp, List.of(), List.of(), List.of(), 0);
+            this(shard, stamp, List.of(), List.of(), List.of(), 0, 0);
         }
 
         public static Recovery ofAll(List<Long> stamps, List<Long> recordedAt, List<Integer> noticedIn, long shift) {
-            return new Recovery(SHARD, Collections.min(stamps), stamps, recordedAt, noticedIn, shift);
+            return new Recovery(SHARD, Collections.min(stamps), stamps, recordedAt, noticedIn, shift, 0);
+        }
+
+        public Recovery at(long wallMillis) {
+            return new Recovery(shard, stamp, restored, recordedAt, noticedIn, shift, wallMillis);
         }
 
         /** Returns those that concern any of some shards, each of which begins an era of their Kafka offsets. */

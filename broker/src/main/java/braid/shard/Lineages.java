@@ -3,6 +3,7 @@ package braid.shard;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
+import braid.catalog.Schema;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Stamps;
@@ -58,14 +59,37 @@ public final class Lineages {
         int sender = ofShard ? (int) (batch.session() - Batch.permanentSession(0)) : batch.shard();
         // An HTTP writer keeps its count for good, and may have counted recoveries that a restore has taken back.
         boolean countsFromBefore = batch.sparse() && !ofShard && batch.recoveries() != Integer.MAX_VALUE;
-        if (catalog.wasRecoveredSince(batch.recoveries(), batch.shard())
-                || catalog.wasRecoveredSince(batch.recoveries(), sender)
+        int known = countsFromBefore ? knownTo(batch, catalog) : batch.recoveries();
+        if (catalog.wasRecoveredSince(known, batch.shard())
+                || catalog.wasRecoveredSince(known, sender)
                 || (countsFromBefore && catalog.wasRestoredAfter(batch.since(), batch.shard()))) {
             throw new BraidException(
                     batch.sparse() && !ofShard ? ErrorCode.WRITER_FORGOTTEN : ErrorCode.FENCED,
                     "Shard %d was recovered by force since this writer began, and may have lost some of its writes."
                             .formatted(batch.shard()));
         }
+    }
+
+    /**
+     * The HTTP writers of release 0.3.0 count no recoveries. Of that release's recoveries, which alone have a ticket and are no
+     * restore, they are taken to know those whose kept logs ended before they began.
+     */
+    private static int knownTo(Batch batch, Catalog catalog) {
+        if (batch.recoveries() != 0) {
+            return batch.recoveries();
+        }
+        int known = 0;
+        for (Catalog.Recovery recovery : catalog.recoveries()) {
+            Schema.Forced forced = catalog.get(Schema.RECOVERY, known);
+            if (forced == null
+                    || forced.ticket() == 0
+                    || recovery.isRestore()
+                    || (recovery.concerns(batch.shard()) && recovery.stamp() >= batch.since())) {
+                break;
+            }
+            known++;
+        }
+        return known;
     }
 
     private static CompletableFuture<Long> closedUnlessAt(Shard shard, long enough, long stamp) {

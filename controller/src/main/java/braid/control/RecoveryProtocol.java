@@ -1,8 +1,10 @@
 package braid.control;
 
+import braid.catalog.Edition;
 import braid.catalog.Fact;
 import braid.catalog.Schema.Holding;
 import braid.catalog.Schema.Takeover;
+import braid.control.ControlProtocol.Delta;
 import braid.control.ControlProtocol.ToCatalog;
 import braid.link.LinkProtocol.Done;
 import braid.link.Request;
@@ -15,8 +17,12 @@ import braid.wire.Vocabulary;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What nodes say to each other during and after a forced recovery or a restore. Tags 350 to 359. */
+/** What nodes say to each other during and after a forced recovery or a restore. Tags 345 and 350 to 359. */
 public final class RecoveryProtocol implements Vocabulary.Protocol {
+    /** Brings a node what the catalog has gained after an edition. */
+    @Tag(345)
+    record Proclaim(Edition after, Delta delta) implements Request<Done> {}
+
     /** Tells the catalog's survivor to carry out its forced recovery, with the newest copy. */
     @Tag(350)
     record TakeOverCatalog(Recovered step, List<Fact> news) implements Request<Done> {}

@@ -140,7 +140,8 @@ final class ShardFinder {
         Succession succession = Succession.of(catalog, shard);
         if (succession.lacks(found.term())) {
             // Nobody knows any longer how much that recovery kept.
-            Catalog.Recovery recovery = new Catalog.Recovery(shard, Stamps.NONE);
+            Catalog.Recovery recovery =
+                    new Catalog.Recovery(shard, Stamps.NONE).at(context.loop().wallMicros() / 1000);
             draft.put(
                     new Forced(0, recovery, found.voters().get(0), List.of(), 0),
                     catalog.recoveries().size());

@@ -48,6 +48,7 @@ final class ShardRecovery {
     private final Surveyor surveyor;
     private final Spreader spreader;
     private final Previews previews;
+    private final Herald herald;
 
     ShardRecovery(
             NodeContext context,
@@ -63,6 +64,7 @@ final class ShardRecovery {
         this.surveyor = surveyor;
         this.spreader = spreader;
         this.previews = new Previews(context, catalog);
+        this.herald = new Herald(context, catalog, spreader);
     }
 
     void start() {
@@ -71,13 +73,11 @@ final class ShardRecovery {
                         PlanRecovery.class,
                         (link, asked) -> patiently(() -> survey().thenCompose(census -> plan(asked, census))));
         context.dispatcher()
-                .serve(
-                        Recover.class,
-                        (link, asked) -> survey().thenCompose(
-                                        census -> carryOut(asked.plan(), new RecoveryPlanner(catalog, census))));
+                .serve(Recover.class, (link, asked) -> survey().thenCompose(census -> carryOut(asked.plan(), census)));
         shards.serve(RecordRecoveries.class, (shard, request) -> editor.edit(draft -> record(draft, request.steps())));
         shards.serve(TakenOver.class, (shard, request) -> editor.edit(draft -> finish(draft, request.outcomes())));
         previews.start();
+        herald.start();
         new CatalogRecovery(context, shards, catalog, editor).start();
         new Survivor(context, shards, catalog).start();
     }
@@ -115,14 +115,17 @@ final class ShardRecovery {
     }
 
     /** Leaves out the shards that have come back by themselves. */
-    private CompletableFuture<Recoveries> carryOut(List<Recovered> plan, RecoveryPlanner planner) {
+    private CompletableFuture<Recoveries> carryOut(List<Recovered> plan, Census census) {
+        RecoveryPlanner planner = new RecoveryPlanner(catalog, census);
         require(plan.stream().map(Recovered::shard).distinct().count() == plan.size(), "The plan names a shard twice.");
         List<Recovered> due = plan.stream()
                 .filter(step -> !isRecorded(step) && planner.isStillDue(step))
                 .toList();
         return takeOverCatalog(due)
                 .thenCompose(led -> patiently(() -> record(due)))
-                .thenCompose(recorded -> patiently(() -> catalog.refresh().thenRun(() -> requireFinished(plan))))
+                .thenCompose(recorded -> patiently(catalog::refresh))
+                .thenCompose(fresh -> herald.tellAll(census))
+                .thenCompose(told -> patiently(() -> catalog.refresh().thenRun(() -> requireFinished(plan))))
                 .thenApply(done -> {
                     List<Recovered> steps =
                             plan.stream().filter(this::isRecorded).toList();
@@ -160,7 +163,13 @@ final class ShardRecovery {
             if (!isRecorded(step)) {
                 int shard = step.shard();
                 draft.put(
-                        new Forced(0, new Catalog.Recovery(shard, step.stamp()), step.survivor(), step.missing(), 0),
+                        new Forced(
+                                0,
+                                new Catalog.Recovery(shard, step.stamp())
+                                        .at(context.loop().wallMicros() / 1000),
+                                step.survivor(),
+                                step.missing(),
+                                0),
                         number++);
                 draft.put(Holding.at(shard, step.voters()));
                 draft.put(

@@ -226,7 +226,9 @@ class NodesTest {
         CompletableFuture<Recovered> recovered = admin.recover(7);
         cluster.world.runUntil(
                 () -> requireNonNull(cluster.node(5).shards().get(7)).replica().isLeader());
-        assertThat(cluster.copy(5).recoveries()).containsExactly(new Catalog.Recovery(7, preview.stamp()));
+        assertThat(cluster.copy(5).recoveries())
+                .map(recovery -> recovery.at(0))
+                .containsExactly(new Catalog.Recovery(7, preview.stamp()));
         assertThat(cluster.await(recovered)).isEqualTo(preview);
 
         IntStream.of(6, 8, 9, 10, 11).forEach(shard -> cluster.await(admin.recover(shard)));

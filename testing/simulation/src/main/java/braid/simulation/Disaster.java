@@ -139,7 +139,7 @@ final class Disaster {
                 () -> {
                     List<Recovered> plan = preview(atOnce, loss);
                     if (!plan.isEmpty()) {
-                        carryOut(plan, powerFails[0] ? survivor : null);
+                        carryOut(plan, powerFails[0] ? survivor : null).forEach(step -> loss.onRecovered(step.shard()));
                         powerFails[0] = false;
                     }
                     return IntStream.range(Catalog.SHARD, cluster.plan.shards()).allMatch(this::serves);
@@ -177,7 +177,7 @@ final class Disaster {
                                                 > 0)));
     }
 
-    private void carryOut(List<Recovered> plan, @Nullable SimNode losingPower) {
+    private List<Recovered> carryOut(List<Recovered> plan, @Nullable SimNode losingPower) {
         CompletableFuture<List<Recovered>> answer = cluster.operator.admin().recover(plan);
         if (losingPower != null) {
             losingPower.host.crashAfterDiskOperations(random.nextInt(1 << random.nextInt(2, 7)));
@@ -187,7 +187,7 @@ final class Disaster {
             world.runFor(random.nextLong(2_000_000));
             losingPower.restart();
         }
-        ask(answer);
+        return ask(answer);
     }
 
     private List<Recovered> ask(CompletableFuture<List<Recovered>> answer) {

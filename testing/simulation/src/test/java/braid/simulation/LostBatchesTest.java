@@ -38,7 +38,10 @@ final class LostBatchesTest extends Story {
     void aRetryIsNotCalledSavedByAnIntakeThatHasNotHeardOfItsLoss() {
         SimNode survivor = saveWithoutASurvivor();
         keepCatalogFrom(cluster.replicasOf(INTAKE));
+        List<SimNode> intake = cluster.replicasOf(INTAKE);
+        intake.forEach(node -> node.host.pause());
         recoverFrom(survivor);
+        intake.forEach(node -> node.host.resume());
 
         assertThat(produce(0, 0)).contains(ErrorCode.UNAVAILABLE);
         network.intercept(null);

@@ -2,6 +2,8 @@ package braid.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.catalog.Catalog;
+import braid.catalog.Schema;
 import braid.client.Batch;
 import braid.client.BraidClient;
 import braid.client.Change;
@@ -262,6 +264,23 @@ class LostHistoryTest extends Story {
         sendAsHttpWriter(SimCluster.shardOn(leaderOf(1), 1).closedStamp(), 1, "of a new writer");
 
         assertThat(values()).containsExactly("kept", "of a new writer");
+    }
+
+    @Test
+    void anHttpWriterOfAnEarlierReleaseIsNotToldOfThatReleasesPastRecovery() {
+        put(client, "kept");
+        long kept = SimCluster.shardOn(leaderOf(1), 1).closedStamp();
+        var forced = new Schema.Forced(0, new Catalog.Recovery(1, kept), 0, List.of(), 7);
+        SimNode leader = leaderOf(Catalog.SHARD);
+        world.await(CompletableFuture.completedFuture(leader.node().control().editor())
+                .thenComposeAsync(
+                        editor -> editor.edit(draft -> draft.put(Schema.RECOVERY, 0, forced)), leader.host.loop()));
+        pass(1);
+
+        sendAsHttpWriter(kept - 1, 0, "of a writer from before");
+        sendAsHttpWriter(kept + 1, 0, "of a later writer");
+
+        assertThat(values()).containsExactly("kept", "of a later writer");
     }
 
     @Test

@@ -39,9 +39,9 @@ record GivenUp(boolean restore, long complete, long from, long until, long comma
         return from <= at && at <= until;
     }
 
-    /** Kafka and HTTP answer a batch once all its parts are saved, which may be long after one that is then lost. */
+    /** A Kafka reply may wait for the other batches of its connection. HTTP asks the shards again, and the library needs not. */
     boolean mayHaveLost(Sent write, long acknowledgedAt) {
-        long lastAnswer = write.writer().startsWith(Event.LIBRARY) ? until : commanded;
+        long lastAnswer = write.writer().contains(Event.KAFKA) ? commanded : until;
         return write.at() <= until && from <= acknowledgedAt && acknowledgedAt <= lastAnswer;
     }
 

@@ -120,7 +120,7 @@ record Losses(Scene scene, LocalCluster cluster, Faults faults, Random random) {
                 scene.step("recovered shard %d, kept until %.1f s"
                         .formatted(shard.shard(), Math.max(0, keptUntil) / 1000.0));
                 from = shard.shard() < 0 ? from : Math.min(from, keptUntil);
-                commanded = scene.now();
+                commanded = commanded == until && shard.shard() >= 0 ? scene.now() : commanded;
                 recovered.add(shard.shard());
                 // An operator recovers shards one at a time, and clients' timeouts fall between the commands.
                 Scene.sleep(random.nextInt(GAP_MILLIS));

@@ -145,7 +145,7 @@ public sealed interface Event {
      * commanded after that, and by {@code over} the cluster was healthy and refused no more writes.
      *
      * @param complete no later than {@code from}. Every kept log reaches this far, so no cursor before it may fail.
-     * @param commanded when the last shard had been recovered. Until then, a write that it had saved may be acknowledged.
+     * @param commanded when the first shard had been recovered. Nothing had been given up until then.
      */
     record Loss(boolean restore, long complete, long from, long until, long commanded, long over) implements Event {}
 

@@ -19,6 +19,7 @@ public final class Loss {
     private final long backedUpAt;
     private final Map<Integer, Long> keptByShard = new TreeMap<>();
     private final Map<Integer, Long> logEndByShard = new TreeMap<>();
+    private final Map<Integer, Long> answeredAtByShard = new TreeMap<>();
     private final List<Notice> notices = new ArrayList<>();
     private long endedAt = Write.NEVER;
     private long lastShardAt;
@@ -34,6 +35,11 @@ public final class Loss {
         logEndByShard.merge(shard, logEnd, Math::max);
         keptByShard.merge(shard, kept, Math::min);
         lastShardAt = history.now();
+    }
+
+    /** The operator has been told that a shard is recovered. */
+    public void onRecovered(int shard) {
+        answeredAtByShard.putIfAbsent(shard, history.now());
     }
 
     /** The history that is given up has ended, so every write from now on belongs to the new one. */
@@ -64,10 +70,13 @@ public final class Loss {
     }
 
     /**
-     * Returns whether a write is of the new history for a reader that differs from it in some shards. Shards are recovered
-     * one by one, and nothing of a shard is lost before its turn. A stream that has given those shards away does not wait for them.
+     * Returns whether a write is of the new history for a reader that differs from it in some shards. Once one of those
+     * is recovered, every later write is. Until then nothing of them is lost, and a stream that has given them away goes on.
      */
     boolean isNewTo(Write write, BitSet differing, boolean gaveThemAway) {
+        if (differing.stream().anyMatch(shard -> answeredAtByShard.getOrDefault(shard, Write.NEVER) < write.sentAt)) {
+            return true;
+        }
         boolean anyShardCounts = keptByShard.size() <= 1 || (lastShardAt < write.sentAt && !gaveThemAway);
         return concerns(write) && endedAt < write.sentAt && (anyShardCounts || differing.get(write.shard()));
     }
