@@ -9,11 +9,14 @@ import java.util.function.LongSupplier;
  * <p>Catching up competes for the loop, the disk and the network, and all of that shows in how long a commit takes to
  * reach the readers here. So the rate rises while that wait stays near what it was without catching up, and falls when it
  * does not. Waits are only compared with each other, so a wrong clock cancels out.
+ *
+ * <p>A wait that stays long at the lowest rate has another cause, such as a slower disk, and becomes the healthy one.
+ * That lowest rate is above the writes', or a reader would lose ground until it expired.
  */
 final class HistoryRate {
     private static final long PERIOD_MICROS = 100_000;
 
-    /** The rate stays within this factor of the one that it starts at. A wait that has another cause cannot stop it. */
+    /** Beside that of the writes, the rate stays within this factor of the one that it starts at. */
     private static final int RANGE = 8;
 
     private static final double RISE = 1.25;
@@ -29,6 +32,7 @@ final class HistoryRate {
 
     private final Loop loop;
     private final LongSupplier tickMicros;
+    private final LongSupplier writeRate;
     private final long startRate;
     private double rate;
     private long periodStart;
@@ -36,9 +40,10 @@ final class HistoryRate {
     private long healthyWait = NO_WAIT;
     private long bytesRead;
 
-    HistoryRate(Loop loop, LongSupplier tickMicros, long startBytesPerSecond) {
+    HistoryRate(Loop loop, LongSupplier tickMicros, LongSupplier writeRate, long startBytesPerSecond) {
         this.loop = loop;
         this.tickMicros = tickMicros;
+        this.writeRate = writeRate;
         this.startRate = startBytesPerSecond;
         this.rate = startBytesPerSecond;
         this.periodStart = loop.nowMicros();
@@ -63,20 +68,25 @@ final class HistoryRate {
             return;
         }
         double used = bytesRead * 1e6 / elapsed;
+        double lowest = (double) startRate / RANGE + writeRate.getAsLong();
         if (bytesRead == 0) {
+            rate += (startRate - rate) / SMOOTHING;
             learnWhatIsHealthy();
         } else if (areLiveReadersHurt()) {
-            rate = Math.max((double) startRate / RANGE, Math.min(rate, used) * FALL);
+            if (Math.min(rate, used) < lowest * RISE) {
+                learnWhatIsHealthy();
+            }
+            rate = Math.min(rate, used) * FALL;
         } else if (used > rate / 2 && (longestWait == NO_WAIT || healthyWait != NO_WAIT)) {
             rate = Math.min((double) startRate * RANGE, rate * RISE);
         }
+        rate = Math.max(lowest, rate);
         periodStart += elapsed;
         longestWait = NO_WAIT;
         bytesRead = 0;
     }
 
     private void learnWhatIsHealthy() {
-        rate += (startRate - rate) / SMOOTHING;
         if (longestWait != NO_WAIT) {
             healthyWait = healthyWait == NO_WAIT ? longestWait : healthyWait + (longestWait - healthyWait) / SMOOTHING;
         }

@@ -23,6 +23,7 @@ import braid.shard.Command.MoveStart;
 import braid.shard.Command.Seal;
 import braid.shard.Command.Trim;
 import braid.shard.Command.Update;
+import braid.shard.ShardProtocol.News;
 import braid.shard.ShardProtocol.Raise;
 import braid.wire.Bytes;
 import braid.wire.Records;
@@ -254,6 +255,7 @@ public final class Shard implements StateMachine {
         BraidException refusal = null;
         if (command instanceof Block block) {
             shards.replicas().keptSegments().noteLasting(blocks.add(entry, block));
+            shards.writeRate.onWritten(News.weightOf(block.pieces()));
             if ((replica.isLeader() || watches.size() > 0) && replica.isTrusted()) {
                 long tickStart = Stamps.toMillis(entry.stamp()) * 1000 - context.tickMicros();
                 shards.historyRate.onLiveWait(context.beat().micros() - tickStart);

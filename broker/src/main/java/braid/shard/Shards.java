@@ -71,6 +71,7 @@ public final class Shards {
     final Storage storage;
     final Fetcher fetcher;
     final Leading leading;
+    final WriteRate writeRate;
     final HistoryRate historyRate;
 
     private final OutgoingSubscriptions outgoingSubscriptions;
@@ -87,8 +88,12 @@ public final class Shards {
         this.storage = storage;
         this.fetcher = fetcher;
         this.outgoingSubscriptions = outgoingSubscriptions;
+        this.writeRate = new WriteRate(context.loop());
         this.historyRate = new HistoryRate(
-                context.loop(), context::tickMicros, context.config().tuning().historyBytesPerSecond());
+                context.loop(),
+                context::tickMicros,
+                writeRate::bytesPerSecond,
+                context.config().tuning().historyBytesPerSecond());
         this.historyPace = new HistoryPace(context.loop(), historyRate);
         this.leading = new Leading(context);
 
@@ -127,6 +132,11 @@ public final class Shards {
                                 .mapToInt(shard -> shard.watches().size())
                                 .sum());
         listen(context.dispatcher());
+    }
+
+    /** Returns how fast changes come to all the shards here. */
+    public long writtenBytesPerSecond() {
+        return writeRate.bytesPerSecond();
     }
 
     public Storage storage() {

@@ -20,17 +20,16 @@ import java.util.stream.Stream;
 
 /**
  * Brings history here from other replicas: only the parts that are missing or damaged, one piece at a time, and for all
- * of a node's shards together at a bounded rate.
+ * of a node's shards together at one {@link CopyPace}.
  */
 final class Copier {
-    private static final long BYTES_PER_MICRO = 128;
-
     private final NodeContext context;
+    private final CopyPace pace;
     private long bytesCopied;
-    private long nextPieceAtMicros = Long.MIN_VALUE;
 
     Copier(NodeContext context) {
         this.context = context;
+        this.pace = new CopyPace(context.loop());
     }
 
     long bytesCopied() {
@@ -58,16 +57,6 @@ final class Copier {
         return shard.replica().members().voters().stream()
                 .filter(node -> node != context.self())
                 .toList();
-    }
-
-    /** Completes when the node's rate allows for bytes that have just arrived. */
-    private CompletableFuture<Void> paidFor(int bytes) {
-        long now = context.loop().nowMicros();
-        bytesCopied += bytes;
-        nextPieceAtMicros = Math.max(nextPieceAtMicros, now) + bytes / BYTES_PER_MICRO;
-        CompletableFuture<Void> paid = new CompletableFuture<>();
-        context.loop().schedule(nextPieceAtMicros - now, () -> paid.complete(null));
-        return paid;
     }
 
     private final class Job {
@@ -147,7 +136,8 @@ final class Copier {
                     .call(node, new GetPiece(shard, start, part, received.size()))
                     .thenCompose(piece -> {
                         received.writeRaw(piece.bytes());
-                        return paidFor(piece.bytes().length())
+                        bytesCopied += piece.bytes().length();
+                        return pace.paidFor(piece.bytes().length(), piece.writtenBytesPerSecond())
                                 .thenCompose(paid -> piece.last()
                                         ? completedFuture(received.view())
                                         : pieces(node, start, part, received));

@@ -65,7 +65,7 @@ public final class Upkeep implements Shards.Fetcher {
                         (link, get) -> history(shards, get.shard())
                                 .copies()
                                 .read(get.start(), get.part())
-                                .thenApply(part -> piece(part, get.offset())));
+                                .thenApply(part -> piece(part, get.offset(), shards.writtenBytesPerSecond())));
         context.dispatcher()
                 .serve(
                         GetEndedFiles.class,
@@ -92,9 +92,9 @@ public final class Upkeep implements Shards.Fetcher {
         return shard.logs().history();
     }
 
-    private static Piece piece(Bytes part, int offset) {
+    private static Piece piece(Bytes part, int offset, long writtenBytesPerSecond) {
         int from = Math.max(0, Math.min(offset, part.length()));
         int length = Math.min(PIECE_BYTES, part.length() - from);
-        return new Piece(part.slice(from, length), from + length == part.length());
+        return new Piece(part.slice(from, length), from + length == part.length(), writtenBytesPerSecond);
     }
 }

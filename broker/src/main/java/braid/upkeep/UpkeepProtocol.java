@@ -27,8 +27,9 @@ public final class UpkeepProtocol implements Vocabulary.Protocol {
     @Tag(102)
     public record GetPiece(int shard, long start, int part, int offset) implements Request<Piece> {}
 
+    /** Some bytes of a part, and how fast all the shards of their sender are written. */
     @Tag(103)
-    public record Piece(Bytes bytes, boolean last) implements Message {}
+    public record Piece(Bytes bytes, boolean last, long writtenBytesPerSecond) implements Message {}
 
     @Tag(110)
     public record GetEndedFiles(int shard) implements Request<EndedFiles> {}

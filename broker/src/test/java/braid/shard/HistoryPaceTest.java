@@ -18,7 +18,7 @@ class HistoryPaceTest {
 
     private final World world = new World(1);
     private final Loop loop = world.host("node").loop();
-    private final HistoryPace pace = new HistoryPace(loop, new HistoryRate(loop, () -> 10_000, 100_000));
+    private final HistoryPace pace = new HistoryPace(loop, new HistoryRate(loop, () -> 10_000, () -> 0, 100_000));
     private final List<String> passed = new ArrayList<>();
 
     @Test

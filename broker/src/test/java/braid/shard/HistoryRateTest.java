@@ -13,7 +13,9 @@ class HistoryRateTest {
     private static final long STEP_MICROS = 10_000;
 
     private final World world = new World(1);
-    private final HistoryRate rate = new HistoryRate(world.host("node").loop(), () -> STEP_MICROS, START);
+    private long written;
+    private final HistoryRate rate =
+            new HistoryRate(world.host("node").loop(), () -> STEP_MICROS, () -> written, START);
 
     @ParameterizedTest
     @ValueSource(longs = {0, -3_600_000_000L, 3_600_000_000L})
@@ -33,7 +35,30 @@ class HistoryRateTest {
         beHealthy(skew);
         catchUp(reading -> skew + 500_000);
 
-        assertThat(catchUp(reading -> skew + 500_000)).isBetween(START / 9, START / 7);
+        assertThat(catchUp(reading -> skew + 500_000)).isGreaterThan(START / 9);
+        assertThat(catchUp(reading -> skew + 500_000)).isGreaterThan(START);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 3_600_000_000L})
+    void besideSuchAWaitItStillGivesWayToLiveReaders(long skew) {
+        beHealthy(skew);
+        LongUnaryOperator wait = reading -> skew + (reading > START ? 80_000 : 40_000);
+
+        catchUp(wait);
+        catchUp(wait);
+
+        assertThat(catchUp(wait)).isBetween(START * 3 / 4, START * 11 / 10);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {START / 2, 20 * START})
+    void aReaderGainsOnTheWritesWhileTheWaitKeepsGrowing(long writeRate) {
+        written = writeRate;
+        beHealthy(0);
+        long[] wait = {500_000};
+
+        assertThat(catchUp(reading -> wait[0] += 10_000)).isGreaterThan(writeRate);
     }
 
     private void beHealthy(long skew) {
