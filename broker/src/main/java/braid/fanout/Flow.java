@@ -1,5 +1,6 @@
 package braid.fanout;
 
+import braid.host.Loop;
 import braid.merge.Openings;
 import braid.merge.PageSource;
 import braid.model.BraidException;
@@ -53,6 +54,7 @@ final class Flow implements PageSource.Sink {
     private int withheld;
 
     private long patientUntil = Long.MIN_VALUE;
+    private Loop.@Nullable Timer endOfPatience;
 
     Flow(
             Flows flows,
@@ -169,6 +171,7 @@ final class Flow implements PageSource.Sink {
         if (isTrailing()) {
             ring.dropThrough(slowest(), flows.ringBytes(true), Long.MIN_VALUE);
             if (ring.bytes() > flows.ringBytes(true) || (isPatient() && sharedRead.isComingTo(ring.start()))) {
+                waitNoLongerThanIsEarned();
                 return;
             }
         }
@@ -251,6 +254,22 @@ final class Flow implements PageSource.Sink {
         Page quick = page.quickToExpand();
         source.release(page.weight() - quick.weight());
         return quick;
+    }
+
+    /** The next sweep would be too late: a slow subscriber that moves between two sweeps would set the pace. */
+    private void waitNoLongerThanIsEarned() {
+        if (endOfPatience == null) {
+            endOfPatience = flows.loop().schedule(Math.max(0, patientUntil - flows.now()), () -> {
+                if (!closed) {
+                    trim();
+                    goOn();
+                }
+                endOfPatience = null;
+                if (!closed && withheld > 0 && isPatient()) {
+                    waitNoLongerThanIsEarned();
+                }
+            });
+        }
     }
 
     private boolean isPatient() {
