@@ -55,7 +55,9 @@ final class Browser {
         if (!reader.cursors.isEmpty()) {
             past.add(reader);
         }
-        reader = !past.isEmpty() && random.nextBoolean() ? resumed(cluster.pick(past)) : fresh();
+        reader = Bookmark.sometimes(cluster)
+                .map(bookmark -> after(bookmark.feed(), bookmark.cursor()))
+                .orElseGet(() -> !past.isEmpty() && random.nextBoolean() ? resumed(cluster.pick(past)) : fresh());
         if (random.nextInt(3) == 0) {
             reader.via(cluster.pick(cluster.members()));
         }
@@ -70,8 +72,13 @@ final class Browser {
 
     private SimReader resumed(SimReader earlier) {
         Cursor cursor = random.nextBoolean() ? earlier.lastCursor() : cluster.pick(earlier.cursors);
-        SimReader next = new SimReader(cluster, host, client, earlier.feed, List.of(cursor.stream())).after(cursor);
+        SimReader next = after(earlier.feed, cursor);
         return earlier.followsLayouts() ? next : next.firstLayout();
+    }
+
+    private SimReader after(Feed feed, Cursor cursor) {
+        SimReader next = new SimReader(cluster, host, client, feed, List.of(cursor.stream())).after(cursor);
+        return cursor.firstLayout() ? next.firstLayout() : next;
     }
 
     private SimReader fresh() {

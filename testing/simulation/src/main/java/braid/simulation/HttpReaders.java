@@ -4,6 +4,7 @@ import braid.model.Cursor;
 import braid.model.Feed;
 import braid.model.View;
 import braid.testing.SimHost;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -46,9 +47,12 @@ final class HttpReaders implements Readers {
         if (!last.cursors.isEmpty()) {
             past.add(last);
         }
+        SimHttp http = programs.get(seat);
         present.set(
                 seat,
-                !past.isEmpty() && random.nextBoolean() ? resumed(programs.get(seat)) : fresh(programs.get(seat)));
+                Bookmark.sometimes(cluster)
+                        .map(bookmark -> after(http, bookmark.feed(), bookmark.cursor()))
+                        .orElseGet(() -> !past.isEmpty() && random.nextBoolean() ? resumed(http) : fresh(http)));
     }
 
     @Override
@@ -64,9 +68,11 @@ final class HttpReaders implements Readers {
 
     private SimHttpReader resumed(SimHttp http) {
         SimHttpReader earlier = cluster.pick(past);
-        Cursor cursor = cluster.pick(earlier.cursors);
-        return new SimHttpReader(
-                cluster, http, earlier.feed, cursor.stream(), cursor.toString(), random.nextInt(4) == 0);
+        return after(http, earlier.feed, cluster.pick(earlier.cursors));
+    }
+
+    private SimHttpReader after(SimHttp http, Feed feed, Cursor cursor) {
+        return new SimHttpReader(cluster, http, feed, cursor.stream(), cursor.toString(), random.nextInt(4) == 0);
     }
 
     private SimHttpReader fresh(SimHttp http) {
@@ -74,7 +80,8 @@ final class HttpReaders implements Readers {
         int stream = feed.isTable() && random.nextInt(4) == 0
                 ? View.partition(random.nextInt(feed.tables().get(0).partitions()))
                 : random.nextInt(View.WHOLE_FEED, feed.homes().size());
-        String from = random.nextBoolean() ? "earliest" : "latest";
+        Instant time = Instant.ofEpochMilli(http.host.loop().wallMicros() / 1000 + random.nextLong(-3_000, 500));
+        String from = cluster.pick(List.of("earliest", "latest", time.toString()));
         return new SimHttpReader(cluster, http, feed, stream, from, random.nextInt(4) == 0);
     }
 }

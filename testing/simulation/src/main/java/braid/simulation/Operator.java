@@ -3,17 +3,19 @@ package braid.simulation;
 import static braid.model.Invariants.check;
 
 import braid.client.Admin;
+import braid.config.NodeConfig.Policy;
 import braid.link.Futures;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.protocol.AdminProtocol.Shape;
 import braid.protocol.AdminProtocol.Span;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
-/** Moves partitions, resizes a feed, and adds and removes nodes, with no regard for what else is going on. */
+/** Moves partitions, resizes a feed, changes the retention, and adds and removes nodes, with no regard for what else is going on. */
 final class Operator {
     private final SimCluster cluster;
     private final RandomGenerator random;
@@ -50,6 +52,20 @@ final class Operator {
                 "a new feed",
                 admin.createFeed("late", List.of("stock", "orders"), random.nextInt(1, 6))
                         .thenAccept(cluster::remember));
+    }
+
+    /** Raises the retention, or puts it back. It never goes below the plan's, by which the checks know what may be gone. */
+    void changeRetention() {
+        Policy least = cluster.plan.policy();
+        int times = cluster.pick(List.of(1, 1, 2, 100));
+        Duration retention = least.retention().multipliedBy(times);
+        order(
+                "the retention times " + times,
+                admin.previewSettings(retention, least.retentionBytes() * times, null)
+                        .thenCompose(admin::changeSettings)
+                        .exceptionallyCompose(error -> Futures.isRefusal(error, ErrorCode.CONFLICT)
+                                ? CompletableFuture.completedFuture(null) // Another change came between.
+                                : CompletableFuture.failedFuture(error)));
     }
 
     void changeNodes() {

@@ -6,10 +6,13 @@ import braid.model.Cursor;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.HandOff;
+import braid.model.Position;
+import braid.model.Stamps;
 import braid.model.View;
 import braid.simulation.check.Reading;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.netty.handler.codec.http.HttpResponse;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -30,7 +33,7 @@ final class SimHttpReader implements SimHttp.Listener {
     private int status;
     private boolean closed;
 
-    /** Starts at {@code earliest}, {@code latest} or a cursor. */
+    /** Starts at {@code earliest}, {@code latest}, a time or a cursor. */
     SimHttpReader(SimCluster cluster, SimHttp http, Feed feed, int stream, String from, boolean untilNow) {
         this.cluster = cluster;
         this.random = cluster.random();
@@ -39,9 +42,15 @@ final class SimHttpReader implements SimHttp.Listener {
         this.stream = stream;
         this.from = from;
         this.untilNow = untilNow;
-        this.reading = cluster.history.read(http.host.name(), View.of(feed, stream));
-        if (!from.equals("earliest") && !from.equals("latest")) {
-            reading.resumes(Cursor.parse(from));
+        boolean isTime = from.contains(":");
+        Cursor cursor = isTime || from.equals("earliest") || from.equals("latest") ? null : Cursor.parse(from);
+        View view = new View(feed.id(), feed.identity(), stream, cursor != null && cursor.firstLayout());
+        this.reading = cluster.history.read(http.host.name(), view);
+        if (cursor != null) {
+            reading.resumes(cursor);
+        } else if (isTime) {
+            reading.startsAfter(
+                    Position.passed(Stamps.ofMillis(Instant.parse(from).toEpochMilli()) - 1));
         }
         ask();
     }

@@ -91,6 +91,7 @@ public final class Simulation {
         Operator operator = new Operator(cluster, changes, log);
         // It takes many moves before old layouts go while readers still have cursors in them.
         scatter(cluster.plan.trims() ? pick(0, 3, 30, 30) : pick(0, 1, 3, 6), stormMicros, operator::reshape);
+        scatter(cluster.plan.trims() ? pick(0, 1, 4) : 0, stormMicros, operator::changeRetention);
         // Clients can tell a lost change from a trimmed one only where nothing is trimmed.
         boolean disastrous = !cluster.plan.trims() && random.nextInt(3) == 0;
         if (!disastrous) {

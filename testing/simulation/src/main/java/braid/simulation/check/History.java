@@ -34,6 +34,7 @@ public final class History {
 
     private final List<Pruning> prunings = new ArrayList<>();
     private final List<Write> writes = new ArrayList<>();
+    private final List<Cursor> givenCursors = new ArrayList<>();
     private final List<Reading> readings = new ArrayList<>();
     private final List<PartitionReading> partitionReadings = new ArrayList<>();
     private final List<TeamLog> teams = new ArrayList<>();
@@ -113,6 +114,12 @@ public final class History {
     /** Notes that a reader was given a cursor, so that whoever resumes from it inherits its past. */
     public void gave(Cursor cursor, Reading reading) {
         origins.putIfAbsent(new Resumption(cursor, reading.view), reading.originAt(cursor));
+        givenCursors.add(cursor);
+    }
+
+    /** Returns every cursor that any reader has been given, through any interface. */
+    public List<Cursor> givenCursors() {
+        return givenCursors;
     }
 
     Reading.@Nullable Origin originOf(Cursor cursor, View view) {
