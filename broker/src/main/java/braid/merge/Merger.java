@@ -18,6 +18,7 @@ import braid.peer.NodeContext;
 import braid.shard.ShardProtocol.Fencing;
 import braid.shard.ShardProtocol.News;
 import braid.shard.ShardProtocol.OpenWatch;
+import braid.shard.ShardProtocol.Stretch;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -198,6 +199,8 @@ public final class Merger implements PageSource {
         lastHandOff = view.handOffBelow(mergers.handOffs.of(feed), end());
         long earliestAt = lineage.at(position).earliestAt();
         int window = Math.max(MIN_SUBSCRIPTION_BYTES, SUBSCRIPTION_BYTES_IN_ALL / partitions.size());
+        Stretch stretch =
+                new Stretch(view, feed.layoutAt(position.completeStamp() + 1).version(), end());
         partitions.forEach((shard, set) -> {
             Fencing fencing = view.followsLayouts() && shard == view.homeIn(feed)
                     ? new Fencing(feed.id(), view.stream(), feed.settled())
@@ -214,7 +217,8 @@ public final class Merger implements PageSource {
                             earliestAt,
                             lineage.recoveries(),
                             window,
-                            fencing));
+                            fencing,
+                            stretch));
             subscriptions.add(subscription);
             subscription.await(awaited);
             subscription.open();

@@ -136,7 +136,8 @@ final class ShardSubscription extends IncomingSubscription {
                 interest.earliestAt(),
                 interest.recoveries(),
                 credit,
-                interest.fencing());
+                interest.fencing(),
+                interest.stretch());
     }
 
     @Override

@@ -3,6 +3,8 @@ package braid.shard;
 import braid.host.Loop;
 import braid.link.Futures;
 import braid.link.Link;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
 import braid.model.Piece;
 import braid.model.Position;
 import braid.model.Stamps;
@@ -38,6 +40,8 @@ final class MergerSubscription extends OutgoingSubscription {
     private @Nullable Registration registration;
     private Position position;
     private long fence = Fences.NO_LIMIT;
+    /** What was trimmed up to this stamp is known not to be the view's. */
+    private long nothingThrough = Stamps.NONE;
     /** Whether a watched partition may have changed after {@link #position}. */
     private boolean ready = true;
 
@@ -109,14 +113,17 @@ final class MergerSubscription extends OutgoingSubscription {
     private long limit() {
         boolean settled = request.earliestAt() <= shard.closedStamp()
                 || request.partitions().isEmpty();
-        return settled ? Math.min(shard.closedStamp(), fence) : Stamps.NONE - 1;
+        return settled
+                ? Math.min(
+                        shard.closedStamp(), Math.min(fence, request.stretch().end()))
+                : Stamps.NONE - 1;
     }
 
     private void read(long limit) {
         reading = true;
         ready = limit < shard.closedStamp();
         int maxBytes = (int) Math.max(MIN_READ_BYTES, Math.min(MAX_READ_BYTES, credit()));
-        long start = shard.marks().startAt(request.earliestAt());
+        long start = Math.max(nothingThrough, shard.marks().startAt(request.earliestAt()));
         Position after = position.completeStamp() < start ? Position.endOf(start) : position;
         CompletableFuture<Slice> result = shard.logs().read(request.partitions(), after, limit, maxBytes);
         boolean fromMemory = result.isDone();
@@ -144,7 +151,20 @@ final class MergerSubscription extends OutgoingSubscription {
                         });
                     }
                 },
-                this::end);
+                refusal -> onRefused(refusal, after));
+    }
+
+    private void onRefused(BraidException refusal, Position after) {
+        long spared = refusal.code() == ErrorCode.CURSOR_EXPIRED
+                ? TrimNote.nothingThrough(shard, request, after)
+                : Stamps.NONE;
+        if (spared > after.completeStamp()) {
+            nothingThrough = spared;
+            ready = true;
+            goOnLater();
+        } else {
+            end(refusal);
+        }
     }
 
     /** Returns the pieces of the slice's last stamp if they must wait. The earlier ones are within the credit. */

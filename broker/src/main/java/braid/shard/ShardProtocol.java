@@ -5,6 +5,7 @@ import braid.model.PartitionSet;
 import braid.model.Piece;
 import braid.model.Position;
 import braid.model.Stamps;
+import braid.model.View;
 import braid.peer.ToShard;
 import braid.protocol.ReadProtocol.Allow;
 import braid.protocol.WriteProtocol.SessionOpened;
@@ -37,8 +38,12 @@ public final class ShardProtocol implements Vocabulary.Protocol {
             long earliestAt,
             int recoveries,
             int credit,
-            @Nullable Fencing fencing)
+            @Nullable Fencing fencing,
+            Stretch stretch)
             implements Message {}
+
+    /** The part of a view that a watch is for: the version of the layout in which it begins, and its last stamp. */
+    public record Stretch(View view, long layout, long end) {}
 
     /** The stream whose fences bind a watch, and the last proposal whose outcome its merger knows. */
     public record Fencing(int feed, int stream, long settled) {}

@@ -1,12 +1,14 @@
 package braid.upkeep;
 
 import braid.history.Manifest;
+import braid.host.Loop;
 import braid.link.Futures;
 import braid.model.ClusterSettings;
 import braid.model.Stamps;
 import braid.peer.NodeContext;
 import braid.shard.Command;
 import braid.shard.Shard;
+import braid.shard.TrimNotes;
 import braid.upkeep.UpkeepProtocol.HeadStart;
 import braid.upkeep.UpkeepProtocol.TrimPending;
 import braid.upkeep.UpkeepProtocol.Wish;
@@ -32,10 +34,13 @@ final class Ledger {
 
     private final NodeContext context;
     private final SettingsCheck settingsCheck;
+    private final TrimNotes notes;
     private final Map<Integer, Heard> heard = new TreeMap<>();
     private long watchedStart = -1;
     private long watchedSinceMicros;
     private boolean sealing;
+    /** Ends when the last trim that was due has its notes, or has waited long enough for them. */
+    private CompletableFuture<Doom> noting = CompletableFuture.completedFuture(new Doom(0, 0));
 
     /** The trim that has been proposed and is not applied yet, or 0. */
     private long trimmingThrough;
@@ -51,7 +56,8 @@ final class Ledger {
     /** What a majority call past retention. */
     private long lapsedThrough;
 
-    Ledger(NodeContext context, SettingsCheck settingsCheck) {
+    Ledger(NodeContext context, SettingsCheck settingsCheck, TrimNotes notes) {
+        this.notes = notes;
         this.context = context;
         this.settingsCheck = settingsCheck;
     }
@@ -114,8 +120,10 @@ final class Ledger {
                 .filter(doom -> now >= doom.atMicros)
                 .reduce((first, later) -> later)
                 .orElse(null);
-        if (due != null) {
-            trim(shard, wish.settings(), due, isStalledByFullDisks ? Math.max(due.through, through) : 0);
+        if (due != null && isStalledByFullDisks) {
+            trim(shard, wish.settings(), due, Math.max(due.through, through));
+        } else if (due != null && noting.isDone()) {
+            noteAndTrim(shard, wish.settings(), due);
         }
         if (!sealing
                 && shard.logs().lastStamp() > manifest.openStart()
@@ -136,6 +144,25 @@ final class Ledger {
 
     private long doomedThrough() {
         return dooms.isEmpty() ? 0 : dooms.getLast().through;
+    }
+
+    /** The notes make errors exact, which is not worth outgrowing the size or the grace. */
+    private void noteAndTrim(Shard shard, ClusterSettings settings, Doom doom) {
+        CompletableFuture<Doom> noted = new CompletableFuture<>();
+        noting = noted;
+        long graceMicros =
+                settings.limitsSize() ? 0 : settings.retentionMillis() * 1000 / Retention.GRACES_PER_RETENTION;
+        Loop.Timer patience =
+                context.loop().schedule(Math.max(Upkeep.ROUND_MICROS, graceMicros), () -> noted.complete(doom));
+        var unused = notes.noteThrough(shard, doom.through).thenRun(() -> noted.complete(doom));
+        Futures.whenDone(
+                context.loop(),
+                noted,
+                ready -> {
+                    patience.cancel();
+                    trim(shard, settings, ready, 0);
+                },
+                context.loop()::fail);
     }
 
     /** Trims what is doomed if the settings are still in force, and tells full replicas how far to go ahead, unless 0. */

@@ -14,6 +14,7 @@ import braid.shard.Shard;
 import braid.shard.ShardProtocol.Earliest;
 import braid.shard.ShardProtocol.Stamped;
 import braid.shard.Shards;
+import braid.shard.TrimNotes;
 import braid.upkeep.UpkeepProtocol.HeadStart;
 import braid.upkeep.UpkeepProtocol.TrimPending;
 import braid.upkeep.UpkeepProtocol.Wish;
@@ -39,7 +40,7 @@ final class Retention {
     static final int FILES_PER_RETENTION = 8;
 
     /** The grace is this part of the retention. */
-    private static final int GRACES_PER_RETENTION = 100;
+    static final int GRACES_PER_RETENTION = 100;
 
     /** A restart keeps files longer by at most this part of the retention, and the time for which the node is down. */
     private static final int SAVES_PER_RETENTION = 200;
@@ -49,6 +50,7 @@ final class Retention {
     private final Cleaner cleaner;
     private final SettingsCheck settingsCheck;
     private final Growth growth;
+    private final TrimNotes notes;
     private final Map<Integer, Ledger> ledgers = new TreeMap<>();
 
     Retention(NodeContext context, Shards shards, Cleaner cleaner) {
@@ -56,6 +58,7 @@ final class Retention {
         this.context = context;
         this.shards = shards;
         this.settingsCheck = new SettingsCheck(context, shards);
+        this.notes = new TrimNotes(context, shards);
         this.growth = new Growth((int) (context.config().tuning().headStartMicros() / Upkeep.ROUND_MICROS));
         shards.all().stream() // A reader may have started just before this node did.
                 .filter(shard -> shard.logs().lastStamp() > 0)
@@ -210,6 +213,6 @@ final class Retention {
     }
 
     private Ledger ledgerOf(Shard shard) {
-        return ledgers.computeIfAbsent(shard.id(), id -> new Ledger(context, settingsCheck));
+        return ledgers.computeIfAbsent(shard.id(), id -> new Ledger(context, settingsCheck, notes));
     }
 }

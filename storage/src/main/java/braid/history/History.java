@@ -15,6 +15,7 @@ import java.util.OptionalLong;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -152,6 +153,26 @@ public final class History {
         return trimmedThrough() == 0
                 ? CompletableFuture.completedFuture(0L)
                 : ask((reader, historyView) -> reader.earliest(historyView, partitions));
+    }
+
+    /** Has a worker go through the last trimmed change of each of some partitions, in stream order. */
+    public <T> CompletableFuture<T> withLastTrimmed(PartitionSet partitions, Function<List<Position>, T> use) {
+        return ask((reader, historyView) -> use.apply(reader.lastTrimmed(historyView, partitions)));
+    }
+
+    /**
+     * Has a worker go through some partitions' durable changes between two stamps, a window at a time, and perhaps twice.
+     * Like a scrub, that counts as nobody's read.
+     */
+    public CompletableFuture<Void> survey(PartitionSet partitions, long after, long through, Consumer<Piece> use) {
+        if (after >= through) {
+            return CompletableFuture.completedFuture(null);
+        }
+        if (through > durable.through()) {
+            return Futures.refused(ErrorCode.BUSY, "History has not come so far.");
+        }
+        return ask((reader, historyView) -> reader.survey(historyView, partitions, after, through, use))
+                .thenCompose(reached -> survey(partitions, reached, through, use));
     }
 
     public CompletableFuture<long[]> countThrough(PartitionSet partitions, long stamp, long[] cuts) {

@@ -15,6 +15,7 @@ import braid.readiness.Visits;
 import braid.wire.Bytes;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 
 /** Answers readers from history files. Belongs to one worker, and serves many shards from the same caches. */
 final class HistoryReader {
@@ -69,10 +70,38 @@ final class HistoryReader {
 
     /** Returns the stamp of these partitions' last trimmed change, or 0. */
     long earliest(HistoryView historyView, PartitionSet partitions) {
-        List<Position> endPositions = endPositionsAt(historyView, historyView.firstStart(), partitions);
+        List<Position> endPositions = lastTrimmed(historyView, partitions);
         return endPositions.isEmpty()
                 ? Stamps.NONE
                 : endPositions.get(endPositions.size() - 1).stamp();
+    }
+
+    List<Position> lastTrimmed(HistoryView historyView, PartitionSet partitions) {
+        return endPositionsAt(historyView, historyView.firstStart(), partitions);
+    }
+
+    /** Passes on some partitions' changes between two stamps in the next window that has any. Returns how far it has come. */
+    long survey(HistoryView historyView, PartitionSet partitions, long after, long through, Consumer<Piece> use) {
+        Position at = skipTrimmed(historyView, partitions, Position.endOf(after));
+        if (at.stamp() >= through) {
+            return through;
+        }
+        Route route = routeAfter(historyView, partitions, at.stamp());
+        Summary summary = route.windows;
+        int index = summary.windowAfter(at.stamp());
+        if (route.ready >>> index == 0) {
+            return summary.through();
+        }
+        index += Long.numberOfTrailingZeros(route.ready >>> index);
+        Window window = window(historyView, summary, index);
+        Selection selection =
+                use(historyView, summary.start(), file -> window.read(file, partitions, at, new Visits()));
+        for (Piece piece : selection.pieces()) {
+            if (piece.stamp() <= through) {
+                use.accept(piece.select(selection::isNews));
+            }
+        }
+        return summary.ends()[index];
     }
 
     /** Returns the {@link Tally} of these partitions' sequence numbers at the end of a stamp. */
@@ -170,7 +199,7 @@ final class HistoryReader {
                 || after.completeStamp() >= historyView.firstStart()) {
             return after;
         }
-        List<Position> endPositions = endPositionsAt(historyView, historyView.firstStart(), partitions);
+        List<Position> endPositions = lastTrimmed(historyView, partitions);
         if (!endPositions.isEmpty() && after.isBefore(endPositions.get(endPositions.size() - 1))) {
             throw expired(after, endPositions.get(endPositions.size() - 1));
         }

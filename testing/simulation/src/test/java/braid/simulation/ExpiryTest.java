@@ -4,13 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.model.Cursor;
 import braid.model.ErrorCode;
+import braid.model.Table;
+import braid.model.View;
 import braid.simulation.SimCluster.Plan;
 import braid.simulation.check.Write;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A cursor expires exactly if retention has removed a later change of a partition that its stream has owned since. */
+/** A cursor expires exactly if retention has removed a later change of its stream. */
 class ExpiryTest extends Story {
     @BeforeEach
     void startWithTwoStreamsInEachOfTwoShards() {
@@ -48,6 +53,43 @@ class ExpiryTest extends Story {
         saveAndLetExpire(keyOfStream(1));
         Write fresh = save(keyOfStream(3));
         assertThat(readToEnd(reader(3).after(cursor)).changes).containsExactly(fresh);
+    }
+
+    @Test
+    void norDoesALaterChangeOfAPartitionThatHasLeft() {
+        String leaver = keyOfStream(0);
+        Cursor tooEarly = readToEnd(reader(0)).lastCursor();
+        save(leaver);
+        SimReader reader = reader(0).limit(1).open();
+        await(reader::isClosed);
+        world.await(move(keyOfStream(2), 0));
+        world.await(move(leaver, 1));
+
+        saveAndLetExpire(leaver);
+        Write fresh = save(keyOfStream(2));
+
+        assertThat(readToEnd(reader(0).after(reader.lastCursor())).changes).containsExactly(fresh);
+        assertThat(readToEnd(reader(0).after(tooEarly)).failure().code()).isEqualTo(ErrorCode.CURSOR_EXPIRED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, View.WHOLE_FEED})
+    void aPrefixFeedsCursorExpiresOnlyForItsOwnKeys(int stream) {
+        Table stock = cluster.createTable("stock", 1, "/");
+        changes = cluster.createFeed("mine", List.of("stock"), List.of("mine/"), 1);
+        orders = stock;
+        Cursor tooEarly = readToEnd(reader(stream)).lastCursor();
+        save("mine/1");
+        Cursor cursor = readToEnd(reader(stream)).lastCursor();
+
+        for (int trims = 0; trims < 2; trims++) {
+            save("theirs/" + trims);
+            pass(15);
+        }
+        Write fresh = save("mine/2");
+
+        assertThat(readToEnd(reader(stream).after(cursor)).changes).containsExactly(fresh);
+        assertThat(readToEnd(reader(stream).after(tooEarly)).failure().code()).isEqualTo(ErrorCode.CURSOR_EXPIRED);
     }
 
     private void saveAndLetExpire(String key) {

@@ -258,7 +258,7 @@ public final class Reading {
         verifyHandOffs(feed, end);
     }
 
-    /** A stream that owned a partition for a while cannot tell whether a change trimmed from it fell in that while. */
+    /** Only a change of the view expires a cursor. Of a write that nobody has read, only the partition is known. */
     private boolean mayHaveExpired(Feed feed) {
         Position cursor = requireNonNullElse(reached, Position.START);
         List<Long> laterLayouts = feed.layouts().stream()
@@ -266,9 +266,9 @@ public final class Reading {
                 .toList();
         return history.writes().stream()
                 .limit(trimmableAtExpiry)
-                .filter(write -> write.position == null || cursor.isBefore(write.position))
-                .anyMatch(write ->
-                        laterLayouts.stream().anyMatch(stamp -> History.isInPartitions(write, stamp, feed, view)));
+                .anyMatch(write -> write.position != null
+                        ? cursor.isBefore(write.position) && History.isIn(write, feed, view)
+                        : laterLayouts.stream().anyMatch(stamp -> History.isInPartitions(write, stamp, feed, view)));
     }
 
     private boolean wasBeforeADroppedLayout(Feed feed) {

@@ -1,0 +1,133 @@
+package braid.shard;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import braid.history.History;
+import braid.model.Feed;
+import braid.model.Layout;
+import braid.model.PartitionSet;
+import braid.model.Piece;
+import braid.model.Position;
+import braid.model.RunIndex;
+import braid.model.Stamps;
+import braid.model.View;
+import braid.peer.NodeContext;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BinaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * On a shard's leader: brings the {@link TrimNote}s up to date before a trim. A prefix feed's follows every trim of its
+ * partitions, and another feed's only a trim that passes a move. Without a note a cursor may expire in vain, but never skips.
+ */
+public final class TrimNotes {
+    private final NodeContext context;
+
+    public TrimNotes(NodeContext context, Shards shards) {
+        this.context = context;
+        DropSweeper.start(context, shards, shard -> TrimNote.sweep(shard, context.catalog()));
+    }
+
+    /** Notes the changes up to a stamp, one feed after the other. A feed whose changes cannot be read is left out. */
+    public CompletableFuture<?> noteThrough(Shard shard, long through) {
+        CompletableFuture<?> done = completedFuture(null);
+        for (Feed feed : context.catalog().feeds()) {
+            long end = feed.prefixes().isEmpty() ? feed.layoutAt(through + 1).since() : through;
+            if (end > Stamps.NONE && end <= through) {
+                done = done.thenCompose(earlier -> note(shard, feed, end).exceptionally(unreadable -> null));
+            }
+        }
+        return done;
+    }
+
+    private CompletableFuture<Long> note(Shard shard, Feed feed, long end) {
+        int recoveries = context.catalog().recoveries().size();
+        TrimNote before = TrimNote.in(shard, feed.id(), feed.identity(), recoveries);
+        if (before != null && before.through() >= end) {
+            return completedFuture(Stamps.NONE);
+        }
+        PartitionSet partitions =
+                feed.partitionsOf(View.WHOLE_FEED, feed.layout()).get(shard.id());
+        if (partitions == null) {
+            return completedFuture(Stamps.NONE);
+        }
+        History history = shard.logs().history();
+        Sketch sketch = new Sketch(feed, before);
+        return history.withLastTrimmed(partitions, sketch::takeTrimmed)
+                .thenCompose(after -> history.survey(partitions, after, end, sketch::take))
+                .thenCompose(surveyed -> sketch.hasNews
+                        ? shard.update(List.of(sketch.toNote(recoveries, end).put(feed.id())))
+                        : completedFuture(Stamps.NONE));
+    }
+
+    /** A note in the making. One worker at a time fills it in. */
+    private static final class Sketch {
+        private static final BinaryOperator<Position> LATER = BinaryOperator.maxBy(Comparator.naturalOrder());
+        private final Feed feed;
+        private final KeyFilter filter;
+        private final Map<Integer, Position> lasts = new TreeMap<>();
+        private final long known;
+        private Position floor = Position.START;
+        private boolean hasNews;
+
+        Sketch(Feed feed, @Nullable TrimNote before) {
+            this.feed = feed;
+            this.filter = new KeyFilter(feed.prefixes());
+            this.known = before == null ? Stamps.NONE : before.through();
+            this.hasNews = feed.prefixes().isEmpty();
+            if (before != null) {
+                before.lasts().forEach(last -> lasts.put(last.stream(), last.position()));
+                boolean missedAMove = feed.layoutAt(known + 1).version() != before.layout();
+                floor = missedAMove ? LATER.apply(before.floor(), Position.endOf(known)) : before.floor();
+            }
+        }
+
+        /**
+         * Takes each partition's last trimmed change for the feed's, and returns the stamp after which history must be read.
+         * If a move came before the last of them, it is unknown which streams had the earlier ones.
+         */
+        long takeTrimmed(List<Position> trimmed) {
+            long through = known;
+            for (Position last : trimmed) {
+                if (last.stamp() > known) {
+                    add(last);
+                    through = Math.max(through, last.stamp());
+                }
+            }
+            Layout layout = feed.layoutAt(through);
+            if (layout.since() > known) {
+                floor = LATER.apply(floor, Position.endOf(layout.since()));
+            }
+            return through;
+        }
+
+        void take(Piece piece) {
+            hasNews = true;
+            for (Piece wanted : filter.apply(List.of(piece))) {
+                for (RunIndex run = wanted.runIndex(); run.next(); ) {
+                    add(new Position(run.stamp(), run.partition(), run.lastSequence()));
+                }
+            }
+        }
+
+        TrimNote toNote(int recoveries, long through) {
+            return new TrimNote(
+                    feed.identity(),
+                    recoveries,
+                    feed.layoutAt(through + 1).version(),
+                    through,
+                    floor,
+                    lasts.entrySet().stream()
+                            .map(last -> new TrimNote.Last(last.getKey(), last.getValue()))
+                            .toList());
+        }
+
+        private void add(Position change) {
+            lasts.merge(feed.streamOf(change.partition(), change.stamp()), change, LATER);
+        }
+    }
+}
