@@ -17,6 +17,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [commit-during-a-leave](commit-during-a-leave.md) | A commit during a leave never completed |
 | [copied-file-lived-twice](copied-file-lived-twice.md) | A file that was copied while a replica was down lived for twice the retention |
 | [copy-stopped-at-kafka-records](copy-stopped-at-kafka-records.md) | `tail --json` piped into `put` stopped at some Kafka records, and dropped timestamps |
+| [cursor-expired-with-nothing-missed](cursor-expired-with-nothing-missed.md) | A cursor expired although its stream had lost nothing |
 | [cursor-taken-for-another](cursor-taken-for-another.md) | A cursor was taken for that of something else |
 | [cut-off-majority-during-a-recovery](cut-off-majority-during-a-recovery.md) | A majority that is cut off acknowledges writes during a forced recovery |
 | [cut-read-behind-a-tunnel](cut-read-behind-a-tunnel.md) | A cut HTTP/1.0 read looked complete behind a tunnel |
@@ -36,6 +37,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [empty-recovery-dropped-groups](empty-recovery-dropped-groups.md) | A shard that was recovered empty dropped its groups unannounced |
 | [failed-repair-counted-as-sound](failed-repair-counted-as-sound.md) | A repair whose sync failed counted as sound after a restart |
 | [false-end-of-partition](false-end-of-partition.md) | A Kafka consumer was told that it was at a partition's end while older records waited |
+| [fast-reader-held-to-a-slow-team](fast-reader-held-to-a-slow-team.md) | A fast reader that reached a slower team was held to its pace |
 | [fillers-of-a-wide-topic](fillers-of-a-wide-topic.md) | One Kafka consumer that caught up on a wide topic ended its node |
 | [first-round-waited-for-a-cut](first-round-waited-for-a-cut.md) | An intake's first round waited for the end of a cut |
 | [five-voters-false-assurance](five-voters-false-assurance.md) | The preview of a recovery promised no loss where two of five voters survived |
@@ -50,6 +52,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [head-start-lost-with-the-leader](head-start-lost-with-the-leader.md) | A start at `earliest` expired at once if a leader changed |
 | [held-hand-off-not-shown](held-hand-off-not-shown.md) | A hand-off that held an HTTP worker was shown nowhere |
 | [hidden-names-by-number](hidden-names-by-number.md) | Any token could list the names of tables and feeds that it may not see |
+| [history-paced-below-the-writes](history-paced-below-the-writes.md) | History was paced below the write rate, until a reader expired |
 | [history-read-expands-a-window](history-read-expands-a-window.md) | One read of history ended a majority of the nodes |
 | [http-worker-starved-streams](http-worker-starved-streams.md) | An HTTP worker that was behind got one stream at a time |
 | [image-made-a-group](image-made-a-group.md) | A page of another origin could make a group with an image tag |
@@ -91,6 +94,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [quiet-producer-not-told](quiet-producer-not-told.md) | A Kafka producer that was quiet for 15 minutes was not told of a loss, and its late retry was saved twice |
 | [raised-files-came-too-late](raised-files-came-too-late.md) | Every file asked for a longer retention, and the first nodes to start trimmed by the old one |
 | [readers-copy-the-feed](readers-copy-the-feed.md) | Idle HTTP readers of an often reshaped feed ended the node |
+| [rebuild-outlasted-the-retention](rebuild-outlasted-the-retention.md) | Under heavy writes, a rebuild took longer than the retention |
 | [recovered-catalog-deleted-sound-replicas](recovered-catalog-deleted-sound-replicas.md) | After a recovery of the catalog from an old copy, nodes deleted sound replicas |
 | [refused-commit-was-stored](refused-commit-was-stored.md) | A refused Kafka commit sent its group back to offset 0 |
 | [refused-write-saved-later](refused-write-saved-later.md) | A write that a node had refused was saved later, over newer ones |
