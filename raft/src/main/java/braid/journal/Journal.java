@@ -58,6 +58,9 @@ public final class Journal {
     private @Nullable Commit saving;
     private boolean startScheduled;
     private boolean writeRefused;
+    /** What the start found, until there has been room to secure it. Nothing is written before. */
+    private @Nullable Recovery unsecured;
+
     private BooleanSupplier needsMark = () -> false;
     private @Nullable EndMark end;
     /** Whether the disk may have a mark, and whether this process has saved it. */
@@ -79,16 +82,15 @@ public final class Journal {
         this.segmentToAskAt = floor + leftSegments + SEGMENTS_BETWEEN_RELEASES;
     }
 
-    /** Blocks to hand over each surviving record with its place, in order. All of them are durable. */
+    /** Blocks to hand over each surviving record with its place, in order. All of them are durable, or else the journal {@link #isWaitingForRoom}, and they are with the next sync. */
     public static Journal open(Host host, int segmentBytes, BiConsumer<Bytes, Place> replay) throws IOException {
         Recovery found = Recovery.of(host.disk());
+        boolean secured = found.secure(host.disk());
         KeptSegments kept = new KeptSegments(host, found.files());
-        found.unused().stream().filter(SegmentFile::isKept).forEach(kept::retire);
-        List<SegmentFile> unused = new ArrayList<>(found.unused());
-        unused.removeIf(SegmentFile::isKept);
         Journal journal;
         if (found.live().isEmpty()) {
-            SegmentFile file = unused.isEmpty() ? Spares.create(host.disk()) : unused.remove(0);
+            SegmentFile spare = found.takeSpare();
+            SegmentFile file = spare == null ? Spares.create(host.disk()) : spare;
             try {
                 file.resize(segmentBytes);
             } catch (Disk.FullException noRoom) {
@@ -108,8 +110,14 @@ public final class Journal {
             segment.replay(record -> replay.accept(
                     Bytes.of(record.copy()), Place.of(segment.number(), segment.file(), record.offset())));
         }
-        journal.spares.giveBack(unused);
         journal.markFound = EndMark.load(host.disk()) != null;
+        if (secured) {
+            journal.recycle(found.unused());
+        } else {
+            journal.unsecured = found;
+            journal.writeRefused = true;
+            var unused = journal.sync();
+        }
         return journal;
     }
 
@@ -274,9 +282,13 @@ public final class Journal {
 
     private void recycleBefore(long segment) {
         var released = live.headMap(segment, false);
-        spares.giveBack(reusable(released.values()));
-        released.values().stream().filter(SegmentFile::isKept).forEach(kept::retire);
+        recycle(released.values());
         released.clear();
+    }
+
+    private void recycle(Collection<SegmentFile> files) {
+        spares.giveBack(reusable(files));
+        files.stream().filter(SegmentFile::isKept).forEach(kept::retire);
     }
 
     private void startCommit() {
@@ -287,7 +299,7 @@ public final class Journal {
         Commit commit = next;
         next = new Commit();
         saving = commit;
-        if (commit.writes.isEmpty()) {
+        if (commit.writes.isEmpty() && unsecured == null) {
             finish(commit);
         } else {
             save(commit, needsMark.getAsBoolean() ? end : null);
@@ -298,12 +310,13 @@ public final class Journal {
         List<SegmentWrite> writes = commit.writes;
         boolean isFirstMark = mark != null && !markSaved;
         boolean dropsMark = mark == null && markFound;
-        // A kept segment and a new mark have no room set aside for them. The spare files are that room.
-        boolean needsRoom = writeRefused && (isFirstMark || writes.stream().anyMatch(SegmentWrite::isKept));
-        SegmentFile toFree = needsRoom ? spares.surrender() : null;
+        Recovery found = unsecured;
+        // No room is set aside for a kept segment or a new mark, nor for any write where files are copied on write. The
+        // spare files are that room.
+        SegmentFile toFree = writeRefused ? spares.surrender() : null;
         Callable<Boolean> job = () -> {
             Spares.discard(disk, toFree);
-            if (!write(writes)) {
+            if ((found != null && !found.secure(disk)) || !write(writes)) {
                 return false;
             }
             if (dropsMark) {
@@ -315,6 +328,12 @@ public final class Journal {
     }
 
     private void onWritten(Commit commit, @Nullable EndMark mark, boolean saved) {
+        if (saved && unsecured != null) {
+            recycle(unsecured.unused());
+            unsecured = null;
+        } else if (saved && writeRefused) {
+            spares.replenish(); // Until they are back, the disk counts as full.
+        }
         writeRefused = !saved;
         if (saved) {
             markSaved = mark != null;

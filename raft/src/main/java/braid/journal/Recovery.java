@@ -8,11 +8,12 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The latest state of a journal that its files still hold in full, with all that came after it erased.
+ * The latest state of a journal that its files still hold in full. All that came after it is erased by {@link #secure}.
  *
  * <p>Damage cuts the journal short. If the cut falls before a release whose segments have since been reused, the rest
  * is no state that the journal was ever in, and so nothing survives.
@@ -57,15 +58,42 @@ record Recovery(List<StoredSegment> live, List<SegmentFile> unused) {
                 unused.add(segment.file());
             }
         }
-        // The next records take the place of what was lost, and none of that may ever seem to follow them.
-        for (SegmentFile file : unused) {
-            file.erase(0, Math.min(SegmentHeader.BYTES, file.file().size()));
-        }
-        if (!live.isEmpty()) {
-            StoredSegment last = live.get(live.size() - 1);
-            last.secure();
-        }
         return new Recovery(live, unused);
+    }
+
+    /**
+     * Makes what was found durable, and erases the rest. Where writing over a file takes room, as on btrfs, unused files give
+     * up theirs. Returns false if that was not enough, and may then be called again.
+     */
+    boolean secure(Disk disk) throws IOException {
+        while (true) {
+            try {
+                // The next records take the place of what was lost, and none of that may ever seem to follow them.
+                for (SegmentFile file : unused) {
+                    file.erase(0, Math.min(SegmentHeader.BYTES, file.file().size()));
+                }
+                if (!live.isEmpty()) {
+                    live.get(live.size() - 1).secure();
+                }
+                return true;
+            } catch (Disk.FullException noRoom) {
+                SegmentFile spare = takeSpare();
+                if (spare == null) {
+                    return false;
+                }
+                Spares.discard(disk, spare);
+                disk.syncFolder();
+            }
+        }
+    }
+
+    /** Takes out an unused file that history does not point into. */
+    @Nullable
+    SegmentFile takeSpare() {
+        SegmentFile spare =
+                unused.stream().filter(file -> !file.isKept()).findFirst().orElse(null);
+        unused.remove(spare);
+        return spare;
     }
 
     List<SegmentFile> files() {

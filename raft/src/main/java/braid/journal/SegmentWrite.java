@@ -24,10 +24,6 @@ final class SegmentWrite {
         this.end = position == 0 ? SegmentHeader.BYTES : position;
     }
 
-    boolean isKept() {
-        return file.isKept();
-    }
-
     /** Adds a frame, and returns the segment's length with it. */
     long add(int kind, List<Bytes> payload) {
         records.add(new Pending(kind, payload));

@@ -95,7 +95,7 @@ final class Spares {
         return full;
     }
 
-    private void replenish() {
+    void replenish() {
         if (preparing || (returned.isEmpty() && ready.size() >= wanted)) {
             return;
         }

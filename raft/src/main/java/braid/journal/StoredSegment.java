@@ -2,6 +2,7 @@ package braid.journal;
 
 import braid.wire.Bytes;
 import java.io.IOException;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -44,7 +45,9 @@ record StoredSegment(SegmentFile file, SegmentHeader header, int length, long fl
     void secure() throws IOException {
         Bytes content = file.readAll();
         requireUnchanged(scan(file, header, content, record -> {}));
-        file.file().write(0, content.slice(0, length));
+        // The header gets this release's version, so that an earlier one refuses the folder from now on.
+        file.file()
+                .write(0, List.of(header.encode(), content.slice(SegmentHeader.BYTES, length - SegmentHeader.BYTES)));
         file.erase(length, content.length());
     }
 

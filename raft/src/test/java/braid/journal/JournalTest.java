@@ -95,6 +95,29 @@ class JournalTest {
     }
 
     @Test
+    void aFullDiskThatCopiesOnWriteGivesUpSpareFilesAndStillStarts() throws IOException {
+        disk.copyOnWrite();
+        save("first");
+        disk.fill(0);
+        save("second");
+
+        disk.fill(-100 * SEGMENT); // Others take whatever room it frees.
+        for (int start = 0; start < 2; start++) {
+            restart();
+            assertThat(replayed).containsExactly("first", "second");
+        }
+        var durable = journal.sync();
+        world.runFor(Duration.ofSeconds(1));
+        assertThat(journal.isWaitingForRoom()).isTrue();
+        assertThat(durable).isNotDone();
+
+        disk.makeRoom();
+        save("third");
+        restart();
+        assertThat(replayed).containsExactly("first", "second", "third");
+    }
+
+    @Test
     void aFullDiskIsReportedWhileThereIsStillRoomToRelease() {
         disk.fill(0);
         boolean reported = false;
@@ -126,6 +149,35 @@ class JournalTest {
         long written = disk.bytesWritten();
         assertThatThrownBy(this::restart).isInstanceOf(BraidException.class).hasMessageContaining("version 3");
         assertThat(disk.bytesWritten()).isEqualTo(written);
+    }
+
+    @Test
+    void aStartRaisesTheVersionOfAnEarlierReleasesSegment() throws IOException {
+        save("old");
+        Bytes present = firstHeader();
+        ByteWriter earlier = new ByteWriter();
+        earlier.writeRaw(present);
+        earlier.setFixed(4, 1, 4);
+        earlier.setFixed(28, earlier.view().slice(0, 28).checksum(), 4);
+        try (Disk.File file = disk.open("journal-0")) {
+            file.write(0, earlier.view());
+            file.sync();
+        }
+
+        restart();
+        host.crash();
+
+        assertThat(firstHeader()).isEqualTo(present);
+        restart();
+        assertThat(replayed).containsExactly("old");
+    }
+
+    private Bytes firstHeader() throws IOException {
+        byte[] header = new byte[SegmentHeader.BYTES];
+        try (Disk.File file = disk.open("journal-0")) {
+            file.read(0, header, 0, header.length);
+        }
+        return Bytes.of(header);
     }
 
     private void save(String record) {

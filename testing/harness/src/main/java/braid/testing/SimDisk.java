@@ -50,6 +50,7 @@ public final class SimDisk implements Disk {
     private long maxSyncMicros = 1_000;
     private int operationsLeft = NEVER;
     private boolean stalled;
+    private boolean copiesOnWrite;
     private int slowness = 1;
     private boolean syncFails;
     private long busyMicros;
@@ -124,6 +125,11 @@ public final class SimDisk implements Disk {
     /** Leaves only this much room, as if others took the rest. Writing over a file's content needs none. */
     public void fill(long freeBytes) {
         capacity = usedBytes() + freeBytes;
+    }
+
+    /** Makes writing over a file's content need as much free room as adding to it, as on btrfs. */
+    public void copyOnWrite() {
+        copiesOnWrite = true;
     }
 
     public void makeRoom() {
@@ -318,7 +324,7 @@ public final class SimDisk implements Disk {
             if (!file().canWrite(position, bytes.length())) {
                 throw new IOException("Input/output error (simulated)");
             }
-            long room = capacity == ROOMY ? ROOMY : size() + freeBytes() - position;
+            long room = capacity == ROOMY ? ROOMY : freeBytes() + (copiesOnWrite ? 0 : size() - position);
             int fits = (int) Math.max(0, Math.min(bytes.length(), room));
             if (fits > 0) {
                 file().write(position, bytes.slice(0, fits).copy());
