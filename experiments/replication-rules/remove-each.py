@@ -21,6 +21,7 @@ RULES = [
      "trustIndex = Math.max(1, self.commit());"),
     ("count only trusted acks", "Leadership", "follower != null && follower.isTrusted()", "follower != null"),
     ("count only trusted votes", "Ballot", "cast != null && cast.vote.trusted()", "cast != null"),
+    ("an unsaved vote makes no majority", "Ballot", "cast.vote.trusted() && !cast.vote.unsaved()", "cast.vote.trusted()"),
     ("voting earns no trust", "Election", "castVote(canvass.last());", "castVote(canvass.last()); self.becomeTrusted();"),
     ("two empty voters wait", "Ballot", "blankVoters().size() < Math.min(2, votes.size())", "true"),
     ("no candidate creates a replica", "Absences", "} else if (body instanceof RaftMessage.Append) {",
@@ -70,11 +71,11 @@ def failures_without(rule):
         file.write_text(changed)
         output = subprocess.run(
             ["nice", "mvn", "-q", "-B", "-Dquick", "test", "-pl", "raft", "-am", "-Dsurefire.failIfNoSpecifiedTests=false",
-             "-Dtest=AbsentVoterTest,OtherSurvivorTest,ReturningReplicaTest,ReplicationFuzzTest", *sys.argv[1:], "-DargLine=-XX:ActiveProcessorCount=2"],
+             "-Dtest=AbsentVoterTest,StuckVoterTest,OtherSurvivorTest,ReturningReplicaTest,ReplicationFuzzTest", *sys.argv[1:], "-DargLine=-XX:ActiveProcessorCount=2"],
             cwd=copy, capture_output=True, text=True).stdout
     if "COMPILATION ERROR" in output:
         sys.exit(f"{name}: does not compile\n{output}")
-    stories = sorted(set(re.findall(r"(?:AbsentVoter|OtherSurvivor|ReturningReplica)Test\.(\w+)\S* -- Time", output)))
+    stories = sorted(set(re.findall(r"(?:AbsentVoter|StuckVoter|OtherSurvivor|ReturningReplica)Test\.(\w+)\S* -- Time", output)))
     fuzz = re.search(r"(\d+) runs failed", output)
     return name, stories, fuzz.group(1) if fuzz else "0"
 

@@ -40,19 +40,26 @@ final class Ballot {
         return (candidateTrusted && members.hasMajority(this::isTrusted)) || isWonUnanimously();
     }
 
-    /** Returns the voters that have not voted, or if all have, those whose empty disks stand in the way. */
+    /** Returns the voters that have not voted, or if all have, those whose stuck or empty disks stand in the way. */
     List<Integer> waitingFor() {
         List<Integer> silent =
                 everyone.stream().filter(voter -> !votes.containsKey(voter)).toList();
-        return silent.isEmpty() ? blankVoters() : silent;
+        if (!silent.isEmpty()) {
+            return silent;
+        }
+        return members.hasMajority(this::isSaved)
+                ? blankVoters()
+                : everyone.stream().filter(voter -> !isSaved(voter)).toList();
     }
 
     /**
      * A committed entry was on two disks at least. If only one has lost data, another voter still has the entry, and
-     * votes for no log that lacks it. Two blank voters are proof that this cannot be counted on.
+     * votes for no log that lacks it. Two blank voters are proof that this cannot be counted on. A voter whose disk is stuck
+     * may forget the term, but then hears of it at its next start from the majority that has saved it.
      */
     private boolean isWonUnanimously() {
         return votes.size() == everyone.size()
+                && members.hasMajority(this::isSaved)
                 && (blankVoters().size() < Math.min(2, votes.size())
                         || votes.values().stream().allMatch(cast -> cast.vote.mayFound()));
     }
@@ -66,6 +73,11 @@ final class Ballot {
 
     private boolean isTrusted(int node) {
         Cast cast = votes.get(node);
-        return cast != null && cast.vote.trusted();
+        return cast != null && cast.vote.trusted() && !cast.vote.unsaved();
+    }
+
+    private boolean isSaved(int node) {
+        Cast cast = votes.get(node);
+        return cast != null && !cast.vote.unsaved();
     }
 }

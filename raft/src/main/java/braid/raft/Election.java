@@ -75,10 +75,8 @@ final class Election {
         if (canvass.binding() ? !mayVoteFor(node) : loyal) {
             return;
         }
-        boolean knowsMore = canvass.asWitness()
-                ? self.log.last().term() > canvass.last().term()
-                : self.log.last().isAfter(canvass.last());
-        if (knowsMore || !couldLead(canvass.last())) {
+        boolean stuck = self.maySpeakUnsaved() && !self.mayFound();
+        if (knowsMore(stuck ? self.lastSaved() : self.log.last(), canvass) || !couldLead(canvass.last())) {
             if (!loyal && role() == Role.FOLLOWER) {
                 startTrial(); // The asker has lost the leader too, and this log is the better one.
             }
@@ -91,7 +89,12 @@ final class Election {
             trial = null;
             ticksLeft = Math.max(ticksLeft, COURTESY_TICKS);
         }
-        self.send(node, incarnation, vote(canvass.binding()));
+        if (stuck) {
+            self.send(node, incarnation, vote(canvass.binding(), true));
+        }
+        if (!knowsMore(self.log.last(), canvass)) {
+            self.send(node, incarnation, vote(canvass.binding(), false));
+        }
     }
 
     void onVote(int node, long incarnation, Vote vote) {
@@ -113,6 +116,10 @@ final class Election {
                 .filter(voter -> !self.reaches(voter))
                 .toList();
         return unreachable.isEmpty() && trial != null ? trial.waitingFor() : unreachable;
+    }
+
+    private static boolean knowsMore(LogPosition own, Canvass canvass) {
+        return canvass.asWitness() ? own.term() > canvass.last().term() : own.isAfter(canvass.last());
     }
 
     private void startTrial() {
@@ -141,16 +148,14 @@ final class Election {
         return members.all().contains(self.node)
                 && !self.fetching
                 && couldLead(self.log.last())
-                && (self.isTrusted()
-                        ? members.hasMajority(self::reaches)
-                        : members.present().stream().allMatch(self::reaches));
+                && members.hasMajority(self::reaches);
     }
 
     private Ballot canvass(boolean isBinding) {
         Ballot ballot = new Ballot(self.isTrusted(), self.members());
-        ballot.add(self.node, self.incarnation, vote(isBinding));
+        ballot.add(self.node, self.incarnation, vote(isBinding, false));
         for (int voter : ballot.everyone()) {
-            if (voter != self.node && self.reaches(voter)) {
+            if (voter != self.node) {
                 self.send(
                         voter,
                         RaftMessage.ANYONE,
@@ -167,13 +172,14 @@ final class Election {
         }
     }
 
-    private Vote vote(boolean isBinding) {
+    private Vote vote(boolean isBinding, boolean unsaved) {
         return new Vote(
                 isBinding,
                 self.isTrusted(),
                 self.state().blank(),
                 self.mayFound(),
-                self.state().copied());
+                self.state().copied(),
+                unsaved);
     }
 
     /** Returns how many ticks to leave to the reachable voters that come before this one. */

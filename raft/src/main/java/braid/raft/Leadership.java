@@ -25,6 +25,9 @@ final class Leadership {
     private final List<Progress> followers = new ArrayList<>();
     private final long firstIndex;
     private List<Integer> wantedVoters;
+    /** Those of them that stay learners for now. */
+    private List<Integer> withheld = List.of();
+
     private @Nullable Transfer transfer;
     /** The voter that is about to be marked absent, and the entry that the other two must first commit without it. */
     private @Nullable Trial trial;
@@ -90,7 +93,8 @@ final class Leadership {
         return index;
     }
 
-    void wantVoters(List<Integer> voters) {
+    void wantVoters(List<Integer> voters, List<Integer> notYet) {
+        withheld = notYet;
         wantedVoters = voters;
     }
 
@@ -191,7 +195,7 @@ final class Leadership {
             follower.flush(inTouch, follower.equals(spare));
         }
         if (transfer != null) {
-            transfer.flush(wantedVoters);
+            transfer.flush(withheld.isEmpty() ? wantedVoters : List.of());
         }
     }
 
@@ -273,7 +277,7 @@ final class Leadership {
     }
 
     private void stepMembers() {
-        Members next = MemberSteps.next(self.members(), wantedVoters, self.node, this::isUsable, this::isCaughtUp);
+        Members next = MemberSteps.next(self.members(), wantedVoters, self.node, this::isUsable, this::mayVote);
         if (!next.equals(self.members())) {
             appendOwn(next, null);
         } else if (next.voters().equals(wantedVoters) && next.learners().isEmpty()) {
@@ -317,9 +321,9 @@ final class Leadership {
         return follower == null ? node == self.node : follower.isUsable();
     }
 
-    private boolean isCaughtUp(int node) {
+    private boolean mayVote(int node) {
         Progress follower = follower(node);
-        return follower != null && follower.isCaughtUp();
+        return follower != null && follower.isCaughtUp() && (self.members().isVoter(node) || !withheld.contains(node));
     }
 
     private @Nullable Progress follower(int node) {

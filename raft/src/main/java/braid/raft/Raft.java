@@ -179,6 +179,11 @@ public final class Raft {
         loseLeaderIf(node);
     }
 
+    /** A node, maybe this one, is about to stop in an orderly way. */
+    public void onStopping(int node) {
+        rollCall.onStopping(node);
+    }
+
     public void onPeerRestarted(int node) {
         if (leadership != null) {
             leadership.onPeerRestarted(node);
@@ -223,6 +228,11 @@ public final class Raft {
         self.becomeCopied();
     }
 
+    /** What this replica has just started from is durable only with the next sync. */
+    public void onStartedUnsaved() {
+        self.holdUntilSaved();
+    }
+
     // Commands
 
     public long propose(long stamp, Bytes payload) {
@@ -248,9 +258,9 @@ public final class Raft {
         }
     }
 
-    public void changeMembers(List<Integer> voters) {
+    public void changeMembers(List<Integer> voters, List<Integer> notYet) {
         if (leadership != null) {
-            leadership.wantVoters(List.copyOf(voters));
+            leadership.wantVoters(List.copyOf(voters), List.copyOf(notYet));
         }
     }
 
@@ -312,6 +322,11 @@ public final class Raft {
     /** Returns whether this replica takes proposals, and every entry of earlier terms is at or below an index. */
     public boolean leadsFrom(long index) {
         return leadership != null && leadership.proposer() == self.node && index >= leadership.firstIndex();
+    }
+
+    /** Returns whether the shard would wait for a third voter that is out of reach, if this replica restarted now. */
+    public boolean hasUnrecordedAbsence() {
+        return rollCall.hasUnrecordedAbsence();
     }
 
     public boolean isAside() {

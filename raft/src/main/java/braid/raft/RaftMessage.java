@@ -19,9 +19,12 @@ public record RaftMessage(int shard, long term, long from, long to, Body body) {
     /** The content of a message. */
     public sealed interface Body {}
 
+    /** What it takes to start a replica and to elect a leader. Only these may take a {@link Detour}. */
+    public sealed interface Electoral {}
+
     /** A replica that has started asks for the receiver's term. */
     @Tag(1)
-    public record Inquiry() implements Body {}
+    public record Inquiry() implements Body, Electoral {}
 
     /**
      * Answers an {@link Inquiry}, with what the asker needs to find out whom else to ask.
@@ -30,7 +33,7 @@ public record RaftMessage(int shard, long term, long from, long to, Body body) {
      */
     @Tag(2)
     public record Answer(Members members, LogPosition last, long commit, boolean trusted, long membersIndex)
-            implements Body {
+            implements Body, Electoral {
         Answer untrusted(long knownCommit) {
             return new Answer(members, last, knownCommit, false, membersIndex);
         }
@@ -42,7 +45,7 @@ public record RaftMessage(int shard, long term, long from, long to, Body body) {
      * @param asWitness whether the receiver is only a former voter, and is asked only if it has entries of a later term
      */
     @Tag(3)
-    public record Canvass(boolean binding, LogPosition last, boolean asWitness) implements Body {}
+    public record Canvass(boolean binding, LogPosition last, boolean asWitness) implements Body, Electoral {}
 
     /**
      * Grants a {@link Canvass}. A refusal is not sent.
@@ -50,10 +53,12 @@ public record RaftMessage(int shard, long term, long from, long to, Body body) {
      * @param blank as in {@link HardState}
      * @param mayFound whether the voter knows of no sign that the shard has had a leader
      * @param copied as in {@link HardState}
+     * @param unsaved whether the voter's disk is stuck, so that it may forget the term, and only its saved entries count
      */
     @Tag(4)
-    public record Vote(boolean binding, boolean trusted, boolean blank, boolean mayFound, boolean copied)
-            implements Body {}
+    public record Vote(
+            boolean binding, boolean trusted, boolean blank, boolean mayFound, boolean copied, boolean unsaved)
+            implements Body, Electoral {}
 
     /**
      * Entries from the leader. With none, it is a commit notice, or a probe if it wants an ack.
@@ -107,7 +112,7 @@ public record RaftMessage(int shard, long term, long from, long to, Body body) {
 
     /** Only carries the sender's term, to one that is behind. */
     @Tag(13)
-    public record Outdated() implements Body {}
+    public record Outdated() implements Body, Electoral {}
 
     /** A follower tells its leader that it has not reached the third voter for long. */
     @Tag(14)
@@ -116,4 +121,13 @@ public record RaftMessage(int shard, long term, long from, long to, Body body) {
     /** The sender's era began with a forced recovery from a log that ended here. */
     @Tag(15)
     public record EraBegan(LogPosition after) implements Body {}
+
+    /** Goes through a third node, between two that do not reach each other. The message around it stays the origin's. */
+    @Tag(17)
+    public record Detour(int origin, int target, Electoral content) implements Body {}
+
+    /** Returns this message with another body. */
+    public RaftMessage with(Body other) {
+        return new RaftMessage(shard, term, from, to, other);
+    }
 }

@@ -1,18 +1,26 @@
 package braid.raft;
 
 import braid.raft.RaftMessage.Missing;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * Notices that one of three voters has been out of reach for long. Once both of the others have, the leader marks it
  * absent, and they can restart without it. The price is that it cannot stand in for either until it is back in the log,
- * so this waits for longer than a restart or a hiccup takes.
+ * so this waits for longer than a restart or a hiccup takes. It does not wait if one of the two is about to stop, since
+ * that one could not come back without the third.
  */
 final class RollCall {
     private static final long PATIENCE_TICKS = 5_000_000 / Raft.TICK_MICROS;
     private static final long REPEAT_TICKS = 500_000 / Raft.TICK_MICROS;
+    private static final long STOPPING_TICKS = 4_000_000 / Raft.TICK_MICROS;
     private static final int NOBODY = -1;
 
     private final Self self;
+    /** The voters that are about to stop and still run, each with the ticks for which that is believed. */
+    private final Map<Integer, Long> stopping = new TreeMap<>();
+
     private int unreached = NOBODY;
     private long ticks;
 
@@ -20,8 +28,27 @@ final class RollCall {
         this.self = self;
     }
 
+    void onStopping(int node) {
+        if (self.members().isPresent(node)) {
+            stopping.put(node, STOPPING_TICKS);
+        }
+    }
+
+    /** Returns whether just one of three voters is out of reach, and no commit says so yet. */
+    boolean hasUnrecordedAbsence() {
+        List<Integer> voters = self.log.membersAt(self.commit()).presentOrFormer();
+        return self.isTrusted()
+                && voters.size() == 3
+                && voters.contains(self.node)
+                && voters.stream().filter(self::reaches).count() == 2;
+    }
+
     /** Takes the leader that this replica follows, if any. */
     void tick(int leader) {
+        if (!stopping.isEmpty()) {
+            stopping.replaceAll((node, left) -> self.reaches(node) ? left - 1 : 0);
+            stopping.values().removeIf(left -> left == 0);
+        }
         if (isUnreached(unreached)) {
             ticks++;
         } else {
@@ -32,7 +59,7 @@ final class RollCall {
             }
         }
         if (leader != Raft.NO_LEADER
-                && ticks % REPEAT_TICKS == 0
+                && (ticks % REPEAT_TICKS == 0 || !stopping.isEmpty())
                 && misses(unreached)
                 && self.members().isPresent(self.node)) {
             self.send(leader, RaftMessage.ANYONE, new Missing(unreached));
@@ -41,7 +68,7 @@ final class RollCall {
 
     boolean misses(int voter) {
         return voter == unreached
-                && ticks >= PATIENCE_TICKS
+                && (ticks >= PATIENCE_TICKS || stopping.keySet().stream().anyMatch(self::reaches))
                 && isUnreached(voter)
                 && self.members().present().size() == 3;
     }

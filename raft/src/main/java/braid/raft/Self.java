@@ -4,13 +4,18 @@ import static braid.model.Invariants.check;
 
 import braid.raft.RaftMessage.Answer;
 import braid.raft.RaftMessage.Body;
+import braid.raft.RaftMessage.Detour;
+import braid.raft.RaftMessage.Electoral;
+import braid.raft.RaftMessage.Inquiry;
+import braid.raft.RaftMessage.Outdated;
+import braid.raft.RaftMessage.Vote;
 import braid.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
  * What a replica is and knows whatever its role. Nothing that it says leaves before the state it rests on is durable, except
- * that a stuck disk does not hold up an {@link Answer}: that promises nothing, and a term that is too high does no harm.
+ * that a stuck disk does not hold up what promises nothing. A term that is too high does no harm.
  */
 final class Self {
     /** Beyond this, messages that wait for a stuck disk are dropped. Those who asked will ask again. */
@@ -164,8 +169,8 @@ final class Self {
 
     void send(int to, long toIncarnation, Body body) {
         RaftMessage message = new RaftMessage(shard, term(), incarnation, toIncarnation, body);
-        if (isStateSaved() || (body instanceof Answer && environment.isDiskStuck() && isEraSaved())) {
-            environment.send(to, message);
+        if (isStateSaved() || (promisesNothing(body) && maySpeakUnsaved())) {
+            dispatch(to, message);
         } else if (held.size() < MAX_HELD) {
             held.add(new Held(stateWrites, to, message));
         }
@@ -195,13 +200,42 @@ final class Self {
         log.onSynced();
         while (!held.isEmpty() && held.get(0).stateWrites <= stateWritesSaved) {
             Held next = held.remove(0);
-            environment.send(next.node, next.message);
+            dispatch(next.node, next.message);
         }
     }
 
-    /** News of an era makes others give up their logs. */
-    private boolean isEraSaved() {
-        return Eras.of(term()) == Eras.of(termSaved);
+    /** Says nothing more until the next sync, since the disk may not yet have all that this replica started from. */
+    void holdUntilSaved() {
+        promise(state);
+    }
+
+    /** News of an era makes others give up their logs, so that always waits. */
+    boolean maySpeakUnsaved() {
+        return environment.isDiskStuck() && Eras.of(term()) == Eras.of(termSaved);
+    }
+
+    /** Returns the end of all that this replica may have acknowledged. */
+    LogPosition lastSaved() {
+        return log.position(Math.max(log.savedIndex(), commit));
+    }
+
+    private static boolean promisesNothing(Body body) {
+        return body instanceof Inquiry
+                || body instanceof Answer
+                || body instanceof Outdated
+                || (body instanceof Vote vote && vote.unsaved());
+    }
+
+    private void dispatch(int to, RaftMessage message) {
+        if (reaches(to) || !(message.body() instanceof Electoral content)) {
+            environment.send(to, message);
+            return;
+        }
+        for (int via : members().all()) {
+            if (via != node && reaches(via)) {
+                environment.send(via, message.with(new Detour(node, to, content)));
+            }
+        }
     }
 
     private void promise(HardState next) {

@@ -156,8 +156,6 @@ final class TermInquiry {
     }
 
     private void send(int node) {
-        if (self.reaches(node)) {
-            self.send(node, RaftMessage.ANYONE, new Inquiry());
-        }
+        self.send(node, RaftMessage.ANYONE, new Inquiry());
     }
 }

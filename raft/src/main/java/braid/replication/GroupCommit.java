@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** Writes every replica's records to the journal, and syncs them together, one sync at a time. */
 final class GroupCommit {
     private static final int STUCK_TICKS = 20;
+    private static final int HUNG_TICKS = 50;
 
     /** The replicas, as far as syncs concern them. */
     interface Listener {
@@ -108,6 +109,10 @@ final class GroupCommit {
 
     boolean isStuck() {
         return isFull() || ticksSyncing >= STUCK_TICKS;
+    }
+
+    boolean isHung() {
+        return ticksSyncing >= HUNG_TICKS && !isFull();
     }
 
     long takeSlowestSyncMicros() {

@@ -9,6 +9,7 @@ import braid.journal.KeptSegments;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.raft.Budgets;
+import braid.raft.Eras;
 import braid.raft.HardState;
 import braid.raft.Members;
 import braid.raft.Raft;
@@ -107,6 +108,9 @@ public final class Replicas {
         replicas.processes.learn(met);
         replicas.processes.onNews(replicas::saveProcesses);
         stored.forEach(replicas::resume);
+        if (journal.isWaitingForRoom()) {
+            replicas.all.forEach(replica -> replica.touch().onStartedUnsaved());
+        }
         journal.markEndWhile(() -> replicas.all.stream().anyMatch(HostedReplica::isOnlyCopy));
         host.loop().every(Raft.TICK_MICROS, replicas::tick);
         return replicas;
@@ -152,6 +156,16 @@ public final class Replicas {
     /** The connection to a node was reset or has fallen silent. Its shards look for new leaders at once. */
     public void onPeerLost(int node) {
         contacts.lose(node);
+    }
+
+    /** A node, maybe this one, is about to stop. Its shards record at once if another voter is out of reach. */
+    public void onStopping(int node) {
+        all.forEach(replica -> replica.touch().onStopping(node));
+    }
+
+    /** Returns whether some shard would wait for a node that is out of reach, if this one restarted now. */
+    public boolean hasUnrecordedAbsence() {
+        return all.stream().anyMatch(replica -> replica.raft().hasUnrecordedAbsence());
     }
 
     /**
@@ -253,6 +267,15 @@ public final class Replicas {
         return commits.isFull();
     }
 
+    public boolean isDiskFull(int node) {
+        return node == surroundings.self() ? isDiskFull() : contacts.isDiskFull(node);
+    }
+
+    /** Returns whether a sync has gone on for seconds, though there is room for it. */
+    public boolean isDiskHung() {
+        return commits.isHung();
+    }
+
     /** Returns whether no more entries can be taken, for want of room in the journal or in memory. */
     public boolean isWaitingForRoom() {
         return commits.isWaitingForRoom() || memory.isBackedUp();
@@ -282,8 +305,13 @@ public final class Replicas {
      * shard's members are these.
      */
     public void changeMembers(int shard, List<Integer> voters) {
+        changeMembers(shard, voters, List.of());
+    }
+
+    /** Does the same, but lets some of the voters join only as learners until the next call. */
+    public void changeMembers(int shard, List<Integer> voters, List<Integer> notYet) {
         requireVoters(voters);
-        command(shard, raft -> raft.changeMembers(voters));
+        command(shard, raft -> raft.changeMembers(voters, notYet));
     }
 
     /**
@@ -322,10 +350,6 @@ public final class Replicas {
 
     private boolean canSave(int node) {
         return !isDiskFull(node) && (node == surroundings.self() || contacts.isReachable(node));
-    }
-
-    private boolean isDiskFull(int node) {
-        return node == surroundings.self() ? isDiskFull() : contacts.isDiskFull(node);
     }
 
     private void command(int shard, Consumer<Raft> command) {
@@ -442,7 +466,9 @@ public final class Replicas {
         @Override
         public void onRaftMessage(int node, RaftMessage raftMessage) {
             HostedReplica replica = byShard.get(raftMessage.shard());
-            if (replica == null) {
+            if (raftMessage.body() instanceof RaftMessage.Detour detour) {
+                onDetour(node, raftMessage, detour, replica);
+            } else if (replica == null) {
                 absences.receive(node, raftMessage);
             } else if (replica.raft().isSupersededBy(raftMessage)) {
                 if (replica.raft().log().lastIndex() == 0) {
@@ -457,6 +483,26 @@ public final class Replicas {
                     contacts.get(node).onEntries(loop.nowMicros());
                 }
                 replica.touch().receive(node, raftMessage);
+            }
+        }
+
+        /**
+         * The node in between has told of the origin's process that it hears. If another is known here, that one may still be taking part.
+         */
+        private void onDetour(
+                int node, RaftMessage around, RaftMessage.Detour detour, @Nullable HostedReplica replica) {
+            if (detour.target() != surroundings.self()) {
+                if (detour.origin() == node && contacts.isReachable(detour.target())) {
+                    contacts.send(detour.target(), around);
+                }
+            } else if (replica != null
+                    && detour.origin() != surroundings.self()
+                    && Eras.of(around.term()) == Eras.of(replica.term())
+                    && processes.of(detour.origin()).stream()
+                                    .filter(each -> !each.isReplaced())
+                                    .count()
+                            == 1) {
+                replica.touch().receive(detour.origin(), around.with((RaftMessage.Body) detour.content()));
             }
         }
     }

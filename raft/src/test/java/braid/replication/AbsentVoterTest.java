@@ -12,6 +12,7 @@ import braid.raft.RaftMessage;
 import braid.raft.RaftMessage.Answer;
 import braid.raft.RaftMessage.Append;
 import braid.raft.RaftMessage.Canvass;
+import braid.raft.RaftMessage.Detour;
 import braid.raft.RaftMessage.Inquiry;
 import braid.raft.RaftMessage.Vote;
 import braid.raft.Role;
@@ -165,7 +166,8 @@ class AbsentVoterTest {
         restart(B, Disk.OLD);
         cluster.wires.tap = sent -> assertThat(sent.message().raftMessages())
                 .filteredOn(message -> sent.from() == B)
-                .allMatch(message -> message.body() instanceof Inquiry || message.body() instanceof Answer);
+                .map(message -> message.body() instanceof Detour detour ? detour.content() : message.body())
+                .allMatch(body -> body instanceof Inquiry || body instanceof Answer);
 
         cluster.run(5_000);
 

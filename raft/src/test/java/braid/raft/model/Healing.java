@@ -16,6 +16,11 @@ final class Healing {
         this.protocol = protocol;
         this.state = from.copy();
         this.up = up;
+        for (int node = 0; node < state.size(); node++) {
+            if (state.node(node).isStuck()) {
+                state.edit(node).stuckInTerm = 0;
+            }
+        }
     }
 
     /** Returns the promise that is broken, or null. */

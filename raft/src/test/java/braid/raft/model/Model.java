@@ -13,8 +13,8 @@ import java.util.function.IntConsumer;
 
 /** All that can happen next to a shard, within bounds: any event of the {@link Protocol}, or a restart on any disk. */
 final class Model {
-    /** How far a search goes: the highest term, and the entries and restarts after its start. */
-    record Bounds(Start start, int nodes, int terms, int entries, int restarts) {}
+    /** How far a search goes: the highest term, and the entries, restarts and stuck disks after its start. */
+    record Bounds(Start start, int nodes, int terms, int entries, int restarts, int stalls) {}
 
     /** An event, and the node at which it happens. */
     record Step(String event, int node) {
@@ -69,6 +69,7 @@ final class Model {
                 lead();
             }
             if (node.phase != Phase.REMOVED) {
+                stall();
                 fail();
             }
         }
@@ -131,7 +132,7 @@ final class Model {
                         && protocol.leaderOf(state, term) != UNKNOWN) {
                     take("is heard by the leader", next -> protocol.greet(next, self, term));
                 }
-                for (Log prefix = log; prefix.index > 0; prefix = prefix.before) {
+                for (Log prefix = log; prefix.index > 0 && !node.isStuck(); prefix = prefix.before) {
                     Log part = prefix;
                     take("saves", next -> protocol.save(next, self, term, part));
                     if (part.term != term && node.log.holds(part)) {
@@ -149,6 +150,28 @@ final class Model {
             }
         }
 
+        private void stall() {
+            if (!node.isStuck()) {
+                if (state.stalls < bounds.stalls && node.term > 0) {
+                    take("finds its disk stuck", next -> {
+                        next.edit(self).stuckInTerm = node.term;
+                        next.stalls++;
+                    });
+                }
+                return;
+            }
+            take("finds its disk working", next -> next.edit(self).stuckInTerm = 0);
+            for (int each = node.stuckInTerm; each < node.term && node.takesPart(); each++) {
+                int term = each;
+                for (Log prefix = protocol.sent(state, term, self);
+                        prefix != null && !node.log.holds(prefix);
+                        prefix = prefix.before) {
+                    Log part = prefix;
+                    take("saves late", next -> protocol.saveLate(next, self, term, part));
+                }
+            }
+        }
+
         /** An old disk has any log that was ever sent to this node, whether or not it arrived. */
         private void fail() {
             if (has(state.damaged, self) && !has(state.committed.config.all(), self)) {
@@ -161,7 +184,7 @@ final class Model {
             if (state.restarts == bounds.restarts) {
                 return;
             }
-            restart("restarts", node.term, node.log, 0);
+            restart("restarts", node.isStuck() ? node.stuckInTerm : node.term, node.log, 0);
             if ((state.damaged & ~only(self)) != 0 && protocol.follows(Rule.ONE_LOST_DISK)) {
                 return;
             }
@@ -176,6 +199,7 @@ final class Model {
         private void restart(String event, int term, Log log, int damage) {
             take(event, next -> {
                 next.replace(self, new Node(term, log));
+                next.edit(self).stuckInTerm = node.isStuck() ? term : 0;
                 next.damaged |= damage;
                 next.restarts++;
             });

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.raft.model.Model.Bounds;
 import braid.raft.model.Search.Outcome;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -18,7 +19,7 @@ class ModelTest {
         "REPLACED,    4, 1, 1, 1"
     })
     void nothingIsLostAndServiceReturns(Start start, int nodes, int terms, int entries, int restarts) {
-        Outcome outcome = search(new Model(new Bounds(start, nodes, terms, entries, restarts)));
+        Outcome outcome = search(new Model(new Bounds(start, nodes, terms, entries, restarts, 0)));
 
         assertThat(outcome.broken()).as(outcome.story()).isNull();
         assertThat(outcome.states()).isGreaterThan(1_000);
@@ -38,9 +39,16 @@ class ModelTest {
         "ONE_LOST_DISK,         ONE_OUT,     3, 1, 0, 2, ''"
     })
     void eachRuleIsNeeded(Rule rule, Start start, int nodes, int terms, int entries, int restarts, String broken) {
-        Outcome outcome = search(new Model(new Bounds(start, nodes, terms, entries, restarts), rule));
+        Outcome outcome = search(new Model(new Bounds(start, nodes, terms, entries, restarts, 0), rule));
 
         assertThat(outcome.broken()).as(outcome.story()).contains(broken);
+    }
+
+    @Test
+    void nothingIsLostBesideAStuckDisk() {
+        Outcome outcome = search(new Model(new Bounds(Start.ALL_IN, 3, 2, 2, 1, 1)));
+
+        assertThat(outcome.broken()).as(outcome.story()).isNull();
     }
 
     private static Outcome search(Model model) {

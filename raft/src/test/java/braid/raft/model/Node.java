@@ -16,10 +16,15 @@ final class Node implements Cloneable {
     boolean trusted;
     boolean voted;
 
+    /** While its disk is stuck, the term that is on it. Otherwise 0, and its term is saved at once. */
+    int stuckInTerm;
+
     /** The nodes that have answered its inquiry, or voted for it. */
     int heard;
     /** Those of them that were trusted. */
     int heardTrusted;
+    /** Those voters that had not saved the term. */
+    int heardUnsaved;
 
     /** The nodes that did not answer its inquiry, and the last term in which it will not vote for them. */
     int unheard;
@@ -47,6 +52,14 @@ final class Node implements Cloneable {
         return phase != Phase.INQUIRING && phase != Phase.REMOVED;
     }
 
+    boolean isStuck() {
+        return stuckInTerm != 0;
+    }
+
+    boolean wouldSave(int someTerm) {
+        return !isStuck() || someTerm <= stuckInTerm;
+    }
+
     /** Becomes a follower in a term, if that is news. */
     void learn(int newTerm) {
         if (newTerm > term) {
@@ -68,6 +81,7 @@ final class Node implements Cloneable {
         phase = next;
         heard = 0;
         heardTrusted = 0;
+        heardUnsaved = 0;
         highestTerm = 0;
         newest = null;
         trustIndex = 0;
@@ -85,7 +99,7 @@ final class Node implements Cloneable {
 
     long fingerprint() {
         long small = State.pack(term, heard, heardTrusted, unheard, unheardTerm, highestTerm, trustIndex, commit);
-        long role = State.pack(phase.name().charAt(0), trusted ? 1 : 0, voted ? 1 : 0);
+        long role = State.pack(phase.name().charAt(0), trusted ? 1 : 0, voted ? 1 : 0, stuckInTerm, heardUnsaved);
         return State.mix(State.mix(State.mix(State.mix(log.id, role), small), saved), newest == null ? 0 : newest.id);
     }
 
@@ -100,6 +114,12 @@ final class Node implements Cloneable {
 
     @Override
     public String toString() {
-        return "%s%s t%d %s".formatted(phase.name().charAt(0), trusted ? "" : "?", term, log);
+        return "%s%s t%d%s %s"
+                .formatted(
+                        phase.name().charAt(0),
+                        trusted ? "" : "?",
+                        term,
+                        isStuck() ? " stuck in t" + stuckInTerm : "",
+                        log);
     }
 }

@@ -91,10 +91,12 @@ final class Protocol {
         Node node = state.node(candidate);
         Config config = node.log.config;
         if (!has(backers, candidate)
+                || node.isStuck()
                 || !has(follows(Rule.LEARNER_STANDS) ? config.all() : config.voters(), candidate)) {
             return false;
         }
         int trusted = 0;
+        int unsaved = 0;
         for (int other = 0; other < state.size(); other++) {
             if (has(backers, other)) {
                 Node backer = state.node(other);
@@ -102,9 +104,10 @@ final class Protocol {
                     return false;
                 }
                 trusted |= backer.trusted ? only(other) : 0;
+                unsaved |= backer.wouldSave(term) ? 0 : only(other);
             }
         }
-        return wins(node, backers, trusted);
+        return wins(node, backers, trusted, unsaved);
     }
 
     void stand(State state, int candidate, int trialTerm, int backers) {
@@ -135,10 +138,11 @@ final class Protocol {
         Node asker = state.edit(candidate);
         asker.heard |= only(voter);
         asker.heardTrusted |= node.trusted ? only(voter) : 0;
+        asker.heardUnsaved |= node.wouldSave(node.term) ? 0 : only(voter);
     }
 
     boolean isElected(Node candidate) {
-        return wins(candidate, candidate.heard, candidate.heardTrusted);
+        return wins(candidate, candidate.heard, candidate.heardTrusted, candidate.heardUnsaved);
     }
 
     void lead(State state, int winner) {
@@ -190,6 +194,13 @@ final class Protocol {
             leading.setSavedBy(saver, Math.max(leading.savedBy(saver), part.index));
             commit(state, leader);
         }
+    }
+
+    /** A stuck disk saves entries that came in an earlier term, and that its votes since then have left out of account. */
+    void saveLate(State state, int saver, int term, Log part) {
+        Node node = state.edit(saver);
+        node.stuckInTerm = term;
+        node.log = part;
     }
 
     // Leading
@@ -290,9 +301,14 @@ final class Protocol {
                 : has(everyone(config), voter) && own.term <= candidate.log.term;
     }
 
-    private boolean wins(Node candidate, int votes, int trustedVotes) {
+    private boolean wins(Node candidate, int votes, int trustedVotes, int unsavedVotes) {
         Config config = candidate.log.config;
-        return (candidate.trusted && isQuorum(trustedVotes, config, Rule.BOTH_VOTE)) || covers(votes, everyone(config));
+        int counted = trustedVotes & ~(follows(Rule.UNSAVED_ONLY_IF_UNANIMOUS) ? unsavedVotes : 0);
+        boolean lasts = !follows(Rule.MAJORITY_SAVES_THE_TERM)
+                || unsavedVotes == 0
+                || isQuorum(votes & ~unsavedVotes, config, Rule.BOTH_VOTE);
+        return (candidate.trusted && isQuorum(counted, config, Rule.BOTH_VOTE))
+                || (covers(votes, everyone(config)) && lasts);
     }
 
     private int everyone(Config config) {

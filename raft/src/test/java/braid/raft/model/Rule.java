@@ -22,6 +22,10 @@ enum Rule {
     ABSENT_NOT_AWAITED,
     /** A member that is no voter may stand. */
     LEARNER_STANDS,
+    /** A vote from a disk that cannot save its term counts only in a unanimous vote. */
+    UNSAVED_ONLY_IF_UNANIMOUS,
+    /** And then a majority must have saved theirs. */
+    MAJORITY_SAVES_THE_TERM,
     /** The limit of the promise: only one disk at a time has lost data. */
     ONE_LOST_DISK
 }

@@ -13,6 +13,7 @@ final class State {
 
     int entries;
     int restarts;
+    int stalls;
     /** The promise that this state breaks, or null. */
     String broken;
 
@@ -70,12 +71,13 @@ final class State {
         copy.damaged = damaged;
         copy.entries = entries;
         copy.restarts = restarts;
+        copy.stalls = stalls;
         copy.broken = broken;
         return copy;
     }
 
     long fingerprint() {
-        long hash = mix(committed.id, pack(damaged, restarts));
+        long hash = mix(committed.id, pack(damaged, restarts, stalls));
         for (Log log : appended) {
             hash = mix(hash, log == null ? 0 : log.id);
         }
