@@ -141,8 +141,13 @@ public final class Schema {
      *
      * @param replicas the preferred leader first
      * @param target where it is going, or empty
+     * @param caughtUp those of the target that are not among the replicas, but have had all of the log and may be voters
      */
-    public record Holding(int shard, List<Integer> replicas, List<Integer> target) {
+    public record Holding(int shard, List<Integer> replicas, List<Integer> target, List<Integer> caughtUp) {
+        public Holding(int shard, List<Integer> replicas, List<Integer> target) {
+            this(shard, replicas, target, List.of());
+        }
+
         public static Holding at(int shard, List<Integer> replicas) {
             return new Holding(shard, replicas, List.of());
         }
@@ -154,6 +159,16 @@ public final class Schema {
         /** Returns where it will be once nothing moves. */
         public List<Integer> wanted() {
             return isMoving() ? target : replicas;
+        }
+
+        /** Returns every node that may be a voter. */
+        public List<Integer> voters() {
+            return Stream.concat(replicas.stream(), caughtUp.stream()).toList();
+        }
+
+        /** Returns the nodes of the target that have yet to catch up. */
+        public List<Integer> newcomers() {
+            return target.stream().filter(node -> !voters().contains(node)).toList();
         }
 
         /** Returns every node that may have a replica. */

@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
@@ -103,7 +104,7 @@ final class Assessment {
         ReplicaStatus leader = census.leaderOf(shard);
         return leader != null
                 && !census.isHeld(shard)
-                && leader.members().hasMajority(node -> !census.isDiskFull(node) && isReached(leader, node));
+                && leader.members().hasMajority(node -> census.canSave(node) && isReached(leader, node));
     }
 
     private NodeStatus assess(Member member) {
@@ -117,6 +118,9 @@ final class Assessment {
                             : "Node %d at %s is down.".formatted(node, card.address()));
         } else if (census.isDiskFull(node)) {
             problems.add("The disk of node %d is full. Free some space, or drain the node.".formatted(node));
+        } else if (census.isDiskHung(node)) {
+            problems.add("The disk of node %d has not finished a write for seconds. Check it, or drain the node."
+                    .formatted(node));
         }
         return new NodeStatus(
                 node,
@@ -160,7 +164,7 @@ final class Assessment {
     private boolean survives(ReplicaStatus leader, int stopped) {
         List<Integer> voters = leader.members().voters();
         return voters.stream()
-                        .filter(node -> node != stopped && isSound(leader, node) && !census.isDiskFull(node))
+                        .filter(node -> node != stopped && isSound(leader, node) && census.canSave(node))
                         .count()
                 > voters.size() / 2;
     }
@@ -201,8 +205,11 @@ final class Assessment {
         if (leader == null) {
             return waitingFor.isEmpty()
                     ? "no leader yet."
-                    : "no majority, waiting for " + nodes(waitingFor)
-                            + ". If their data is gone for good, see 'braid cluster recover'.";
+                    : "no majority, waiting for " + nodes(waitingFor) + ". "
+                            + (isHeldUpByARestart(holding)
+                                    ? "A restarted node cannot stand in for them, since its disk may be an old one. "
+                                    : "")
+                            + "If their data is gone for good, see 'braid cluster recover'.";
         } else if (census.isHeld(holding.shard())) {
             return "started from copied folders, and held until the restore is recorded, which takes a leader in every shard.";
         } else if (holding.isMoving()) {
@@ -213,7 +220,20 @@ final class Assessment {
         } else if (!waitingFor.isEmpty()) {
             return "short of a copy, waiting for " + nodes(waitingFor) + ".";
         }
-        return leader.leader() == holding.replicas().get(0) ? null : "not led by the preferred node yet.";
+        int preferred = census.isOnProbation(holding.replicas().get(0))
+                ? catalog.slowLast(holding.replicas()).get(0)
+                : holding.replicas().get(0);
+        return leader.leader() == preferred ? null : "not led by the preferred node yet.";
+    }
+
+    private boolean isHeldUpByARestart(Holding holding) {
+        List<ReplicaStatus> running = holding.replicas().stream()
+                .map(node -> census.replica(node, holding.shard()))
+                .filter(Objects::nonNull)
+                .toList();
+        return 2 * running.size() > holding.replicas().size()
+                && running.size() < holding.replicas().size()
+                && !running.stream().allMatch(ReplicaStatus::trusted);
     }
 
     private List<Stalled> stalledBy(int shard) {

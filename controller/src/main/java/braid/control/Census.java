@@ -43,6 +43,20 @@ final class Census {
         return report != null && report.diskFull();
     }
 
+    boolean isDiskHung(int node) {
+        Report report = reports.get(node);
+        return report != null && report.diskHung();
+    }
+
+    boolean canSave(int node) {
+        return !isDiskFull(node) && !isDiskHung(node);
+    }
+
+    boolean isOnProbation(int node) {
+        Report report = reports.get(node);
+        return report != null && report.onProbation();
+    }
+
     boolean lacksHistory(int node, int shard) {
         Report report = reports.get(node);
         return report != null && report.incomplete().contains(shard);

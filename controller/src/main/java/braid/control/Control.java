@@ -17,7 +17,8 @@ public final class Control {
 
     private Control(NodeContext context, Shards shards, CatalogCopy catalog, LongSupplier historyBytes) {
         editor = new Editor(context, shards, catalog);
-        Surveyor surveyor = new Surveyor(context, shards, catalog, historyBytes);
+        SlowCheck slowCheck = new SlowCheck(context, shards);
+        Surveyor surveyor = new Surveyor(context, shards, catalog, historyBytes, slowCheck::isOnProbation);
         health = new Health(context, catalog, surveyor);
         handover = new Handover(context, shards.replicas(), catalog);
         Spreader spreader = new Spreader(context, catalog, editor);
@@ -37,7 +38,7 @@ public final class Control {
         new ShardFinder(context, shards, catalog, surveyor).start(editor);
         new Lookout(context, catalog, shards.replicas(), spreader).start();
         new FailureDetector(context, shards.replicas(), catalog).start();
-        new SlowCheck(context, shards).start(editor);
+        slowCheck.start(editor);
         new ShardRecovery(context, shards, catalog, editor, surveyor, spreader).start();
         new Restores(context, shards, catalog, editor).start();
         new Registrar(context, shards, catalog, editor, surveyor).start(spreader);

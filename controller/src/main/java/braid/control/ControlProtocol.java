@@ -64,6 +64,7 @@ public final class ControlProtocol implements Vocabulary.Protocol {
      *
      * @param incomplete the shards of which its history is damaged, or has not been checked since it started
      * @param held the shards that serve nobody here until their restore is recorded
+     * @param onProbation whether it keeps up again, but is still avoided because it has been slow several times
      */
     record Report(
             int node,
@@ -73,11 +74,17 @@ public final class ControlProtocol implements Vocabulary.Protocol {
             List<ReplicaStatus> replicas,
             long historyBytes,
             List<Integer> incomplete,
-            List<Integer> held) {}
+            List<Integer> held,
+            boolean diskHung,
+            boolean onProbation) {}
 
     /** A shard's leader says that the shard's voters are now its target. */
     @Tag(168)
     record Arrived(int moved, List<Integer> target, Edition edition) implements ToCatalog<Done> {}
+
+    /** A shard's leader says that some nodes of the shard's target have caught up, and so may become voters. */
+    @Tag(171)
+    record CaughtUp(int moved, List<Integer> nodes, Edition edition) implements ToCatalog<Done> {}
 
     /** A node says that one with which it shares a shard has been dead for too long. */
     @Tag(169)

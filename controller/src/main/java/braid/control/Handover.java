@@ -48,6 +48,7 @@ final class Handover {
         this.catalog = catalog;
         context.dispatcher().on(Leaving.class, (link, message) -> {
             leavingUntil.put(link.node(), context.loop().nowMicros() + LEAVING_MICROS);
+            replicas.onStopping(link.node());
             link.onClosed(reason -> leavingUntil.remove(link.node()));
         });
     }
@@ -72,9 +73,10 @@ final class Handover {
         }
     }
 
-    /** Completes once this node leads nothing that another could, or after a few seconds. */
+    /** Completes once this node leads nothing that another could, and could return without a neighbour that is dead, or after a few seconds. */
     CompletableFuture<Void> leave() {
         leaving = true;
+        replicas.onStopping(context.self());
         replicas.shards().stream()
                 .flatMap(shard -> catalog.replicasOf(shard).stream())
                 .distinct()
@@ -91,7 +93,7 @@ final class Handover {
             leads |= replica.survivesLossOf(context.self());
             passOn(replica);
         }
-        if (leads && context.loop().nowMicros() < deadline) {
+        if ((leads || replicas.hasUnrecordedAbsence()) && context.loop().nowMicros() < deadline) {
             context.loop().schedule(LEAVE_STEP_MICROS, () -> passAllOn(deadline, left));
         } else {
             // The last successor may still need this node's vote.

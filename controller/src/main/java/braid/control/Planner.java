@@ -39,6 +39,7 @@ final class Planner {
     private final Map<Integer, Holding> holdings = new TreeMap<>();
     private final IntPredicate isFit;
     private final IntPredicate isLed;
+    private final IntPredicate hasFilled;
 
     /** The nodes that can take replicas now. */
     private final List<Integer> takers;
@@ -55,8 +56,15 @@ final class Planner {
      *
      * @param isFit whether a node is up and has room on its disk
      * @param isLed whether a shard has a leader
+     * @param hasFilled whether a copy has lately filled a node's disk. It has room again once that copy is given up.
      */
-    Planner(Collection<Member> members, Collection<Holding> holdings, IntPredicate isFit, IntPredicate isLed) {
+    Planner(
+            Collection<Member> members,
+            Collection<Holding> holdings,
+            IntPredicate isFit,
+            IntPredicate isLed,
+            IntPredicate hasFilled) {
+        this.hasFilled = hasFilled;
         this.isFit = isFit;
         this.isLed = isLed;
         members.forEach(member -> this.members.put(member.node(), member));
@@ -76,7 +84,7 @@ final class Planner {
                 takers.stream().filter(node -> load(node) >= least + 2).toList();
         for (int taker :
                 takers.stream().sorted(Comparator.comparingInt(this::load)).toList()) {
-            boolean offered = true;
+            boolean offered = !hasFilled.test(taker);
             while (offered && hasRoomForMove() && canReceive(taker)) {
                 offered = shareWholeOrPart(taker, offersTo(taker, givers));
             }
@@ -88,8 +96,10 @@ final class Planner {
 
     private void repair(Holding holding) {
         List<Integer> nodes = holding.wanted();
-        int leaving =
-                nodes.stream().filter(node -> !isServing(node)).findFirst().orElse(NONE);
+        int leaving = nodes.stream()
+                .filter(node -> !isServing(node) || (holding.isMoving() && hasFilled.test(node) && !isFit.test(node)))
+                .min(Comparator.comparing(this::isServing))
+                .orElse(NONE);
         boolean lacksCopy = leaving != NONE || nodes.size() < ReplicaSets.COPIES;
         boolean mayStart = holding.isMoving() ? leaving != NONE : hasRoomForMove();
         if (!mayStart || !isLed.test(holding.shard())) {
@@ -112,6 +122,7 @@ final class Planner {
         return takers.stream()
                 .filter(node -> !present.contains(node))
                 .min(Comparator.<Integer>comparingLong(node -> inZoneOf(node, staying))
+                        .thenComparing(hasFilled::test)
                         .thenComparingLong(node -> load(node) + NEW_PEER_COST * newPeers(node, staying))
                         .thenComparingInt(node -> distance(node, shard)))
                 .orElse(NONE);
@@ -153,7 +164,7 @@ final class Planner {
                                 .sum())
                         .thenComparingInt(holding -> distance(taker, holding.shard())))
                 .orElse(null);
-        if (whole == null) {
+        if (whole == null || replicaSet.stream().anyMatch(hasFilled::test)) {
             return share(taker, offers);
         }
         boolean ready = replicaSet.stream().allMatch(this::canReceive);

@@ -7,15 +7,19 @@ import braid.catalog.Schema;
 import braid.catalog.Schema.Holding;
 import braid.catalog.Schema.Member;
 import braid.control.ControlProtocol.Arrived;
+import braid.control.ControlProtocol.CaughtUp;
 import braid.link.LinkProtocol.Done;
 import braid.model.Stamps;
 import braid.peer.NodeContext;
 import braid.shard.Shards;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,12 +37,16 @@ final class ReplicaAssigner {
     /** Nodes are usually added together, and make a better replica set if they are planned for together. */
     private static final long GATHER_MICROS = 3_000_000;
 
+    /** A node that a copy has filled gets no replica for this long, unless a shard lacks one and no other can take it. */
+    private static final long FILLED_MICROS = 600_000_000;
+
     private record Plan(List<Member> members, List<Holding> holdings, List<Holding> changes) {}
 
     private final NodeContext context;
     private final CatalogCopy catalog;
     private final Editor editor;
     private final Surveyor surveyor;
+    private final Map<Integer, Long> filledAt = new HashMap<>();
     private int nodesSeen = Integer.MAX_VALUE;
     private long gatherUntil = Long.MIN_VALUE;
     private long plannedVersion = Stamps.NONE;
@@ -53,6 +61,7 @@ final class ReplicaAssigner {
 
     void start(Shards shards) {
         shards.serve(Arrived.class, (shard, arrived) -> editor.edit(draft -> arrive(draft, arrived)));
+        shards.serve(CaughtUp.class, (shard, caughtUp) -> editor.edit(draft -> admit(draft, caughtUp)));
         editor.whileLeading(ROUND_MICROS, this::round);
     }
 
@@ -76,13 +85,24 @@ final class ReplicaAssigner {
                 return completedFuture(new Done());
             }
             return surveyor.surveyAll()
-                    .thenCompose(census -> plan(node -> census.isUp(node) && !census.isDiskFull(node), census::isLed))
+                    .thenCompose(census -> {
+                        noteFullTargets(census);
+                        return plan(node -> census.isUp(node) && census.canSave(node), census::isLed);
+                    })
                     .thenCompose(plan -> editor.edit(draft -> carryOut(draft, plan)));
         });
     }
 
+    private void noteFullTargets(Census census) {
+        long now = context.loop().nowMicros();
+        filledAt.values().removeIf(at -> now - at > FILLED_MICROS);
+        for (Holding holding : catalog.holdings()) {
+            holding.newcomers().stream().filter(census::isDiskFull).forEach(node -> filledAt.put(node, now));
+        }
+    }
+
     private CompletableFuture<Boolean> isQuiet() {
-        return catalog.holdings().stream().anyMatch(Holding::isMoving)
+        return !filledAt.isEmpty() || catalog.holdings().stream().anyMatch(Holding::isMoving)
                 ? completedFuture(false)
                 : plan(node -> true, shard -> true).thenApply(plan -> plan.changes.isEmpty());
     }
@@ -91,9 +111,11 @@ final class ReplicaAssigner {
     private CompletableFuture<Plan> plan(IntPredicate isFit, IntPredicate isLed) {
         List<Member> members = List.copyOf(catalog.members());
         List<Holding> holdings = List.copyOf(catalog.holdings());
+        Set<Integer> filled = Set.copyOf(filledAt.keySet());
         return context.host()
                 .worker(Planner.WORKER)
-                .submit(() -> new Plan(members, holdings, new Planner(members, holdings, isFit, isLed).plan()));
+                .submit(() -> new Plan(
+                        members, holdings, new Planner(members, holdings, isFit, isLed, filled::contains).plan()));
     }
 
     /** Leaves out what the catalog has overtaken since the plan was made. The next round sees to that. */
@@ -113,6 +135,17 @@ final class ReplicaAssigner {
                 }
                 draft.put(holding);
             }
+        }
+    }
+
+    private void admit(Draft draft, CaughtUp caughtUp) {
+        Holding holding = catalog.holding(caughtUp.moved());
+        if (holding != null && !editor.hasChangedSince(caughtUp.edition(), Schema.HOLDING, caughtUp.moved())) {
+            List<Integer> all = Stream.concat(
+                            holding.caughtUp().stream(),
+                            holding.newcomers().stream().filter(caughtUp.nodes()::contains))
+                    .toList();
+            draft.put(new Holding(holding.shard(), holding.replicas(), holding.target(), all));
         }
     }
 

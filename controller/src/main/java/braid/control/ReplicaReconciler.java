@@ -7,9 +7,11 @@ import braid.catalog.CatalogCopy;
 import braid.catalog.Schema;
 import braid.catalog.Schema.Holding;
 import braid.control.ControlProtocol.Arrived;
+import braid.control.ControlProtocol.CaughtUp;
 import braid.link.Futures;
 import braid.model.Stamps;
 import braid.peer.NodeContext;
+import braid.raft.FollowerView;
 import braid.raft.Members;
 import braid.raft.Role;
 import braid.replication.ReplicaStatus;
@@ -60,7 +62,7 @@ final class ReplicaReconciler {
                     holding.shard() != Catalog.SHARD && !catalog.charter().formed();
             // An old copy can say that a shard is new when it has a history, and must not start a second.
             if (holding.nodes().contains(context.self()) && (!neverLed || catalog.hasBeenCurrent())) {
-                replicas.ensure(holding.shard(), new Members(holding.replicas(), List.of()), neverLed);
+                replicas.ensure(holding.shard(), Members.of(holding.voters()), neverLed);
             }
         }
     }
@@ -91,7 +93,23 @@ final class ReplicaReconciler {
                     .close(Stamps.NONE)
                     .thenCompose(committed -> context.leaders().callOnce(arrived));
         } else {
-            replicas.changeMembers(holding.shard(), holding.wanted());
+            replicas.changeMembers(holding.shard(), holding.wanted(), holding.newcomers());
+            reportCaughtUp(leader, holding);
+        }
+    }
+
+    /**
+     * A newcomer votes only once the catalog says that it may. If it then loses its disk, it knows that its shard may need its
+     * vote. Otherwise it would wait for the voters that it was to join, of which one may be dead.
+     */
+    private void reportCaughtUp(ReplicaStatus leader, Holding holding) {
+        List<Integer> nodes = leader.followers().stream()
+                .filter(FollowerView::trusted)
+                .map(FollowerView::node)
+                .filter(holding.newcomers()::contains)
+                .toList();
+        if (!nodes.isEmpty()) {
+            var unused = context.leaders().callOnce(new CaughtUp(holding.shard(), nodes, catalog.edition()));
         }
     }
 

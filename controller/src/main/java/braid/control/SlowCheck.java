@@ -77,6 +77,11 @@ final class SlowCheck {
         context.loop().every(DelayMeter.LOOK_MICROS, this::look);
     }
 
+    /** Returns whether this node has been calm for as long as a first mark lasts, and is avoided only because it has relapsed before. */
+    boolean isOnProbation() {
+        return avoided && calmNeeded > FIRST_CALM_LOOKS && looks - calmSince >= FIRST_CALM_LOOKS;
+    }
+
     private void look() {
         looks++;
         replicaSets.clear();

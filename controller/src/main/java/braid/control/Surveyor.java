@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
@@ -22,8 +23,15 @@ final class Surveyor {
     private final Shards shards;
     private final CatalogCopy catalog;
     private final LongSupplier historyBytes;
+    private final BooleanSupplier onProbation;
 
-    Surveyor(NodeContext context, Shards shards, CatalogCopy catalog, LongSupplier historyBytes) {
+    Surveyor(
+            NodeContext context,
+            Shards shards,
+            CatalogCopy catalog,
+            LongSupplier historyBytes,
+            BooleanSupplier onProbation) {
+        this.onProbation = onProbation;
         this.historyBytes = historyBytes;
         this.context = context;
         this.shards = shards;
@@ -72,6 +80,8 @@ final class Surveyor {
                         .toList(),
                 historyBytes.getAsLong(),
                 shards.lackingHistory(),
-                shards.held());
+                shards.held(),
+                replicas.isDiskHung(),
+                onProbation.getAsBoolean());
     }
 }

@@ -73,6 +73,8 @@ final class ReadinessCheck {
             shardsByTrouble.forEach((trouble, which) -> reasons.add(trouble + Words.shards(which) + "."));
             if (shards.replicas().isDiskFull()) {
                 reasons.add("The disk is full.");
+            } else if (shards.replicas().isDiskHung()) {
+                reasons.add("The disk has not finished a write for seconds.");
             }
             return new Readiness(reasons);
         });

@@ -97,8 +97,9 @@ class PlacementTest {
         form(9, node -> "z" + node % 3);
         IntStream.of(0, 1, 5).forEach(this::lose);
 
-        List<Holding> moves =
-                new Planner(members.values(), holdings.values(), node -> true, shard -> shard >= 6).plan();
+        List<Holding> moves = new Planner(
+                        members.values(), holdings.values(), node -> true, shard -> shard >= 6, node -> false)
+                .plan();
 
         assertThat(moves).isNotEmpty().allMatch(holding -> holding.shard() >= 6);
     }
@@ -147,7 +148,7 @@ class PlacementTest {
     }
 
     private List<Holding> plan() {
-        return new Planner(members.values(), holdings.values(), node -> true, shard -> true).plan();
+        return new Planner(members.values(), holdings.values(), node -> true, shard -> true, node -> false).plan();
     }
 
     private void settle() {

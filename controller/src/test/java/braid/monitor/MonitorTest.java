@@ -203,7 +203,10 @@ final class MonitorTest {
         ward.start(2);
         ward.host(2).disk().setStalled(true);
         ward.runFor(3);
-        assertThat(reasonsOf(2)).singleElement().asString().startsWith("Still catching up on ");
+        assertThat(reasonsOf(2))
+                .containsExactly(
+                        "Still catching up on the catalog and shards 0-11.",
+                        "The disk has not finished a write for seconds.");
         assertThat(reasonsOf(0)).isEmpty();
 
         ward.host(2).disk().setStalled(false);

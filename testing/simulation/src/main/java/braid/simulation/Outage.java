@@ -49,9 +49,6 @@ final class Outage {
                 awaitServiceWithout(dead);
             }
         }
-        if (isBeingReplaced(dead)) {
-            faults.spareTheDisks();
-        }
         faults.resume();
         traffic.schedule(100, STORM_MICROS).forEach(burst -> world.schedule(burst, faults::strike));
         world.runFor(STORM_MICROS);
@@ -61,16 +58,6 @@ final class Outage {
         log.accept(dead.name() + " returns");
         dead.keepDown(false);
         faults.restartOnAnyDisk(dead);
-    }
-
-    /** Until the catalog names a dead node's successor, an empty one needs a neighbour that has not restarted. */
-    private boolean isBeingReplaced(SimNode dead) {
-        return cluster.plan.replacesNodes()
-                && cluster.nodes.stream()
-                        .filter(SimNode::isRunning)
-                        .map(node -> node.node().context().catalog())
-                        .anyMatch(catalog -> IntStream.range(Catalog.SHARD, cluster.plan.shards())
-                                .anyMatch(shard -> catalog.replicasOf(shard).contains(dead.id())));
     }
 
     private void awaitServiceWithout(SimNode dead) {

@@ -3,9 +3,12 @@ package braid.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.protocol.AdminProtocol.ClusterStatus;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Status counts only the copies that could take a write. */
 class SafeToStopTest extends Story {
@@ -46,6 +49,56 @@ class SafeToStopTest extends Story {
         fill(List.of(1, 2));
 
         assertThat(status().available()).isFalse();
+    }
+
+    @Test
+    void aHungDiskIsNamedAndBothOtherNodesAreNeeded() {
+        node(2).host.disk().setStalled(true);
+        save("key");
+        pass(4);
+
+        assertThat(status().available()).isTrue();
+        assertThat(status().problems()).anyMatch(problem -> problem.startsWith("The disk of node 2 has not finished"));
+        assertThat(status().nodes()).map(node -> node.neededBy().isEmpty()).containsExactly(false, false, true);
+        assertThat(world.await(node(2).node().monitor().readiness()).reasons())
+                .contains("The disk has not finished a write for seconds.");
+
+        node(2).host.disk().setStalled(false);
+        await(() -> status().healthy());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void aNodeThatIsStoppedJustAfterAnothersDeathReturnsWithoutIt(int dead) {
+        SimNode stopped = node((dead + 1) % 3);
+        node(dead).host.kill();
+        world.runFor(Duration.ofMillis(50));
+
+        stopped.stop();
+        assertThat(await(() -> !stopped.host.isUp())).isLessThan(Duration.ofSeconds(1));
+        stopped.restart();
+
+        save(30, i -> "key" + i);
+    }
+
+    @Test
+    void statusSaysWhyTwoRunningNodesWaitForAThird() {
+        node(2).host.kill();
+        node(1).restart();
+        pass(5);
+
+        assertThat(status().problems())
+                .anyMatch(problem -> problem.contains("waiting for node 2. A restarted node cannot stand in"));
+    }
+
+    @Test
+    void anOrderlyRestartOfOneNodeMakesNobodyAbsent() {
+        node(2).stop();
+        await(() -> !node(2).host.isUp());
+        pass(3);
+
+        assertThat(node(0).node().shards().replicas().statuses())
+                .allMatch(replica -> replica.members().absent().isEmpty());
     }
 
     private void fill(List<Integer> nodes) {

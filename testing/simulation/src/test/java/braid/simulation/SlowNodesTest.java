@@ -98,6 +98,27 @@ final class SlowNodesTest extends Story {
         assertThat(absences.get(2)).isGreaterThan(absences.get(1).plusSeconds(20));
     }
 
+    @Test
+    void theClusterIsHealthyAsSoonAfterARelapseAsAfterTheFirstSpell() {
+        start(3, 3, 10, 1);
+        pass(10);
+        for (int i = 0; i < 3; i++) {
+            await(() -> avoided().isEmpty());
+            begin(Ailment.DELAYED, node(1));
+            await(() -> !avoided().isEmpty());
+            pass(3);
+            assertThat(isHealthy()).isFalse();
+
+            heal(node(1));
+            assertThat(await(this::isHealthy)).isLessThan(Duration.ofSeconds(20));
+        }
+        assertThat(avoided()).containsExactly(1);
+    }
+
+    private boolean isHealthy() {
+        return world.await(node(0).node().control().status()).healthy();
+    }
+
     private void startUnderLoad() {
         start(new Plan(12, 24, Policy.DEFAULT, Tuning.DEFAULT), 2_000, 8);
         stopwatch = new Stopwatch(this, 3, 3);
