@@ -25,7 +25,7 @@ The voter keeps its place in `Members.voters`. The catalog therefore sees no cha
 
 A voter is marked after 5 s, and only if both others miss it, since the mark has a price: while it is out, it cannot stand in for
 another. Marking before an orderly stop was left out. It would close the first 5 s for that case, but put four entries and that price into
-every step of a rolling restart.
+every step of a rolling restart. [It came later](bugs/restart-soon-after-a-death.md), only for a third voter that is out of reach.
 
 ## The model
 
@@ -96,9 +96,4 @@ now takes a term more if two voters are. This comes from reasoning; the model ha
 
 ## What still waits for an operator
 
-- A restart within about 6 s of the death, before the absence is committed.
-- A dead node's successor loses its disk after it has become a voter but before the catalog has recorded the move, and both neighbours restart
-  too. The random simulation found this once in 2,000 runs. The empty replica knows only the old voters, one of which is dead, and no answer is
-  trusted. It cannot tell this from rejoining a shard whose only answers are an old disk and a stale one, where going on loses writes. The
-  simulation's storm beside a dead node therefore spares the disks until the move is recorded.
-- A founder on an empty disk, while the other founders are dead or removed. It cannot find the cluster until `cluster.founders` names a living node.
+A crash within about 6 s of the death, before the absence is committed. [No safe rule avoids that](bugs/restart-soon-after-a-death.md).

@@ -17,6 +17,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [commit-during-a-leave](commit-during-a-leave.md) | A commit during a leave never completed |
 | [copied-file-lived-twice](copied-file-lived-twice.md) | A file that was copied while a replica was down lived for twice the retention |
 | [copy-stopped-at-kafka-records](copy-stopped-at-kafka-records.md) | `tail --json` piped into `put` stopped at some Kafka records, and dropped timestamps |
+| [crash-beside-stuck-disk](crash-beside-stuck-disk.md) | Beside a full or hung disk, a leader's crash stopped its shards |
 | [cursor-expired-with-nothing-missed](cursor-expired-with-nothing-missed.md) | A cursor expired although its stream had lost nothing |
 | [cursor-taken-for-another](cursor-taken-for-another.md) | A cursor was taken for that of something else |
 | [cut-off-majority-during-a-recovery](cut-off-majority-during-a-recovery.md) | A majority that is cut off acknowledges writes during a forced recovery |
@@ -30,6 +31,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [doctor-missed-a-lost-checkpoint](doctor-missed-a-lost-checkpoint.md) | The doctor did not name a group that was stuck on a lost checkpoint |
 | [drain-reordered-a-producer](drain-reordered-a-producer.md) | A drain reordered a plain producer's records |
 | [dropped-name-stayed](dropped-name-stayed.md) | The name of a dropped feed or token stayed in the catalog |
+| [earlier-release-ran-on-an-upgraded-folder](earlier-release-ran-on-an-upgraded-folder.md) | 0.4.0 ran on an upgraded folder |
 | [earliest-hid-kept-changes](earliest-hid-kept-changes.md) | After the retention was raised, `earliest` hid changes that were kept |
 | [earliest-overran-the-size](earliest-overran-the-size.md) | Starts at `earliest` let a node outgrow `retention.size` by 8 s of writes |
 | [empty-founder-second-cluster](empty-founder-second-cluster.md) | A founder on an empty disk started a second cluster |
@@ -44,6 +46,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [flush-missed-a-failed-write](flush-missed-a-failed-write.md) | flush() succeeded although a write before it had failed |
 | [follower-without-inodes-ran-out-of-memory](follower-without-inodes-ran-out-of-memory.md) | A follower that could not make a file kept every write in memory |
 | [force-ignored-its-preview](force-ignored-its-preview.md) | `recover all --force` planned anew, and lost what its preview had promised to keep |
+| [full-btrfs-node-could-not-start](full-btrfs-node-could-not-start.md) | A node whose btrfs was full did not start again |
 | [full-follower-filled-its-leaders-heap](full-follower-filled-its-leaders-heap.md) | One follower's full disk ran a sound leader out of memory |
 | [grant-epochs-came-twice](grant-epochs-came-twice.md) | After a restore, a stream was granted under an epoch that had been used before |
 | [group-list-outgrows-a-frame](group-list-outgrows-a-frame.md) | Very many groups broke the list of groups, and the connection that asked for it |
@@ -56,6 +59,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [history-read-expands-a-window](history-read-expands-a-window.md) | One read of history ended a majority of the nodes |
 | [http-worker-starved-streams](http-worker-starved-streams.md) | An HTTP worker that was behind got one stream at a time |
 | [image-made-a-group](image-made-a-group.md) | A page of another origin could make a group with an image tag |
+| [journal-without-room](journal-without-room.md) | While most journals have no room, the settings cannot be changed (open) |
 | [keyless-record-changed-partition](keyless-record-changed-partition.md) | A Kafka record without a key was read in another partition than its producer chose |
 | [lag-of-new-streams](lag-of-new-streams.md) | The metrics and the doctor left out a stopped group's lag in new streams |
 | [lapsed-lease-called-available](lapsed-lease-called-available.md) | A secured cluster that refused every client was called available, and its nodes were ready |
@@ -101,8 +105,9 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [repeated-name-in-a-value](repeated-name-in-a-value.md) | A JSON value in which a name repeated was refused |
 | [replica-without-history](replica-without-history.md) | A replica without its history counted as a sound copy |
 | [resize-left-streams-uneven](resize-left-streams-uneven.md) | Repeated resizes left streams uneven |
-| [restart-beside-bad-link](restart-beside-bad-link.md) | One bad link and one restart stop shards (open) |
+| [restart-beside-bad-link](restart-beside-bad-link.md) | One bad link and one restart stopped shards |
 | [restart-beside-full-disk](restart-beside-full-disk.md) | With one full disk, an approved restart left shards without a leader |
+| [restart-soon-after-a-death](restart-soon-after-a-death.md) | A restart just after another node's death stops their shards (open for a crash) |
 | [restore-after-a-recovery-told-nobody](restore-after-a-recovery-told-nobody.md) | After a recovery and then a restore, `--restored` told neither HTTP writers nor Kafka consumers |
 | [restore-is-not-noticed](restore-is-not-noticed.md) | After a restore, Kafka consumers, HTTP writers and old cursors went on unaware until one more command |
 | [retry-across-an-upgrade-refused](retry-across-an-upgrade-refused.md) | A saved Kafka batch was refused when it was retried across an upgrade from 0.3.0 |
@@ -119,6 +124,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [strangers-took-all-places](strangers-took-all-places.md) | Connections without a token could take all places of a port |
 | [stream-needed-its-former-shards](stream-needed-its-former-shards.md) | A stream could not be opened at its end while a shard that it once had was down |
 | [streams-without-changelogs](streams-without-changelogs.md) | The manual led Kafka Streams joins to wrong results |
+| [successor-lost-its-disk](successor-lost-its-disk.md) | A new voter that lost its disk waited for the dead node that it replaced |
 | [tail-ended-early](tail-ended-early.md) | tail exited 0 with changes missing |
 | [tail-passed-a-hand-off](tail-passed-a-hand-off.md) | `tail --stream` passed a hand-off at once |
 | [timestamp-before-1970](timestamp-before-1970.md) | A Kafka record from before 1970 ended every node that served it |
@@ -126,6 +132,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [trimmed-by-stale-settings](trimmed-by-stale-settings.md) | Nodes that were cut off from the catalog trimmed by the old retention |
 | [trimmed-values-stayed-in-the-journal](trimmed-values-stayed-in-the-journal.md) | Values that were trimmed early, or drained away, stayed in the journal for hours |
 | [twin-process](twin-process.md) | A second process with a running node's id and address caused elections without end |
+| [unhealthy-long-after-a-slowdown](unhealthy-long-after-a-slowdown.md) | A cluster counted as unhealthy for minutes after a slowdown |
 | [unreadable-page-kept-a-node-down](unreadable-page-kept-a-node-down.md) | One unreadable page put a node into a crash loop |
 | [worker-charged-for-idle-streams](worker-charged-for-idle-streams.md) | An HTTP worker of many streams got 429 for good |
 | [workers-unaware-of-a-loss](workers-unaware-of-a-loss.md) | Workers went on unaware after a restore or a recovery, or saved a checkpoint of the lost history |

@@ -11,8 +11,7 @@ promises nothing, and a term that is too high is safe. It does not do so in an e
 
 **Cost.** None.
 
-**What is left.** A stuck replica cannot vote. So if a shard's leader crashes while one of its disks is full or hung, and comes back untrusted, the shard
-waits until that disk works: a vote that is not on disk would make it a second disk that has lost data. Status does not know of a disk that hangs without being full.
+A leader that crashes beside such a disk, and a disk that hangs, have [their own entry](crash-beside-stuck-disk.md).
 
 **Tests.** `StuckVoterTest.aLeaderThatHasHandedOverIsTrustedAgainAfterItsRestart`, and in `SafeToStopTest` `withOneFullDiskBothOtherNodesAreNeeded`
 and `withTwoFullDisksTheClusterIsNotAvailable`.

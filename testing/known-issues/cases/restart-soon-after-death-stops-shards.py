@@ -1,4 +1,4 @@
-"""A node dies, and another restarts at once.
+"""A node dies, and another crashes and restarts at once.
 
 Control: it restarts 12 s later."""
 from rig import *

@@ -21,10 +21,3 @@ def fill(n):
             with contextlib.suppress(OSError):
                 while True:
                     other.write(bytes(size))
-
-
-def device(n, megabytes, file_system):
-    os.mkdir(f'disk{n}')
-    sh('truncate', '-s', f'{megabytes}M', f'disk{n}.img')
-    sh(f'mkfs.{file_system}', '-q', f'disk{n}.img')
-    sh('mount', '-o', 'loop', f'disk{n}.img', f'disk{n}')

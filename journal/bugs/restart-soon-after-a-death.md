@@ -1,0 +1,20 @@
+# A restart just after another node's death stops their shards (open for a crash)
+
+**Found by** a review, and repeated by a tester. Node C dies, and B restarts before C's absence is committed. A and B then wait for C, or for a forced recovery.
+
+**Fixed for an orderly stop.** A node that gets SIGTERM tells its peers, and a voter that neither reaches is then marked absent at once. The node waits for that
+commit, for 3 s at most. It costs nothing while all are up. A paused or cut-off C that returns during B's restart must now wait for B, as it did after 5 s.
+Test: `SafeToStopTest.aNodeThatIsStoppedJustAfterAnothersDeathReturnsWithoutIt`.
+
+**No safe rule covers a crash.** Take two histories. In the first, C dies and B restarts on its own disk. In the second, A is paused or cut off, B and C commit a
+write, C dies, and B restarts on a copy of its disk from before. A and B have the same disks and memory in both, and get the same messages. A rule that serves in the first
+loses the write in the second, with only one disk bad. Timing does not separate them: the second takes a few syncs, less than B's restart. The same holds with
+A restarted too, as when all lose power and one never returns. Marking sooner than 5 s would only narrow the window, and widen the next one.
+
+**Nor can an absent voter stand in before it is back in the log.** If A and a returned C could go on without B, then B would not know it. With C dead again and A on an old disk,
+A and B would look just as they do when they restart beside a dead C, where they must serve. A shard can have one of the two, and restarts beside a dead node are the more common.
+
+**Nor can a node be ready while it waits for its peers.** When all nodes have stopped, the first to start hears nobody. So does one that a rollout has given a wrong
+certificate or address, and an orchestrator would then go on through every node. `/ready` would also send it clients that it cannot serve.
+
+Status says that a restarted node cannot stand in. The case `restart-soon-after-death-stops-shards` and `KnownIssuesTest.theFirstNodeOfAStoppedClusterGetsReady` show the waits.
