@@ -14,8 +14,7 @@ topics, but for the generation that is first given a topic.
 leaves offsets 0 in topics that were empty, and gets the error once their first records expire. The first start costs one more write.
 
 **What remains.** "No offset" is still the answer for a partition with older records, if the group is new to the topic or has never committed.
-`latest` asks for exactly that, `earliest` needs all records, and no request says which is set. Whether a record is older goes by
-the coordinator's clock, so one that is ahead can hide what was written between a group's joining and its first start.
+`latest` asks for exactly that, `earliest` needs all records, and no request says which is set.
 
 **Tests.** `ResumingTest`: `groupIsGivenAnOffsetInAnEmptyPartitionAndKeepsIt`, `groupThatHasCommittedIsGivenAnOffsetInEveryQuietPartitionOfAllItsTopics`.
 `ExpiryTest.groupThatWasGivenTheEmptyTopicAndNeverCommittedIsTold`.

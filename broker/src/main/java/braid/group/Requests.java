@@ -92,7 +92,10 @@ final class Requests {
         } else if (request instanceof KeepKafkaGroup) {
             return keepKafka(coordinator, permit);
         } else if (request instanceof ReadKafkaGroup) {
-            return read(coordinator, permit, group -> kafkaOf(group, name));
+            return read(
+                    coordinator,
+                    permit,
+                    group -> kafkaOf(group, name).writtenAt(Stamps.toMillis(coordinator.register.revision())));
         } else if (request instanceof WriteKafkaGroup write) {
             return writeKafka(coordinator, write, permit);
         }

@@ -3,6 +3,8 @@ package braid.topic;
 import braid.link.Request;
 import braid.model.PartitionSet;
 import braid.peer.ToShard;
+import braid.protocol.KafkaChecks.History;
+import braid.protocol.KafkaChecks.Room;
 import braid.protocol.KafkaProtocol.Broker;
 import braid.protocol.KafkaProtocol.Produced;
 import braid.protocol.KafkaProtocol.ProducerBatch;
@@ -15,7 +17,7 @@ import braid.wire.Vocabulary;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What nodes ask of each other for their Kafka frontends. Tags 225 to 229. */
+/** What nodes ask of each other for their Kafka frontends. Tags 225 to 229, 361 and 362. */
 public final class TopicProtocol implements Vocabulary.Protocol {
     /** Asks a node for its own frontend, or to ask another. With a {@code producer}, only if that client writes through it. */
     @Tag(225)
@@ -40,6 +42,13 @@ public final class TopicProtocol implements Vocabulary.Protocol {
     @Tag(229)
     public record FindTimestamp(int shard, PartitionSet partitions, long after, long through, long millis)
             implements ToShard<Stamped> {}
+
+    /** Asks any replica whether it has had changes up to a stamp. */
+    @Tag(361)
+    public record PeekShard(int shard, PartitionSet partitions, long stamp) implements Request<History> {}
+
+    @Tag(362)
+    public record ReadRoom(int shard) implements ToShard<Room> {}
 
     /** The parts that were committed before the intake's shard last started from its disks, in order. */
     @Tag(228)

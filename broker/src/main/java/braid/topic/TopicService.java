@@ -1,9 +1,15 @@
 package braid.topic;
 
+import braid.link.LinkProtocol.Failure;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.model.Words;
 import braid.peer.NodeContext;
 import braid.peer.Reach;
+import braid.protocol.KafkaChecks.CheckRoom;
+import braid.protocol.KafkaChecks.DrawLine;
+import braid.protocol.KafkaChecks.PeekHistory;
+import braid.protocol.KafkaChecks.Room;
 import braid.protocol.KafkaProtocol;
 import braid.protocol.KafkaProtocol.ClaimOffset;
 import braid.protocol.KafkaProtocol.FindBrokers;
@@ -19,8 +25,11 @@ import braid.shard.Shard;
 import braid.shard.Shards;
 import braid.topic.TopicProtocol.FindTimestamp;
 import braid.topic.TopicProtocol.GetBroker;
+import braid.topic.TopicProtocol.PeekShard;
 import braid.topic.TopicProtocol.ReadBacklog;
+import braid.topic.TopicProtocol.ReadRoom;
 import braid.topic.TopicProtocol.Submit;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -55,6 +64,13 @@ public final class TopicService implements Shards.Observer {
         EraStarts eraStarts = new EraStarts(context.catalog());
         context.dispatcher().serve(FindOffset.class, (link, find) -> Offsets.find(context, eraStarts, find));
         context.dispatcher().serve(ClaimOffset.class, (link, claim) -> Offsets.claim(context, eraStarts, claim));
+        Lines lines = new Lines(context);
+        context.dispatcher().serve(DrawLine.class, (link, request) -> lines.draw());
+        context.dispatcher().serve(PeekHistory.class, (link, peek) -> Peeks.ofStream(context, peek));
+        context.dispatcher().serve(PeekShard.class, (link, peek) -> Peeks.ofReplica(shards, peek));
+        context.dispatcher()
+                .serve(CheckRoom.class, (link, check) -> context.leaders().callOnce(new ReadRoom(check.shard())));
+        shards.serve(ReadRoom.class, (shard, read) -> CompletableFuture.completedFuture(roomOf(shards, shard)));
         context.dispatcher().serve(NewProducer.class, (link, request) -> topics.newProducer());
         context.dispatcher().serve(Produce.class, (link, produce) -> topics.produce(produce));
     }
@@ -71,6 +87,16 @@ public final class TopicService implements Shards.Observer {
         if (leading && Intake.existsIn(shard)) {
             intakeOf(shard);
         }
+    }
+
+    private static Room roomOf(Shards shards, Shard shard) {
+        List<Integer> full = shards.replicas().fullDisksStalling(shard.id());
+        String why = "Shard %d has no room for the batch: the disk is full on node %s.";
+        return new Room(
+                full.isEmpty()
+                        ? null
+                        : Failure.of(new BraidException(
+                                ErrorCode.DISK_FULL, why.formatted(shard.id(), Words.ranges(full)))));
     }
 
     private Intake intakeOf(Shard shard) {

@@ -12,6 +12,7 @@ import braid.model.Right.Level;
 import braid.model.Token;
 import braid.protocol.AdminProtocol;
 import braid.protocol.GroupProtocol;
+import braid.protocol.KafkaChecks;
 import braid.protocol.KafkaProtocol;
 import braid.protocol.MonitorProtocol;
 import braid.protocol.ReadProtocol;
@@ -61,6 +62,7 @@ final class Rights {
         forUsersOfGroups(GroupProtocol.Sync.class, GroupProtocol.ShowGroup.class, GroupProtocol.GetGroupTicket.class);
         forUsersOfGroups(GroupProtocol.ReadKafkaGroup.class, GroupProtocol.WriteKafkaGroup.class);
         forUsersOfGroups(GroupProtocol.KeepKafkaGroup.class, GroupProtocol.DropGroup.class);
+        forUsersOfGroups(KafkaChecks.DrawLine.class);
         byName(GroupProtocol.SeekGroup.class, (token, asked) -> {
             requireUserOfGroups(token);
             asked.offsets().forEach(offset -> require(token, Level.READ, offset.feed()));
@@ -71,6 +73,8 @@ final class Rights {
         onFeed(Level.READ, ReadProtocol.Subscribe.class, asked -> asked.view().feed());
         onFeed(Level.READ, KafkaProtocol.FindOffset.class, KafkaProtocol.FindOffset::feed);
         onFeed(Level.READ, KafkaProtocol.ClaimOffset.class, KafkaProtocol.ClaimOffset::feed);
+        onFeed(Level.READ, KafkaChecks.PeekHistory.class, KafkaChecks.PeekHistory::feed);
+        onFeed(Level.WRITE, KafkaChecks.CheckRoom.class, KafkaChecks.CheckRoom::table);
         onFeed(Level.READ, GroupProtocol.Join.class, GroupProtocol.Join::feed);
         onFeed(Level.READ, GroupProtocol.Advance.class, GroupProtocol.Advance::feed);
         onFeed(Level.ADMIN, AdminProtocol.DropFeed.class, AdminProtocol.DropFeed::feed);

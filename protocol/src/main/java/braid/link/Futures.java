@@ -53,6 +53,14 @@ public final class Futures {
                 .thenApply(done -> futures.stream().map(CompletableFuture::join).toList());
     }
 
+    /** Returns a future's value, or another if that is refused or does not come in time. */
+    public static <T> CompletableFuture<T> within(Loop loop, long micros, CompletableFuture<T> future, T otherwise) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        Loop.Timer timer = loop.schedule(micros, () -> result.complete(otherwise));
+        whenDone(loop, future, result::complete, refusal -> result.complete(otherwise));
+        return result.whenComplete((value, failure) -> timer.cancel());
+    }
+
     /** Makes attempts, as far apart as each refusal asks, until one succeeds, a refusal is final, or time is up. */
     public static <T> CompletableFuture<T> retrying(Loop loop, long forMicros, Supplier<CompletableFuture<T>> attempt) {
         return retrying(loop, forMicros, () -> true, attempt);

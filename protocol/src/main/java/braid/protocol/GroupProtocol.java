@@ -283,6 +283,14 @@ public final class GroupProtocol implements Vocabulary.Protocol {
         public KafkaGroup at(long newRevision) {
             return new KafkaGroup(newRevision, members, offsets, state);
         }
+
+        /** Dates the offsets of earlier releases by the record's last write. */
+        public KafkaGroup writtenAt(long millis) {
+            List<KafkaOffset> dated = offsets.stream()
+                    .map(each -> each.uncheckedAt == 0 ? each.withUncheckedAt(millis) : each)
+                    .toList();
+            return new KafkaGroup(revision, members, dated, state);
+        }
     }
 
     /** {@code sessionMillis} is 0 if it is not known. */
@@ -290,6 +298,21 @@ public final class GroupProtocol implements Vocabulary.Protocol {
 
     public record KafkaPartition(String feed, int stream) {}
 
-    /** An offset counts as 0 once {@code identity} is not that of the feed of this name. */
-    public record KafkaOffset(String feed, int stream, long offset, String metadata, long identity) {}
+    /**
+     * An offset counts as 0 once {@code identity} is not that of the feed of this name.
+     *
+     * @param uncheckedAt {@link #CHECKED} if it is known to have existed when it was committed, and otherwise the
+     *     millisecond of that. Earlier releases stored 0.
+     */
+    public record KafkaOffset(String feed, int stream, long offset, String metadata, long identity, long uncheckedAt) {
+        public static final long CHECKED = -1;
+
+        public KafkaOffset(String feed, int stream, long offset, String metadata, long identity) {
+            this(feed, stream, offset, metadata, identity, CHECKED);
+        }
+
+        public KafkaOffset withUncheckedAt(long millis) {
+            return new KafkaOffset(feed, stream, offset, metadata, identity, millis);
+        }
+    }
 }

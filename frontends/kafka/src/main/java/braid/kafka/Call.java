@@ -67,6 +67,10 @@ record Call<Q>(Broker broker, Connection connection, Head head, Q request) {
         return withGroup(name, stored -> awaited().thenCompose(waits -> answer.apply(stored)), refuse);
     }
 
+    boolean isFromJava() {
+        return connection.software.equals("apache-kafka-java");
+    }
+
     short version() {
         return head.version();
     }

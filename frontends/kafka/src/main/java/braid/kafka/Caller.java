@@ -43,6 +43,8 @@ final class Caller implements Callers.Caller {
     final BraidClient client;
     final Outbox outbox;
     final PlainSessions sessions;
+    final Rooms rooms;
+    final Outages outages;
     final String owner;
 
     private final FrontendContext context;
@@ -65,6 +67,8 @@ final class Caller implements Callers.Caller {
         this.sender = new BatchSender(context, token);
         this.sessions = new PlainSessions(loop, sender);
         this.outbox = new Outbox(context, client);
+        this.rooms = new Rooms(loop, client);
+        this.outages = new Outages(loop, this);
     }
 
     @Override
@@ -91,6 +95,10 @@ final class Caller implements Callers.Caller {
             topics.put(name, new Known(feed, loop.nowMicros(), epoch));
             return feed;
         });
+    }
+
+    long nowMillis() {
+        return loop.wallMicros() / 1000;
     }
 
     void forgetTopic(String name) {

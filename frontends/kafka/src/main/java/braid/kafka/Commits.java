@@ -4,12 +4,16 @@ import static braid.kafka.StartOffsets.NO_OFFSET;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.kafka.StartOffsets.Past;
+import braid.kafka.StartOffsets.Start;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.model.Feed;
 import braid.protocol.GroupProtocol.KafkaGroup;
 import braid.protocol.GroupProtocol.KafkaOffset;
 import braid.protocol.GroupProtocol.ReadKafkaGroup;
+import braid.protocol.KafkaChecks.DrawLine;
+import braid.protocol.KafkaChecks.Line;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -40,6 +44,7 @@ import org.jspecify.annotations.Nullable;
 /** A group's committed offsets. They never expire, because "no offset" sends a default consumer to the end. */
 final class Commits {
     private static final int MAX_METADATA_CHARS = 4096;
+    private static final long UNDATED = Long.MAX_VALUE;
 
     private Commits() {}
 
@@ -78,7 +83,12 @@ final class Commits {
                         .client
                         .call(new ReadKafkaGroup(call.request().groupId()))
                         .thenCompose(record -> answer(call, record)),
-                why -> refuse(call.request(), Refusals.ofGroup(why)));
+                why -> why.isRetryable() && call.version() >= 7 && !call.isFromJava()
+                        // librdkafka asks again on no other error, and would leave its partitions unread.
+                        ? refuse(call.request(), Errors.UNSTABLE_OFFSET_COMMIT)
+                                .setErrorCode(
+                                        (call.request().topics() == null ? Refusals.ofGroup(why) : Errors.NONE).code())
+                        : refuse(call.request(), Refusals.ofGroup(why)));
     }
 
     static CompletableFuture<OffsetDeleteResponseData> delete(Call<OffsetDeleteRequestData> call) {
@@ -119,15 +129,31 @@ final class Commits {
         return Refusals.orElse(
                 call.caller()
                         .topic(topic, name.partition())
-                        .thenCompose(feed -> call.connection()
-                                .claims
-                                .toCommit(call, feed, name, asked.committedOffset())
-                                .thenApply(offset -> Optional.of(
-                                        new KafkaOffset(topic, name.partition(), offset, metadata, feed.identity())))),
+                        .thenCompose(feed -> check(call, feed, name, asked.committedOffset(), metadata))
+                        .thenApply(Optional::of),
                 why -> {
                     answer.setErrorCode(refuse(call, name, why).code());
                     return Optional.empty();
                 });
+    }
+
+    /** One that the shards cannot be asked about is stored with its time, and checked when the group resumes from it. */
+    private static CompletableFuture<KafkaOffset> check(
+            Call<?> call, Feed feed, TopicPartition name, long asked, String metadata) {
+        Function<Long, KafkaOffset> toStore =
+                offset -> new KafkaOffset(name.topic(), name.partition(), offset, metadata, feed.identity());
+        return call.caller()
+                .outages
+                .either(
+                        feed,
+                        name.partition(),
+                        () -> call.connection()
+                                .claims
+                                .toCommit(call, feed, name, asked)
+                                .thenApply(toStore),
+                        () -> asked < 0
+                                ? Outages.refusal()
+                                : completedFuture(toStore.apply(asked).withUncheckedAt(UNDATED)));
     }
 
     /** Only in the answer to a fetch does "out of range" make a consumer jump. */
@@ -139,7 +165,38 @@ final class Commits {
         return Errors.OFFSET_OUT_OF_RANGE;
     }
 
+    /** Draws a line first if the commit needs one: for an unchecked offset, or as the beginning of a group without members. */
     private static CompletableFuture<Errors> store(Call<OffsetCommitRequestData> call, List<KafkaOffset> offsets) {
+        return call.withGroup(
+                call.request().groupId(),
+                stored -> {
+                    List<KafkaOffset> known = offsets.stream()
+                            .map(offset -> stored.offsetIn(partitionOf(offset))
+                                    .filter(earlier ->
+                                            earlier.withUncheckedAt(UNDATED).equals(offset))
+                                    .orElse(offset))
+                            .toList();
+                    boolean needsLine = known.stream()
+                            .anyMatch(offset -> offset.uncheckedAt() == UNDATED
+                                    || (!isMember(call) && !stored.group.hasBegun(offset.feed())));
+                    return needsLine
+                            ? call.caller()
+                                    .client
+                                    .call(new DrawLine())
+                                    .thenCompose(line -> store(call, dated(known, line), line))
+                            : store(call, known, null);
+                },
+                error -> error);
+    }
+
+    private static List<KafkaOffset> dated(List<KafkaOffset> offsets, Line line) {
+        return offsets.stream()
+                .map(offset -> offset.uncheckedAt() == UNDATED ? offset.withUncheckedAt(line.millis()) : offset)
+                .toList();
+    }
+
+    private static CompletableFuture<Errors> store(
+            Call<OffsetCommitRequestData> call, List<KafkaOffset> offsets, @Nullable Line line) {
         OffsetCommitRequestData request = call.request();
         return call.changingGroup(
                 request.groupId(),
@@ -153,7 +210,12 @@ final class Commits {
                             .map(offset -> withOrigin(call, stored, offset))
                             .toList();
                     if (traced.equals(offsets)) {
-                        return stored.commit(offsets).thenApply(done -> Errors.NONE);
+                        CompletableFuture<Void> written = stored.commit(offsets);
+                        if (line != null && !isMember(call)) {
+                            stored.group.begin(
+                                    offsets.stream().map(KafkaOffset::feed).toList(), line);
+                        }
+                        return written.thenCombine(stored.settle(), (done, too) -> Errors.NONE);
                     }
                     // An offset of a dropped feed sends the group to the new one's beginning, unless it has got
                     // further.
@@ -177,7 +239,8 @@ final class Commits {
         Claims claims = call.connection().claims;
         long origin =
                 claims.isOfADroppedFeed(name, offset.offset()) ? ~offset.identity() : claims.originOf(name, guess);
-        return new KafkaOffset(offset.feed(), offset.stream(), offset.offset(), offset.metadata(), origin);
+        return new KafkaOffset(
+                offset.feed(), offset.stream(), offset.offset(), offset.metadata(), origin, offset.uncheckedAt());
     }
 
     /** A member that is expelled forgets its positions, joins again, and is sent to the new feed's beginning. */
@@ -217,8 +280,14 @@ final class Commits {
                             topic.partitionIndexes().stream().distinct().toList()));
         }
         List<CompletableFuture<OffsetFetchResponseTopic>> topics = new ArrayList<>();
-        asked.forEach((topic, partitions) ->
-                topics.add(answer(call, topic, partitions, stored.getOrDefault(topic, Map.of()), pasts.get(topic))));
+        asked.forEach((topic, partitions) -> topics.add(answer(
+                call,
+                topic,
+                partitions,
+                stored.getOrDefault(topic, Map.of()),
+                pasts.get(topic),
+                last.dropped().mayInclude(topic),
+                !record.members().isEmpty())));
         return Futures.all(topics).thenApply(new OffsetFetchResponseData()::setTopics);
     }
 
@@ -227,7 +296,9 @@ final class Commits {
             String topic,
             List<Integer> partitions,
             Map<Integer, KafkaOffset> stored,
-            @Nullable Past past) {
+            @Nullable Past past,
+            boolean readADroppedFeed,
+            boolean hasMembers) {
         CompletableFuture<List<Long>> offsets = call.caller()
                 .currentTopic(topic)
                 .thenCompose(feed -> {
@@ -236,16 +307,25 @@ final class Commits {
                             .forEach(partition ->
                                     call.connection().claims.onResumed(new TopicPartition(topic, partition), feed));
                     return Futures.all(partitions.stream()
-                                    .map(new StartOffsets(call.caller(), feed, stored, past)::of)
+                                    .map(new StartOffsets(call.caller(), feed, stored, past, readADroppedFeed)::of)
                                     .toList())
                             .thenCompose(found -> {
-                                List<KafkaOffset> zeros = IntStream.range(0, found.size())
-                                        .filter(i -> past != null && found.get(i) == 0)
-                                        .mapToObj(partitions::get)
-                                        .filter(partition -> !stored.containsKey(partition))
-                                        .map(partition -> new KafkaOffset(topic, partition, 0, "", feed.identity()))
+                                List<KafkaOffset> firsts = IntStream.range(0, found.size())
+                                        .filter(i -> past != null
+                                                && hasMembers
+                                                && found.get(i).isFirst())
+                                        .filter(i -> !stored.containsKey(partitions.get(i)))
+                                        .mapToObj(i -> new KafkaOffset(
+                                                topic,
+                                                partitions.get(i),
+                                                found.get(i).offset(),
+                                                "",
+                                                feed.identity()))
                                         .toList();
-                                return keepStarts(call, zeros).thenApply(kept -> found);
+                                return keepStarts(call, firsts)
+                                        .thenApply(kept -> found.stream()
+                                                .map(Start::offset)
+                                                .toList());
                             });
                 });
         return Refusals.orElse(offsets, why -> {
@@ -254,7 +334,7 @@ final class Commits {
                     }
                     // If the topic comes back, it is another feed.
                     return partitions.stream()
-                            .map(partition -> stored.containsKey(partition) ? 0 : NO_OFFSET)
+                            .map(partition -> stored.containsKey(partition) || readADroppedFeed ? 0 : NO_OFFSET)
                             .toList();
                 })
                 .thenApply(found -> {
@@ -270,7 +350,7 @@ final class Commits {
     }
 
     /**
-     * Stores the offsets 0 at which members are about to start. The group then depends on no clock to resume there, is
+     * Stores the offsets at which members are about to start. The group then depends on no clock to resume there, is
      * told if records expire before it has read any, and shows its lag.
      */
     private static CompletableFuture<Void> keepStarts(Call<OffsetFetchRequestData> call, List<KafkaOffset> starts) {

@@ -57,7 +57,8 @@ final class Coordinator {
                             if (present != null) {
                                 present.close();
                             }
-                            return new StoredGroup(loop, broker.context::newShare, caller.client, name, record, ticket);
+                            return new StoredGroup(
+                                    loop, broker.context::newShare, caller.client, broker.own, name, record, ticket);
                         })));
     }
 

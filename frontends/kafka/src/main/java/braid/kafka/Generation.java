@@ -3,27 +3,46 @@ package braid.kafka;
 import braid.wire.Bytes;
 import braid.wire.Records;
 import java.util.List;
+import java.util.Set;
 
 /**
  * A finished rebalance. It is stored before any consumer hears of it, so another frontend can go on without a new one.
  *
  * @param beginnings one for each topic that this generation or an earlier one was assigned
+ * @param droppedBits see {@link DroppedTopics}
  */
 record Generation(
-        int number, String protocolType, String protocol, String leader, List<Seat> seats, List<Beginning> beginnings) {
-    record Seat(Member.Profile profile, Bytes assignment) {}
+        int number,
+        String protocolType,
+        String protocol,
+        String leader,
+        List<Seat> seats,
+        List<Beginning> beginnings,
+        Bytes droppedBits) {
+    /** Earlier releases stored 0 for the time. */
+    record Seat(Member.Profile profile, Bytes assignment, long joinedAtMillis) {}
 
-    /** When the consumer joined that was the first to be assigned a topic, and in which generation. See {@link StartOffsets}. */
+    /** When the consumer joined that was the first to be assigned a topic, or first committed in it, and in which generation. See {@link StartOffsets}. */
     record Beginning(String topic, long millis, int generation) {}
 
     static Generation decode(Bytes state) {
         return state.length() == 0
-                ? new Generation(0, "", "", "", List.of(), List.of())
+                ? new Generation(0, "", "", "", List.of(), List.of(), Bytes.EMPTY)
                 : Records.decode(Generation.class, state);
     }
 
     Generation withoutMembers() {
-        return new Generation(number, protocolType, protocol, leader, List.of(), beginnings);
+        return new Generation(number, protocolType, protocol, leader, List.of(), beginnings, droppedBits);
+    }
+
+    DroppedTopics dropped() {
+        return new DroppedTopics(droppedBits);
+    }
+
+    Generation without(Set<String> topics, DroppedTopics dropped) {
+        List<Beginning> kept =
+                beginnings.stream().filter(each -> !topics.contains(each.topic)).toList();
+        return new Generation(number, protocolType, protocol, leader, seats, kept, dropped.bits());
     }
 
     Bytes encode() {

@@ -1,5 +1,6 @@
 package braid.kafka;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.host.Loop;
@@ -8,6 +9,7 @@ import braid.kafka.Generation.Seat;
 import braid.kafka.Member.Profile;
 import braid.link.Futures;
 import braid.protocol.GroupProtocol.KafkaPartition;
+import braid.protocol.KafkaChecks.Line;
 import braid.wire.Bytes;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -61,6 +63,7 @@ final class Group {
     private final Function<Generation, CompletableFuture<Void>> store;
     private final Map<String, Member> members = new LinkedHashMap<>();
     private final Map<String, Beginning> beginnings = new LinkedHashMap<>();
+    private DroppedTopics dropped;
     private Phase phase;
     private long phaseBegan;
     private long gatherUntil;
@@ -77,11 +80,13 @@ final class Group {
         this.protocol = last.protocol();
         this.leader = last.leader();
         for (Seat seat : last.seats()) {
-            Member member = new Member(seat.profile(), loop);
+            long joinedAt = seat.joinedAtMillis() > 0 ? seat.joinedAtMillis() : loop.wallMicros() / 1000;
+            Member member = new Member(seat.profile(), joinedAt, loop);
             member.assignment = seat.assignment();
             members.put(member.id(), member);
         }
         last.beginnings().forEach(beginning -> beginnings.put(beginning.topic(), beginning));
+        this.dropped = last.dropped();
         this.phase = members.isEmpty() ? Phase.EMPTY : Phase.STABLE;
     }
 
@@ -129,8 +134,26 @@ final class Group {
         saveThen(() -> {});
     }
 
-    /** Takes in a consumer. Unless it {@code isNew}, its id must be a member's. */
-    CompletableFuture<JoinGroupResponseData> join(Profile profile, String type, boolean isNew) {
+    boolean hasBegun(String topic) {
+        return beginnings.containsKey(topic);
+    }
+
+    /** Notes topics in which a consumer that is no member has committed. */
+    void begin(Collection<String> topics, Line line) {
+        topics.forEach(topic -> beginnings.putIfAbsent(topic, new Beginning(topic, line.millis(), generation)));
+        saveThen(() -> {});
+    }
+
+    /** Keeps nothing of dropped feeds but a trace of their names, which it returns. The caller stores that. */
+    DroppedTopics forgetDropped(Set<String> topics) {
+        topics.forEach(beginnings::remove);
+        dropped = dropped.with(topics);
+        return dropped;
+    }
+
+    /** Takes in a consumer. Unless it is new, and so has a {@code line}, its id must be a member's. */
+    CompletableFuture<JoinGroupResponseData> join(Profile profile, String type, @Nullable Line line) {
+        boolean isNew = line != null;
         Member member =
                 isNew && profile.instance() != null ? withInstance(profile.instance()) : members.get(profile.id());
         Errors error = isNew ? Errors.NONE : identify(profile.id(), profile.instance());
@@ -146,10 +169,9 @@ final class Group {
 
         boolean restarted = member != null && !member.id().equals(profile.id());
         boolean sameTopics = member != null && topicsOf(member.profile).equals(topicsOf(profile));
-        Member joiner = new Member(profile, loop);
+        Member joiner = new Member(profile, line != null ? line.millis() : requireNonNull(member).joinedAtMillis, loop);
         if (member != null) {
             joiner.assignment = member.assignment;
-            joiner.joinedAtMillis = restarted ? joiner.joinedAtMillis : member.joinedAtMillis;
             members.remove(member.id());
             member.refuse(restarted ? Errors.FENCED_INSTANCE_ID : Errors.REBALANCE_IN_PROGRESS);
         }
@@ -356,12 +378,18 @@ final class Group {
     private void saveThen(Runnable next) {
         int saved = generation;
         List<Seat> seats = members.values().stream()
-                .map(member -> new Seat(member.profile, member.assignment))
+                .map(member -> new Seat(member.profile, member.assignment, member.joinedAtMillis))
                 .toList();
         Futures.whenDone(
                 loop,
                 store.apply(new Generation(
-                        generation, protocolType, protocol, leader, seats, List.copyOf(beginnings.values()))),
+                        generation,
+                        protocolType,
+                        protocol,
+                        leader,
+                        seats,
+                        List.copyOf(beginnings.values()),
+                        dropped.bits())),
                 done -> {
                     if (generation == saved && phase != Phase.JOINING) {
                         next.run();

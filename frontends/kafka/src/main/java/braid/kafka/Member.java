@@ -47,7 +47,10 @@ final class Member {
 
     final Profile profile;
     Bytes assignment = Bytes.EMPTY;
-    long joinedAtMillis;
+
+    /** By the stamps of changes, and not by this node's clock. */
+    final long joinedAtMillis;
+
     long heardAt;
 
     @Nullable
@@ -56,9 +59,9 @@ final class Member {
     @Nullable
     CompletableFuture<SyncGroupResponseData> syncing;
 
-    Member(Profile profile, Loop loop) {
+    Member(Profile profile, long joinedAtMillis, Loop loop) {
         this.profile = profile;
-        this.joinedAtMillis = loop.wallMicros() / 1000;
+        this.joinedAtMillis = joinedAtMillis;
         this.heardAt = loop.nowMicros();
     }
 

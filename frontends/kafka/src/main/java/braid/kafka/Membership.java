@@ -5,9 +5,12 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import braid.host.real.Address;
 import braid.kafka.Member.Profile;
 import braid.kafka.Member.Protocol;
+import braid.protocol.KafkaChecks.DrawLine;
+import braid.protocol.KafkaChecks.Line;
 import braid.wire.Bytes;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -77,10 +80,21 @@ final class Membership {
                 request.protocols().stream()
                         .map(protocol -> new Protocol(protocol.name(), Bytes.of(protocol.metadata())))
                         .toList());
-        return call.withGroup(
-                request.groupId(),
-                stored -> stored.join(profile, request.protocolType(), isNew),
-                error -> Member.joinRefusal(request.memberId(), error));
+        Function<Errors, JoinGroupResponseData> refuse = error -> Member.joinRefusal(request.memberId(), error);
+        CompletableFuture<Optional<Line>> line = isNew
+                ? call.caller().client.call(new DrawLine()).thenApply(Optional::of)
+                : completedFuture(Optional.empty());
+        return Refusals.orElse(
+                line.thenCompose(drawn -> call.withGroup(
+                        request.groupId(),
+                        stored -> stored.join(profile, request.protocolType(), drawn.orElse(null)),
+                        refuse)),
+                why -> {
+                    if (!why.isRetryable()) {
+                        call.complain("cannot use group '" + request.groupId() + "': " + why.getMessage());
+                    }
+                    return refuse.apply(Refusals.ofGroup(why));
+                });
     }
 
     static CompletableFuture<SyncGroupResponseData> sync(Call<SyncGroupRequestData> call) {

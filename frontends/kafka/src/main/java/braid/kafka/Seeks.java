@@ -43,9 +43,15 @@ final class Seeks {
                 ? completedFuture(refusal(Errors.UNSUPPORTED_VERSION))
                 : call.caller()
                         .topic(topic, stream)
-                        .thenCompose(feed -> time >= 0
-                                ? TimeSearch.find(call, feed, stream, time)
-                                : atEdge(call, feed, stream, time));
+                        .thenCompose(feed -> call.caller()
+                                .outages
+                                .either(
+                                        feed,
+                                        stream,
+                                        () -> time >= 0
+                                                ? TimeSearch.find(call, feed, stream, time)
+                                                : atEdge(call, feed, stream, time),
+                                        Outages::refusal));
         return Refusals.orElse(answer, why -> {
                     if (!why.isRetryable()) {
                         call.complain("cannot seek in " + topic + "-" + stream + ": " + why.getMessage());

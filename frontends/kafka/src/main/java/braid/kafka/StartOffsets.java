@@ -5,7 +5,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import braid.link.Futures;
 import braid.model.ErrorCode;
 import braid.model.Feed;
+import braid.model.Stamps;
 import braid.protocol.GroupProtocol.KafkaOffset;
+import braid.protocol.KafkaChecks.PeekHistory;
 import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.KafkaProtocol.Offset;
 import braid.protocol.Numbering;
@@ -24,12 +26,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param committed the group's offsets under the topic's name, by partition
  * @param past what the group has done so far, if it was ever given the topic
+ * @param readADroppedFeed whether it may have read a dropped feed of this name, whose offsets it no longer has
  */
 record StartOffsets(
         Caller caller,
         Feed feed,
         Map<Integer, KafkaOffset> committed,
-        @Nullable Past past) {
+        @Nullable Past past,
+        boolean readADroppedFeed) {
     /**
      * @param sinceMillis when the group began to read the topic
      * @param hasRebalanced whether the generation is over that was first given the topic
@@ -37,46 +41,119 @@ record StartOffsets(
      */
     record Past(long sinceMillis, boolean hasRebalanced, boolean hasProgress) {}
 
+    /** {@code isFirst} says that the group has nothing to read before the offset, which can then be stored as its own. */
+    record Start(long offset, boolean isFirst) {
+        static final Start NONE = new Start(NO_OFFSET, false);
+        static final Start ZERO = new Start(0, true);
+    }
+
     static final long NO_OFFSET = -1;
 
+    /** How far the stamps of two shards may differ before an unchecked offset is doubted. */
+    private static final long SKEW_MILLIS = 2_000;
+
     /** An offset in a dropped feed of the same name means that nothing of this one has been read. */
-    CompletableFuture<Long> of(int partition) {
+    CompletableFuture<Start> of(int partition) {
         KafkaOffset offset = committed.get(partition);
+        if (offset != null && offset.identity() != feed.identity()) {
+            return completedFuture(Start.ZERO);
+        }
         if (offset != null) {
-            return completedFuture(offset.identity() == feed.identity() ? offset.offset() : 0);
+            Start stored = new Start(offset.offset(), false);
+            return offset.uncheckedAt() == KafkaOffset.CHECKED || offset.offset() <= 0
+                    ? completedFuture(stored)
+                    : caller.outages.either(
+                            feed, partition, () -> check(offset, stored), () -> completedFuture(stored));
         }
         if (partition < 0 || partition >= Topics.partitionsOf(feed)) {
-            return completedFuture(NO_OFFSET);
+            return completedFuture(Start.NONE);
         }
-        if (committed.values().stream().anyMatch(other -> other.identity() != feed.identity())) {
-            return completedFuture(0L);
+        if (readADroppedFeed || committed.values().stream().anyMatch(other -> other.identity() != feed.identity())) {
+            return completedFuture(Start.ZERO);
         }
-        return past == null ? completedFuture(NO_OFFSET) : withoutACommit(partition, past);
+        if (past == null) {
+            // Earlier releases noted no beginning for a group without members.
+            return hasProgressHere()
+                    ? caller.outages.either(feed, partition, () -> oldest(partition), Outages::refusal)
+                    : completedFuture(Start.NONE);
+        }
+        return caller.outages.either(
+                feed, partition, () -> withoutACommit(partition, past), () -> withoutLeaders(partition, past));
+    }
+
+    /**
+     * An offset that lay beyond the end when it was committed gives way to that end. One that still does is left to the
+     * fetch, which refuses it, and so is one that has expired or is unsafe.
+     */
+    private CompletableFuture<Start> check(KafkaOffset offset, Start stored) {
+        int partition = offset.stream();
+        return caller.offset(feed, partition, Goal.LATEST, offset.offset())
+                .thenCompose(end -> {
+                    long position = Numbering.of(end).positionOf(offset.offset());
+                    boolean isMisdated = Stamps.toMillis(end.stamp()) > caller.nowMillis() + SKEW_MILLIS;
+                    if (position > end.changes() || isMisdated) {
+                        return completedFuture(stored);
+                    }
+                    return caller.offset(feed, partition, Goal.TIME, offset.uncheckedAt() + SKEW_MILLIS)
+                            .thenCompose(later -> later.changes() == Offset.NONE || later.changes() >= position
+                                    ? completedFuture(stored)
+                                    : caller.offset(feed, partition, Goal.TIME, offset.uncheckedAt())
+                                            .thenApply(then ->
+                                                    new Start(Numbering.of(then).offsetAt(then.changes()), false)));
+                })
+                .exceptionallyCompose(failure -> Futures.isRefusal(failure, ErrorCode.CURSOR_EXPIRED)
+                                || Futures.isRefusal(failure, ErrorCode.CURSOR_UNSAFE)
+                        ? completedFuture(stored)
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    private CompletableFuture<Start> oldest(int partition) {
+        return caller.offset(feed, partition, Goal.EARLIEST, 0)
+                .thenApply(first -> new Start(Numbering.of(first).offsetAt(first.changes()), false));
     }
 
     /** The end is asked for first, so that a record that comes meanwhile is not taken for an older one. */
-    private CompletableFuture<Long> withoutACommit(int partition, Past past) {
+    private CompletableFuture<Start> withoutACommit(int partition, Past past) {
         return caller.offset(feed, partition, Goal.LATEST, 0)
                 .thenCompose(end -> end.changes() == 0
-                        ? completedFuture(0L)
+                        ? completedFuture(Start.ZERO)
                         : caller.offset(feed, partition, Goal.TIME, past.sinceMillis)
-                                .thenCompose(next -> withRecords(partition, past, next)))
+                                .thenCompose(next -> withRecords(partition, past, end, next)))
                 // Offset 0 gets the error. A group without any offset does not resume, and so never expires.
                 .exceptionallyCompose(failure -> Futures.isRefusal(failure, ErrorCode.CURSOR_EXPIRED)
-                        ? completedFuture(committed.isEmpty() && !past.hasProgress ? NO_OFFSET : 0)
+                        ? completedFuture(committed.isEmpty() && !past.hasProgress ? Start.NONE : Start.ZERO)
                         : CompletableFuture.failedFuture(failure));
     }
 
     /** Takes the first record since the group began. Older ones are given only to a group that shows that it resumes. */
-    private CompletableFuture<Long> withRecords(int partition, Past past, Offset next) {
+    private CompletableFuture<Start> withRecords(int partition, Past past, Offset end, Offset next) {
         boolean hasNews = next.changes() != Offset.NONE;
-        boolean resumes = committed.values().stream().anyMatch(other -> other.offset() > 0)
-                || (past.hasRebalanced && (past.hasProgress || (hasNews && !committed.isEmpty())));
-        if (next.changes() != 0 && !resumes) {
-            return completedFuture(NO_OFFSET);
-        }
-        return caller.offset(feed, partition, Goal.EARLIEST, 0)
-                .thenApply(first -> Numbering.of(first)
-                        .offsetAt(hasNews ? Math.min(first.changes(), next.changes()) : first.changes()));
+        long older = hasNews ? next.changes() : end.changes();
+        return caller.offset(feed, partition, Goal.EARLIEST, 0).thenApply(first -> {
+            boolean keepsOlder = first.changes() < older;
+            return keepsOlder && !resumes(past, hasNews)
+                    ? Start.NONE
+                    : new Start(Numbering.of(first).offsetAt(Math.min(first.changes(), older)), !keepsOlder);
+        });
+    }
+
+    /** The surviving replicas cannot say where the oldest record is, so a group that needs that must wait. */
+    private CompletableFuture<Start> withoutLeaders(int partition, Past past) {
+        return caller.client
+                .call(new PeekHistory(feed.id(), partition, past.sinceMillis))
+                .thenCompose(history -> {
+                    if (!history.exists()) {
+                        return completedFuture(Start.ZERO);
+                    }
+                    return resumes(past, true) ? Outages.refusal() : completedFuture(Start.NONE);
+                });
+    }
+
+    private boolean resumes(Past past, boolean hasNews) {
+        return hasProgressHere() || (past.hasRebalanced && (past.hasProgress || (hasNews && !committed.isEmpty())));
+    }
+
+    private boolean hasProgressHere() {
+        return committed.values().stream().anyMatch(other -> other.offset() > 0);
     }
 }

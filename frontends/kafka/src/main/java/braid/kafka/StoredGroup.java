@@ -11,13 +11,16 @@ import braid.protocol.GroupProtocol.KafkaMember;
 import braid.protocol.GroupProtocol.KafkaOffset;
 import braid.protocol.GroupProtocol.KeepKafkaGroup;
 import braid.protocol.GroupProtocol.WriteKafkaGroup;
+import braid.protocol.KafkaChecks.Line;
 import braid.wire.Bytes;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.apache.kafka.common.TopicPartition;
@@ -34,10 +37,16 @@ final class StoredGroup {
     private static final int TOPICS_A_WATCH = 256;
     private static final long MEMBER_OVERHEAD_BYTES = 1024;
 
+    /** A group looks for dropped feeds when its record has grown by this much, a quarter of what it may have. */
+    private static final long TIDY_BYTES = 256 << 10;
+
+    private static final int OFFSET_OVERHEAD_BYTES = 24;
+
     final Group group;
 
     private final Loop loop;
     private final BraidClient client;
+    private final Caller own;
     private final String name;
     private final GroupTicket ticket;
     private final MemoryBudget.Share memory;
@@ -48,6 +57,7 @@ final class StoredGroup {
     private Bytes state;
     private long nextWatchMicros;
     private long nextKeepMicros;
+    private long tidyBytes;
 
     /** Whatever changes while a write is under way goes into the next one. */
     private @Nullable CompletableFuture<Void> nextWrite;
@@ -60,12 +70,14 @@ final class StoredGroup {
             Loop loop,
             Function<Runnable, MemoryBudget.Share> newShare,
             BraidClient client,
+            Caller own,
             String name,
             KafkaGroup stored,
             GroupTicket ticket) {
         this.ticket = ticket;
         this.loop = loop;
         this.client = client;
+        this.own = own;
         this.name = name;
         this.revision = stored.revision();
         this.members = stored.members();
@@ -77,8 +89,8 @@ final class StoredGroup {
         weigh();
     }
 
-    CompletableFuture<JoinGroupResponseData> join(Member.Profile profile, String type, boolean isNew) {
-        CompletableFuture<JoinGroupResponseData> answer = group.join(profile, type, isNew);
+    CompletableFuture<JoinGroupResponseData> join(Member.Profile profile, String type, @Nullable Line line) {
+        CompletableFuture<JoinGroupResponseData> answer = group.join(profile, type, line);
         weigh();
         return answer;
     }
@@ -96,7 +108,11 @@ final class StoredGroup {
 
     /** Returns the identity of the feed in which a partition's offset was committed. */
     Optional<Long> identityOf(TopicPartition partition) {
-        return Optional.ofNullable(offsets.get(partition)).map(KafkaOffset::identity);
+        return offsetIn(partition).map(KafkaOffset::identity);
+    }
+
+    Optional<KafkaOffset> offsetIn(TopicPartition partition) {
+        return Optional.ofNullable(offsets.get(partition));
     }
 
     /** Does a missing leader's job: starts a rebalance if a topic has partitions that nobody was given. */
@@ -199,6 +215,46 @@ final class StoredGroup {
         return written;
     }
 
+    private KafkaGroup toRecord() {
+        return new KafkaGroup(revision, members, List.copyOf(offsets.values()), state);
+    }
+
+    private long bytes() {
+        return state.length()
+                + offsets.values().stream()
+                        .mapToLong(each -> OFFSET_OVERHEAD_BYTES
+                                + each.feed().length()
+                                + each.metadata().length())
+                        .sum();
+    }
+
+    /** The frontend asks in its own name, since a caller may not be told of another's feeds. */
+    private CompletableFuture<Void> forgetDroppedIfLarge() {
+        if (bytes() < tidyBytes + TIDY_BYTES) {
+            return CompletableFuture.completedFuture(null);
+        }
+        Map<TopicPartition, KafkaOffset> before = new LinkedHashMap<>(offsets);
+        Set<String> topics = new LinkedHashSet<>();
+        before.keySet().forEach(partition -> topics.add(partition.topic()));
+        Generation.decode(state).beginnings().forEach(beginning -> topics.add(beginning.topic()));
+        return DroppedTopics.findAmong(List.copyOf(topics), own.client, loop).thenAccept(dropped -> {
+            forgetDropped(dropped, before);
+            tidyBytes = bytes();
+        });
+    }
+
+    /** An offset that has been committed meanwhile is of a new feed. */
+    private void forgetDropped(Set<String> topics, Map<TopicPartition, KafkaOffset> before) {
+        if (!topics.isEmpty()) {
+            offsets.entrySet()
+                    .removeIf(each -> topics.contains(each.getKey().topic())
+                            && each.getValue().equals(before.get(each.getKey())));
+            state = Generation.decode(state)
+                    .without(topics, group.forgetDropped(topics))
+                    .encode();
+        }
+    }
+
     private void writeIfDue() {
         CompletableFuture<Void> written = nextWrite;
         if (writing || written == null) {
@@ -211,10 +267,9 @@ final class StoredGroup {
         }
         writing = true;
         lastWrite = written;
-        KafkaGroup record = new KafkaGroup(revision, members, List.copyOf(offsets.values()), state);
         Futures.whenDone(
                 loop,
-                client.call(new WriteKafkaGroup(name, record, ticket)),
+                forgetDroppedIfLarge().thenCompose(tidy -> client.call(new WriteKafkaGroup(name, toRecord(), ticket))),
                 stored -> {
                     revision = stored.revision();
                     writing = false;

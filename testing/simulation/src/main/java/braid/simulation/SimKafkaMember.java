@@ -163,6 +163,7 @@ final class SimKafkaMember {
                 .thenAccept(reply -> {
                     require(reply.errorCode());
                     for (var stored : reply.topics().get(0).partitions()) {
+                        require(stored.errorCode());
                         int partition = stored.partitionIndex();
                         long offset = Math.max(0, stored.committedOffset());
                         check(offset >= acknowledged[partition], "A commit was lost", stored, acknowledged[partition]);

@@ -1,0 +1,70 @@
+package braid.topic;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import braid.link.Futures;
+import braid.model.ErrorCode;
+import braid.model.Stamps;
+import braid.peer.NodeContext;
+import braid.protocol.KafkaChecks.Line;
+import braid.shard.ShardProtocol.Close;
+import braid.shard.ShardProtocol.Stamped;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Draws a {@link Line} by closing every shard just past the highest stamp. Those who ask meanwhile share the next. */
+final class Lines {
+    private static final long PATIENCE_MICROS = 1_000_000;
+
+    private final NodeContext context;
+    private CompletableFuture<Line> last = completedFuture(new Line(0));
+    private @Nullable CompletableFuture<Line> next;
+
+    Lines(NodeContext context) {
+        this.context = context;
+    }
+
+    CompletableFuture<Line> draw() {
+        if (last.isDone()) {
+            last = drawNow();
+            return last;
+        }
+        if (next == null) {
+            next = last.handle((line, failure) -> null).thenCompose(done -> {
+                next = null;
+                return draw();
+            });
+        }
+        return next;
+    }
+
+    private CompletableFuture<Line> drawNow() {
+        context.leaders().requireRoom();
+        return Futures.all(closeAll(Stamps.NONE)).thenCompose(stamps -> {
+            long highest = stamps.stream().mapToLong(Long::longValue).max().orElse(Stamps.NONE);
+            if (highest == Stamps.NONE) {
+                return Futures.refused(ErrorCode.UNAVAILABLE, "No shard has answered.");
+            }
+            long millis = Stamps.toMillis(highest) + 1;
+            List<CompletableFuture<Long>> closed = closeAll(Stamps.ofMillis(millis));
+            return Futures.all(IntStream.range(0, stamps.size())
+                            .filter(shard -> stamps.get(shard) != Stamps.NONE)
+                            .mapToObj(closed::get)
+                            .toList())
+                    .thenApply(done -> new Line(millis));
+        });
+    }
+
+    /** Returns each shard's stamp, or none if it is silent. */
+    private List<CompletableFuture<Long>> closeAll(long stamp) {
+        return IntStream.range(0, context.catalog().shards())
+                .mapToObj(shard -> Futures.within(
+                        context.loop(),
+                        PATIENCE_MICROS,
+                        context.leaders().call(new Close(shard, stamp)).thenApply(Stamped::stamp),
+                        Stamps.NONE))
+                .toList();
+    }
+}

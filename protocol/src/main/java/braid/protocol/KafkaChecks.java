@@ -1,0 +1,38 @@
+package braid.protocol;
+
+import braid.link.LinkProtocol.Failure;
+import braid.link.Request;
+import braid.wire.Message;
+import braid.wire.Tag;
+import braid.wire.Vocabulary;
+import org.jspecify.annotations.Nullable;
+
+/** What the Kafka frontend asks before it starts a group or a batch. Tags 220 to 224, and 360. */
+public final class KafkaChecks implements Vocabulary.Protocol {
+    /** Asks for a time that parts earlier writes from later ones, whatever any clock says. */
+    @Tag(220)
+    public record DrawLine() implements Request<Line> {}
+
+    /**
+     * Writes that were acknowledged before the request are dated before this millisecond, and none that is sent after
+     * the reply. For a shard that did not answer within a second, that holds only as far as its clock is right.
+     */
+    @Tag(221)
+    public record Line(long millis) implements Message {}
+
+    /** Asks whether a stream of a feed's first layout has had changes before a millisecond. It needs no leader. */
+    @Tag(222)
+    public record PeekHistory(int feed, int stream, long millis) implements Request<History> {}
+
+    /** If there is none, each shard has a replica that knows of none, though that may be behind. */
+    @Tag(223)
+    public record History(boolean exists) implements Message {}
+
+    /** Asks on behalf of a writer of the table. */
+    @Tag(224)
+    public record CheckRoom(int table, int shard) implements Request<Room> {}
+
+    /** The refusal that a write would get for full disks, if any. */
+    @Tag(360)
+    public record Room(@Nullable Failure refusal) implements Message {}
+}

@@ -1,0 +1,286 @@
+package braid.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.group.Groups;
+import braid.protocol.GroupProtocol.GetGroupTicket;
+import braid.protocol.GroupProtocol.KafkaGroup;
+import braid.protocol.GroupProtocol.KafkaOffset;
+import braid.protocol.GroupProtocol.ReadKafkaGroup;
+import braid.protocol.GroupProtocol.WriteKafkaGroup;
+import braid.protocol.KafkaProtocol.FindOffset;
+import braid.protocol.KafkaProtocol.Goal;
+import braid.simulation.SimCluster.Plan;
+import braid.wire.Bytes;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.Assignment;
+import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.Subscription;
+import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.OffsetCommitResponseData.OffsetCommitResponsePartition;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopic;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartition;
+import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.message.SyncGroupRequestData.SyncGroupRequestAssignment;
+import org.apache.kafka.common.message.SyncGroupResponseData;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.utils.Utils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Where a Kafka group is told to start in the two partitions of a topic. "No offset" sends it to the end. */
+final class KafkaStartsTest extends Story {
+    private static final String TOPIC = "changes";
+    private static final long NO_OFFSET = -1;
+    private static final int SHARDS = 2;
+
+    private final String group = IntStream.iterate(0, i -> i + 1)
+            .mapToObj(i -> "team" + i)
+            .filter(name -> Groups.shardOf(name, SHARDS) == 0)
+            .findFirst()
+            .orElseThrow();
+    private SimKafkaClient kafka;
+    private SimNode coordinator;
+    private String member = "";
+    private int generation = -1;
+    private List<SimNode> lost;
+
+    @ParameterizedTest
+    @ValueSource(longs = {-3600, 3600})
+    void coordinatorsClockDoesNotDecideWhichRecordsAreNew(long seconds) {
+        start(3, SHARDS, 20, 2);
+        connect();
+        coordinator.setClockOffset(Duration.ofSeconds(seconds));
+        save(keyOfStream(0));
+        join();
+        save(keyOfStream(1));
+
+        assertThat(starts(TOPIC)).containsExactly(NO_OFFSET, 0L);
+    }
+
+    @Test
+    void groupWithoutMembersResumesInItsQuietPartitions() {
+        start(3, SHARDS, 20, 2);
+        connect();
+        save(keyOfStream(0));
+        commit(TOPIC, "", 1);
+        save(keyOfStream(1));
+
+        assertThat(starts(TOPIC)).containsExactly(1L, 0L);
+    }
+
+    @Test
+    void groupKeepsItsStartInAPartitionThatRetentionHasEmptied() {
+        start(new Plan(3, SHARDS, keeping(Duration.ofSeconds(20)), SMALL), 20, 2);
+        connect();
+        save(3, i -> keyOfStream(0));
+        pass(45);
+        var oldest = new FindOffset(changes.id(), 0, Goal.EARLIEST, 0);
+        assertThat(world.await(cluster.operator.call(oldest)).changes()).isEqualTo(3);
+        join();
+        assertThat(starts(TOPIC)).containsExactly(3L, 0L);
+
+        save(keyOfStream(0));
+        assertThat(starts(TOPIC)).containsExactly(3L, 0L);
+        assertThat(stored().offsets()).extracting(KafkaOffset::offset).containsExactlyInAnyOrder(3L, 0L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void newGroupStartsThoughOnePartitionHasNoMajority(boolean hasOlderRecords) {
+        start(6, SHARDS, 20, 2);
+        connect();
+        if (hasOlderRecords) {
+            save(keyOfStream(1));
+        }
+        stallSecondPartition();
+        join();
+
+        assertThat(starts(TOPIC)).containsExactly(0L, hasOlderRecords ? NO_OFFSET : 0L);
+        resume();
+    }
+
+    /** librdkafka asks again after no other error. */
+    @Test
+    void groupThatMustWaitForAPartitionIsToldToAskAgain() {
+        start(6, SHARDS, 20, 2);
+        connect();
+        save(2, this::keyOfStream);
+        join();
+        commit(TOPIC, "", 1);
+        stallSecondPartition();
+
+        OffsetFetchResponseData refused = fetch(TOPIC);
+        assertThat(refused.errorCode()).isZero();
+        assertThat(refused.topics().get(0).partitions())
+                .allMatch(each -> each.errorCode() == Errors.UNSTABLE_OFFSET_COMMIT.code());
+        resume();
+        assertThat(starts(TOPIC)).containsExactly(1L, 0L);
+    }
+
+    /** The partition has two records. An offset beyond them is found out later, though the partition has grown past it. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 4})
+    void commitIsStoredThoughOnePartitionHasNoMajority(long offset) {
+        start(6, SHARDS, 20, 2);
+        connect();
+        save(4, i -> keyOfStream(i % 2));
+        join();
+        stallSecondPartition();
+
+        commit(TOPIC, "", 1, offset);
+        long before = world.nowMicros();
+        commit(TOPIC, "", 2, offset);
+        assertThat(world.nowMicros() - before).isLessThan(500_000);
+        assertThat(starts(TOPIC)).containsExactly(2L, offset);
+        resume();
+
+        save(5, i -> keyOfStream(1));
+        assertThat(starts(TOPIC)).containsExactly(2L, Math.min(offset, 2));
+    }
+
+    @Test
+    void offsetThatAnEarlierReleaseStoredBeyondTheEndSkipsNothing() {
+        start(3, SHARDS, 20, 2);
+        connect();
+        save(4, i -> keyOfStream(i % 2));
+        List<KafkaOffset> offsets = List.of(
+                new KafkaOffset(TOPIC, 0, 2, "", changes.identity(), 0),
+                new KafkaOffset(TOPIC, 1, 4, "", changes.identity(), 0));
+        var ticket = world.await(cluster.operator.call(new GetGroupTicket(group)));
+        world.await(cluster.operator.call(
+                new WriteKafkaGroup(group, new KafkaGroup(0, List.of(), offsets, Bytes.EMPTY), ticket)));
+        pass(5);
+        save(10, i -> keyOfStream(i % 2));
+
+        assertThat(starts(TOPIC)).containsExactly(2L, 2L);
+    }
+
+    @Test
+    void offsetsOfDroppedFeedsMakeRoomAndTheirSuccessorsStillStartAtTheBeginning() {
+        start(3, SHARDS, 20, 2);
+        connect();
+        save(2, this::keyOfStream);
+        for (int feed = 0; feed < 200; feed++) {
+            world.await(cluster.operator.admin().createFeed("brief" + feed, List.of("orders"), 2));
+            commit("brief" + feed, "x".repeat(4_000), 0, 0);
+            if (feed != 1) {
+                world.await(cluster.operator.admin().dropFeed("brief" + feed));
+            }
+        }
+        world.await(cluster.operator.admin().createFeed("brief0", List.of("orders"), 2));
+
+        assertThat(stored().offsets())
+                .extracting(KafkaOffset::feed)
+                .contains("brief1")
+                .doesNotContain("brief0");
+        assertThat(starts("brief0")).containsExactly(0L, 0L);
+        assertThat(starts(TOPIC)).containsExactly(NO_OFFSET, NO_OFFSET);
+    }
+
+    private void connect() {
+        kafka = new SimKafkaClient(cluster, cluster.newHost("consumer"));
+        var find = new FindCoordinatorRequestData().setKey(group);
+        coordinator =
+                node(world.await(kafka.call(SimNode.kafkaAddressOf(0), find, 3, FindCoordinatorResponseData.class))
+                        .nodeId());
+    }
+
+    private void stallSecondPartition() {
+        pass(1);
+        lost = cluster.replicasOf(1).stream()
+                .filter(node -> node != coordinator)
+                .limit(2)
+                .toList();
+        lost.forEach(node -> node.host.crash());
+        pass(3);
+    }
+
+    private void resume() {
+        pass(3);
+        lost.forEach(SimNode::restart);
+        awaitHealth();
+        pass(2);
+    }
+
+    private void join() {
+        var join = new JoinGroupRequestData()
+                .setGroupId(group)
+                .setProtocolType(ConsumerProtocol.PROTOCOL_TYPE)
+                .setSessionTimeoutMs(600_000)
+                .setRebalanceTimeoutMs(600_000);
+        var subscription = ConsumerProtocol.serializeSubscription(new Subscription(List.of(TOPIC)));
+        join.protocols().add(new JoinGroupRequestProtocol().setName("all").setMetadata(Utils.toArray(subscription)));
+        JoinGroupResponseData joined = call(join, 3, JoinGroupResponseData.class);
+        member = joined.memberId();
+        generation = joined.generationId();
+        var both = new Assignment(List.of(new TopicPartition(TOPIC, 0), new TopicPartition(TOPIC, 1)));
+        var sync =
+                new SyncGroupRequestData().setGroupId(group).setMemberId(member).setGenerationId(generation);
+        sync.assignments()
+                .add(new SyncGroupRequestAssignment()
+                        .setMemberId(member)
+                        .setAssignment(Utils.toArray(ConsumerProtocol.serializeAssignment(both))));
+        assertThat(call(sync, 3, SyncGroupResponseData.class).errorCode()).isZero();
+    }
+
+    /** Commits in the first so many partitions. */
+    private void commit(String topic, String metadata, long... offsets) {
+        List<OffsetCommitRequestPartition> partitions = IntStream.range(0, offsets.length)
+                .mapToObj(partition -> new OffsetCommitRequestPartition()
+                        .setPartitionIndex(partition)
+                        .setCommittedOffset(offsets[partition])
+                        .setCommittedMetadata(metadata))
+                .toList();
+        var request = new OffsetCommitRequestData()
+                .setGroupId(group)
+                .setMemberId(member)
+                .setGenerationIdOrMemberEpoch(generation)
+                .setTopics(List.of(new OffsetCommitRequestTopic().setName(topic).setPartitions(partitions)));
+        assertThat(call(request, 8, OffsetCommitResponseData.class)
+                        .topics()
+                        .get(0)
+                        .partitions())
+                .extracting(OffsetCommitResponsePartition::errorCode)
+                .containsOnly(Errors.NONE.code());
+    }
+
+    private OffsetFetchResponseData fetch(String topic) {
+        var request = new OffsetFetchRequestData()
+                .setGroupId(group)
+                .setTopics(List.of(new OffsetFetchRequestTopic().setName(topic).setPartitionIndexes(List.of(0, 1))));
+        return call(request, 7, OffsetFetchResponseData.class);
+    }
+
+    private List<Long> starts(String topic) {
+        List<OffsetFetchResponsePartition> partitions =
+                fetch(topic).topics().get(0).partitions();
+        assertThat(partitions).allMatch(each -> each.errorCode() == Errors.NONE.code());
+        return partitions.stream()
+                .map(OffsetFetchResponsePartition::committedOffset)
+                .toList();
+    }
+
+    private KafkaGroup stored() {
+        return world.await(cluster.operator.call(new ReadKafkaGroup(group)));
+    }
+
+    private <R extends ApiMessage> R call(ApiMessage request, int version, Class<R> reply) {
+        return world.await(kafka.call(SimNode.kafkaAddressOf(coordinator.id()), request, version, reply));
+    }
+}
