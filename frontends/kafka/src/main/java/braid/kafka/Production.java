@@ -35,10 +35,12 @@ import org.jspecify.annotations.Nullable;
  * others go to their connection's {@link WriteQueue}. The answer names no offset, since a batch's keys scatter.
  */
 final class Production {
-    private static final String JAVA_CLIENT = "apache-kafka-java";
     private static final long FAR_BELOW_ZERO = Long.MIN_VALUE / 2;
 
     private static final long MEMORY_PAUSE_MICROS = 20_000;
+
+    /** A producer must get its answer before it hangs up, or it would send again what is saved in part. */
+    private static final long MAX_PATIENCE_MILLIS = 15_000;
 
     /** What a plain producer's change takes beyond its bytes, in its part and its shard's answer. */
     private static final long WRITE_BYTES = 32;
@@ -91,7 +93,7 @@ final class Production {
 
     /** Only Java's client keeps -1 for a whole batch. librdkafka counts up from it, into other records' offsets. */
     private long noOffset() {
-        return call.connection().software.equals(JAVA_CLIENT) ? -1 : FAR_BELOW_ZERO;
+        return call.isFromJava() ? -1 : FAR_BELOW_ZERO;
     }
 
     /** Completes once the batch has its place in the order of writes, after the previous one, or is refused. */
@@ -179,7 +181,10 @@ final class Production {
         RecordBatch batch = decoded.batch();
         if (!batch.hasProducerId()) {
             call.connection().onPlainWrite(call.client());
-            return call.connection().writes.write(call.caller().sessions, table, decoded.changes(), assurance);
+            long patienceMillis = Math.min(call.request().timeoutMs() / 2, MAX_PATIENCE_MILLIS);
+            return call.connection()
+                    .writes
+                    .write(call.caller(), table, decoded.changes(), assurance, patienceMillis * 1000);
         }
         return call.caller()
                 .outbox

@@ -1,16 +1,17 @@
 package braid.kafka;
 
 import braid.host.Loop;
+import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ChangeFormat;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Table;
+import braid.protocol.WriteProtocol.Ack;
 import braid.server.Assurance;
 import braid.server.Errand;
 import braid.server.Parts;
 import braid.server.Parts.Part;
-import braid.server.PlainSessions;
 import braid.wire.ByteReader;
 import braid.wire.Bytes;
 import java.util.ArrayDeque;
@@ -20,18 +21,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntPredicate;
-import java.util.stream.Collectors;
 
 /**
  * Saves in order what a producer that is not idempotent sends on one connection. Such a producer sends a refused batch
  * again, with whatever part of it was taken the first time. So it is made to wait while much is unsaved, and may retry on
- * full disks only if none of its batch was saved.
+ * full disks only if none of its batch was saved. A batch for several shards is begun only if all have room, and if a disk
+ * then fills under it, the rest waits for a while.
  */
 final class WriteQueue {
     private static final long UNSAVED_BYTES = 8 << 20;
+    private static final long ROOM_PAUSE_MICROS = 500_000;
 
-    private record Piece(Part part, CompletableFuture<Void> saved) {}
+    /** {@code waitsUntil} is the loop's time until which it is tried again on full disks. */
+    private record Piece(Part part, long waitsUntil, CompletableFuture<Void> saved) {}
 
     private final Loop loop;
     private final Errand errand;
@@ -59,16 +61,17 @@ final class WriteQueue {
         return waiting.getLast();
     }
 
-    /** Saves changes, after those of all earlier turns. Shards whose last write found no room are tried before any other. */
-    CompletableFuture<Void> write(PlainSessions sessions, Feed table, Bytes changes, Assurance assurance) {
+    /** Saves changes, after those of all earlier turns. */
+    CompletableFuture<Void> write(Caller caller, Feed table, Bytes changes, Assurance assurance, long patienceMicros) {
         Parts parts = divide(table, changes);
-        Set<Integer> first =
-                parts.byShard().keySet().stream().filter(sessions::lacksRoom).collect(Collectors.toSet());
+        boolean isDivided =
+                parts.byShard().values().stream().mapToInt(List::size).sum() > 1;
+        long waitsUntil = isDivided ? loop.nowMicros() + patienceMicros : Long.MIN_VALUE;
         List<CompletableFuture<Void>> writes = new ArrayList<>();
         busy = true;
-        offer(sessions, assurance, parts, first::contains, writes);
-        return outcomeOf(writes)
-                .thenRun(() -> offer(sessions, assurance, parts, shard -> !first.contains(shard), writes))
+        return caller.rooms
+                .require(table.id(), isDivided ? parts.byShard().keySet() : Set.of())
+                .thenRun(() -> offer(caller, assurance, parts, waitsUntil, writes))
                 .whenComplete((done, failure) -> {
                     busy = false;
                     giveTurnsSoon();
@@ -106,29 +109,23 @@ final class WriteQueue {
     }
 
     private void offer(
-            PlainSessions sessions,
-            Assurance assurance,
-            Parts parts,
-            IntPredicate shards,
-            List<CompletableFuture<Void>> writes) {
+            Caller caller, Assurance assurance, Parts parts, long waitsUntil, List<CompletableFuture<Void>> writes) {
         parts.byShard().forEach((shard, inOrder) -> {
-            if (shards.test(shard)) {
-                boolean idle = !following.containsKey(shard);
-                ArrayDeque<Piece> queue = following.computeIfAbsent(shard, unused -> new ArrayDeque<>());
-                for (Part part : inOrder) {
-                    queue.add(new Piece(part, new CompletableFuture<>()));
-                    writes.add(queue.getLast().saved.thenRun(() -> assurance.onPartSaved(shard)));
-                    unsavedBytes += part.bytes();
-                }
-                if (idle) {
-                    sendNext(sessions, shard, queue);
-                }
+            boolean idle = !following.containsKey(shard);
+            ArrayDeque<Piece> queue = following.computeIfAbsent(shard, unused -> new ArrayDeque<>());
+            for (Part part : inOrder) {
+                queue.add(new Piece(part, waitsUntil, new CompletableFuture<>()));
+                writes.add(queue.getLast().saved.thenRun(() -> assurance.onPartSaved(shard)));
+                unsavedBytes += part.bytes();
+            }
+            if (idle) {
+                sendNext(caller, shard, queue);
             }
         });
     }
 
     /** Sends as one batch what has gathered for a shard. */
-    private void sendNext(PlainSessions sessions, int shard, ArrayDeque<Piece> queue) {
+    private void sendNext(Caller caller, int shard, ArrayDeque<Piece> queue) {
         if (queue.isEmpty()) {
             following.remove(shard);
             return;
@@ -138,12 +135,15 @@ final class WriteQueue {
         while (!queue.isEmpty() && batch.tryJoin(queue.element().part)) {
             pieces.add(queue.remove());
         }
-        var unused = sessions.save(errand, batch)
+        var unused = save(
+                        caller,
+                        batch,
+                        pieces.stream().mapToLong(Piece::waitsUntil).max().orElseThrow())
                 .whenCompleteAsync(
                         (ack, failure) -> {
                             unsavedBytes -= batch.bytes();
                             giveTurnsSoon();
-                            sendNext(sessions, shard, queue);
+                            sendNext(caller, shard, queue);
                             for (Piece piece : pieces) {
                                 if (failure == null) {
                                     piece.saved.complete(null);
@@ -155,10 +155,24 @@ final class WriteQueue {
                         loop);
     }
 
+    private CompletableFuture<Ack> save(Caller caller, Part batch, long waitsUntil) {
+        return caller.sessions
+                .save(errand, batch)
+                .whenComplete((ack, failure) -> caller.rooms.onAnswer(batch.shard(), failure == null))
+                .exceptionallyCompose(failure -> Futures.isRefusal(failure, ErrorCode.DISK_FULL)
+                                && loop.nowMicros() < waitsUntil
+                        ? Broker.pause(loop, ROOM_PAUSE_MICROS).thenCompose(later -> save(caller, batch, waitsUntil))
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    private static boolean foundNoRoom(CompletableFuture<Void> write) {
+        return write.handle((done, failure) -> failure != null && Futures.isRefusal(failure, ErrorCode.DISK_FULL))
+                .join();
+    }
+
     private static CompletableFuture<Void> outcomeOf(List<CompletableFuture<Void>> writes) {
         return Refusals.orElse(CompletableFuture.allOf(writes.toArray(CompletableFuture<?>[]::new)), why -> {
-            if (why.code() != ErrorCode.DISK_FULL
-                    || writes.stream().allMatch(CompletableFuture::isCompletedExceptionally)) {
+            if (why.code() != ErrorCode.DISK_FULL || writes.stream().allMatch(WriteQueue::foundNoRoom)) {
                 throw why;
             }
             throw new BraidException(

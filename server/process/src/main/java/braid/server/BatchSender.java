@@ -25,12 +25,13 @@ import braid.server.Parts.Numbers;
 import braid.server.Parts.Part;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,10 @@ public final class BatchSender {
     private static final int LIVES_TO_WAIT = 3;
 
     private static final int BATCH_OVERHEAD_BYTES = 64;
+
+    /** The refusals that come before a copy is in any log. */
+    private static final Set<ErrorCode> NOT_SAVED =
+            EnumSet.of(ErrorCode.DISK_FULL, ErrorCode.BUSY, ErrorCode.OVERLOADED, ErrorCode.FENCED);
 
     private record Key(int shard, long session, long number) {}
 
@@ -88,20 +93,31 @@ public final class BatchSender {
         this.links = new Links(loop, context.network(), dispatcher, () -> Hello.of(0, LinkProtocol.CLIENT, token));
     }
 
-    /** Sends a batch until it is saved, a refusal is final, the disks are full, time is up, or the errand is withdrawn. */
+    /**
+     * Sends a batch until it is saved, a refusal is final, the disks are full, time is up, or the errand is withdrawn.
+     * {@code DISK_FULL} means that no copy was saved.
+     */
     public CompletableFuture<Ack> save(Errand errand, Part part, Numbers numbers, long forMicros) {
         Batch batch = part.toBatch(numbers);
-        AtomicBoolean hasRoom = new AtomicBoolean(true);
+        Set<ErrorCode> refusals = EnumSet.noneOf(ErrorCode.class);
         return Futures.retrying(
-                loop,
-                forMicros,
-                () -> hasRoom.get() && errand.whyWithdrawn() == null,
-                () -> attempt(new Copy(errand, batch))
-                        .exceptionallyCompose(error -> Futures.isRefusal(error, ErrorCode.FENCED)
-                                ? explainUnknown(part.table())
-                                : CompletableFuture.failedFuture(error))
-                        .whenComplete((ack, error) ->
-                                hasRoom.set(error == null || !Futures.isRefusal(error, ErrorCode.DISK_FULL))));
+                        loop,
+                        forMicros,
+                        () -> !refusals.contains(ErrorCode.DISK_FULL) && errand.whyWithdrawn() == null,
+                        () -> attempt(new Copy(errand, batch)).exceptionallyCompose(error -> {
+                            if (Futures.cause(error) instanceof BraidException refusal) {
+                                refusals.add(refusal.code());
+                            }
+                            return Futures.isRefusal(error, ErrorCode.FENCED)
+                                    ? explainUnknown(part.table())
+                                    : CompletableFuture.failedFuture(error);
+                        }))
+                .exceptionallyCompose(
+                        error -> Futures.isRefusal(error, ErrorCode.DISK_FULL) && !NOT_SAVED.containsAll(refusals)
+                                ? Futures.refused(
+                                        ErrorCode.UNAVAILABLE,
+                                        Futures.cause(error).getMessage() + " An earlier attempt may have been saved.")
+                                : CompletableFuture.failedFuture(error));
     }
 
     public void close() {

@@ -2,7 +2,6 @@ package braid.server;
 
 import braid.host.Loop;
 import braid.link.Futures;
-import braid.model.ErrorCode;
 import braid.protocol.WriteProtocol.Ack;
 import braid.protocol.WriteProtocol.SessionOpened;
 import braid.server.Parts.Numbers;
@@ -41,7 +40,6 @@ public final class PlainSessions {
         long since;
 
         long freshUntil = Long.MIN_VALUE;
-        boolean lacksRoom;
     }
 
     private final Loop loop;
@@ -64,17 +62,11 @@ public final class PlainSessions {
                     Numbers numbers = new Numbers(session.id, since, session.last + 1, session.last, ANY_RECOVERIES);
                     return sender.save(errand, part, numbers, WHILE_WANTED).whenComplete((ack, failure) -> {
                         way.free.push(new Session(session.id, numbers.number()));
-                        way.lacksRoom = failure != null && Futures.isRefusal(failure, ErrorCode.DISK_FULL);
                         if (failure == null) {
                             onClosed(way, ack.stamp());
                         }
                     });
                 });
-    }
-
-    /** Returns whether the last write to a shard found its disks full. */
-    public boolean lacksRoom(int shard) {
-        return wayTo(shard).lacksRoom;
     }
 
     private CompletableFuture<Long> recentStamp(int shard) {

@@ -2,10 +2,13 @@ package braid.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.protocol.KafkaChecks.Room;
 import braid.protocol.KafkaProtocol.FindOffset;
 import braid.protocol.KafkaProtocol.Goal;
+import braid.protocol.WriteProtocol.Written;
 import braid.wire.Bytes;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ProduceRequestData;
@@ -16,46 +19,120 @@ import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceRespo
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** A producer that is not idempotent, whose batches span one shard with room and one without. */
 final class KafkaFullDisksTest extends Story {
-    @Test
-    void batchMayBeSentAgainOnlyIfNoneOfItWasSaved() {
+    private SimKafkaClient client;
+    private List<SimNode> full;
+
+    @BeforeEach
+    void start() {
         start(6, 2, 20, 1);
-        SimKafkaClient client = new SimKafkaClient(cluster, cluster.newHost("producer"));
-        List<SimNode> full = cluster.votersOf(1);
-        full.forEach(node -> node.host.disk().fill(0));
+        client = new SimKafkaClient(cluster, cluster.newHost("producer"));
+        full = cluster.votersOf(1);
+    }
+
+    @Test
+    void batchIsNotBegunWhileOneOfItsShardsIsFull() {
+        fill();
         pass(1);
 
-        PartitionProduceResponse first = produce(client);
+        assertRefusedWhole();
+        makeRoom();
+        assertThat(world.await(produce()).errorCode()).isZero();
+        assertThat(saved()).isEqualTo(2);
+    }
+
+    @Test
+    void batchUnderWhichADiskFillsWaitsForRoom() {
+        CompletableFuture<PartitionProduceResponse> answer = produceWhileDisksFill();
+        pass(1);
+        assertThat(answer).isNotDone();
+        makeRoom();
+
+        assertThat(world.await(answer).errorCode()).isZero();
+        assertThat(saved()).isEqualTo(2);
+    }
+
+    @Test
+    void batchMayBeSentAgainOnlyIfNoneOfItWasSaved() {
+        PartitionProduceResponse first = world.await(produceWhileDisksFill());
         assertThat(Errors.forCode(first.errorCode())).isEqualTo(Errors.INVALID_RECORD);
         assertThat(first.errorMessage()).contains("Only a part", "the disk is full");
+        assertRefusedWhole();
+        makeRoom();
+
+        assertThat(world.await(produce()).errorCode()).isZero();
+        assertThat(saved()).isEqualTo(1 + 2);
+    }
+
+    @Test
+    void batchIsNotCalledUnsavedIfTheAnswerToAnEarlierCopyWasLost() {
+        network.intercept((from, to, envelope, forward) -> {
+            if (!(envelope.message() instanceof Written)) {
+                forward.accept(envelope, 0);
+            }
+        });
+        CompletableFuture<PartitionProduceResponse> answer = produce(1);
+        world.runFor(200_000);
+        fill();
+        world.runFor(600_000);
+        network.intercept(null);
+
+        assertThat(Errors.forCode(world.await(answer).errorCode())).isEqualTo(Errors.REQUEST_TIMED_OUT);
+        makeRoom();
+        assertThat(saved()).isEqualTo(1);
+    }
+
+    /** The shard says that it has room, and has none by the time that this is heard. */
+    private CompletableFuture<PartitionProduceResponse> produceWhileDisksFill() {
+        network.intercept((from, to, envelope, forward) ->
+                forward.accept(envelope, envelope.message() instanceof Room && !from.equals(to) ? 800_000 : 0));
+        CompletableFuture<PartitionProduceResponse> answer = produce();
+        world.runFor(100_000);
+        fill();
+        network.intercept(null);
+        return answer;
+    }
+
+    private void assertRefusedWhole() {
         for (int attempt = 0; attempt < 3; attempt++) {
-            PartitionProduceResponse refused = produce(client);
+            PartitionProduceResponse refused = world.await(produce());
             assertThat(Errors.forCode(refused.errorCode())).isEqualTo(Errors.KAFKA_STORAGE_ERROR);
             assertThat(refused.errorMessage()).contains("the disk is full");
         }
-        full.forEach(node -> node.host.disk().makeRoom());
-        pass(5);
-
-        assertThat(produce(client).errorCode()).isZero();
-        var end = new FindOffset(changes.id(), 0, Goal.LATEST, 0);
-        assertThat(world.await(cluster.operator.call(end)).changes()).isEqualTo(1 + 2);
     }
 
-    private PartitionProduceResponse produce(SimKafkaClient client) {
-        SimpleRecord[] records = IntStream.range(0, 2)
+    private void fill() {
+        full.forEach(node -> node.host.disk().fill(0));
+    }
+
+    private void makeRoom() {
+        full.forEach(node -> node.host.disk().makeRoom());
+        pass(5);
+    }
+
+    private long saved() {
+        return world.await(cluster.operator.call(new FindOffset(changes.id(), 0, Goal.LATEST, 0)))
+                .changes();
+    }
+
+    private CompletableFuture<PartitionProduceResponse> produce() {
+        return produce(0);
+    }
+
+    /** Sends a record for each shard from this one on. */
+    private CompletableFuture<PartitionProduceResponse> produce(int firstShard) {
+        SimpleRecord[] records = IntStream.range(firstShard, 2)
                 .mapToObj(shard -> new SimpleRecord(0, Bytes.utf8(keyIn(shard)).copy(), new byte[1]))
                 .toArray(SimpleRecord[]::new);
         var data = new PartitionProduceData().setRecords(MemoryRecords.withRecords(Compression.NONE, records));
-        var request = new ProduceRequestData().setAcks((short) -1);
+        var request = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(6_000);
         request.topicData().add(new TopicProduceData().setName("orders").setPartitionData(List.of(data)));
-        return world.await(client.call(SimNode.kafkaAddressOf(0), request, 9, ProduceResponseData.class))
-                .responses()
-                .iterator()
-                .next()
-                .partitionResponses()
-                .get(0);
+        return client.call(SimNode.kafkaAddressOf(0), request, 9, ProduceResponseData.class)
+                .thenApply(reply ->
+                        reply.responses().iterator().next().partitionResponses().get(0));
     }
 }
