@@ -9,4 +9,4 @@ group once for each that waited.
 
 **Cost.** A page that meets a hand-off ends 25 ms later.
 
-**Test.** `WorkersTest.aResizeOfAWideFeedCostsAWorkerFewPages`.
+**Test.** `WideResizeTest`.

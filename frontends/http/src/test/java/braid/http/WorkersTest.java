@@ -115,32 +115,6 @@ final class WorkersTest extends FrontendFixture {
     }
 
     @Test
-    void aResizeOfAWideFeedCostsAWorkerFewPages() {
-        String feed = table + "-wide";
-        curl.post("/v1/tables", "{\"name\": \"" + feed + "\", \"partitions\": 4000, \"streams\": 200}")
-                .ok();
-        String worker = curl.post(group() + "/workers", "{\"feed\": \"" + feed + "\"}")
-                .ok()
-                .get("worker")
-                .asText();
-        String read = "/v1/feeds/" + feed + "/changes?until_now=true&group=" + table + "&worker=" + worker;
-        commit(curl, curl.get(read).ok()).ok();
-        curl.post("/v1/feeds/" + feed + "/resize", "{\"streams\": 300}").ok();
-        curl.post("/v1/tables/" + feed + "/changes", lines(0, 500)).ok();
-
-        List<String> got = new ArrayList<>();
-        int pages = 0;
-        for (; got.size() < 500; pages++) {
-            JsonNode page = curl.get(read).ok();
-            got.addAll(values(page));
-            commit(curl, page).ok();
-        }
-
-        assertThat(got).containsExactlyInAnyOrderElementsOf(numbers(0, 500));
-        assertThat(pages).as("pages, where 200 streams meet a hand-off").isLessThan(100);
-    }
-
-    @Test
     void theGroupShowsTheHandOffThatHoldsAWorker() {
         String stalled = join("");
         String held = join("");

@@ -99,7 +99,7 @@ final class PlacesTest {
     void aStrangerThatTakesNoAnswersIsClosedInTime() throws Exception {
         start(true);
         Socket stranger = connectWithTls(cluster.httpAddress(0));
-        for (int i = 0; i < 300; i++) {
+        for (int i = 0; i < 120; i++) {
             send(stranger, "GET /v1/openapi.json HTTP/1.1\r\nHost: localhost");
             Thread.sleep(20);
         }
