@@ -83,6 +83,7 @@ final class Retention {
             Wish wish = wishFor(shard, settings, excess[i], excessSoon[i], all.size());
             if (shard.replica().isLeader()) {
                 onWish(context.self(), wish);
+                tellFullReplicasOfTrims(shard);
                 continue;
             }
             ledgerOf(shard).follow();
@@ -92,12 +93,34 @@ final class Retention {
         }
     }
 
-    /** A journal without room cannot save the entry that would make room, so the files go first. */
+    /**
+     * A full replica can neither save the entry that would make room nor copy a checkpoint, so the files go first. A trim ends
+     * where a file does, and all replicas end their files at the same stamps.
+     */
     void onTrimPending(TrimPending pending) {
         Shard shard = shards.get(pending.shard());
-        if (shard != null && shards.replicas().isWaitingForRoom()) {
-            shard.logs().history().foreseeTrim(pending.throughStamp());
-            shard.logs().history().deleteTrimmedEarly();
+        if (shard == null) {
+            return;
+        }
+        Replica replica = shard.replica();
+        boolean leftBehind =
+                shards.replicas().isDiskFull() && replica.leader() != Replica.NO_LEADER && !replica.isInTouch();
+        History history = shard.logs().history();
+        if (leftBehind || shards.replicas().isWaitingForRoom()) {
+            history.foreseeTrim(pending.throughStamp());
+            history.deleteTrimmedEarly();
+        }
+        if (leftBehind) {
+            history.abandonBefore(pending.throughStamp());
+        }
+    }
+
+    private void tellFullReplicasOfTrims(Shard shard) {
+        long through = shard.logs().history().latest().trimmedThrough();
+        for (int node : shard.replica().members().all()) {
+            if (through > 0 && shards.replicas().isDiskFull(node)) {
+                context.peers().send(node, new TrimPending(shard.id(), through));
+            }
         }
     }
 

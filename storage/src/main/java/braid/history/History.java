@@ -262,6 +262,19 @@ public final class History {
         inventory.deleteTrimmed(trimmedThrough(), durable.openStart());
     }
 
+    /**
+     * Deletes the files that start before a stamp, also the open one and those that an unfinished copy has left. It is for a
+     * replica that the shard has left behind, and that has no room to save that. If it needs them after all, they count as damaged.
+     */
+    public void abandonBefore(long start) {
+        inventory.deleteBefore(start);
+        onMoved();
+        noteGaps();
+        if (start > durable.openStart() && durable.openWindows() > 0) {
+            noteDamage(new DamageException(durable.openStart(), "the open file was deleted to make room"));
+        }
+    }
+
     /** Outdates what readers have cached. */
     void onMoved() {
         edition = archive.nextEdition();

@@ -142,6 +142,10 @@ final class Inventory {
                 files.headMap(firstRetained(trimmedThrough, openStart)).keySet()));
     }
 
+    void deleteBefore(long start) {
+        delete(List.copyOf(files.headMap(start).keySet()));
+    }
+
     void deleteAll() {
         files.values().forEach(this::onDeleted);
         files.clear();
