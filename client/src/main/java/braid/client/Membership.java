@@ -41,6 +41,7 @@ final class Membership {
     private boolean syncIsDue;
     private boolean leaving;
     private @Nullable CompletableFuture<Void> left;
+    private @Nullable BraidException ended;
     private volatile long leaseEnd = Long.MIN_VALUE;
 
     Membership(Nodes nodes, GroupOptions options, Intake intake, Holdings holdings) {
@@ -86,7 +87,9 @@ final class Membership {
         if (left != null) {
             return left; // The leave commits all that is done.
         } else if (!joined) {
-            return held.isEmpty() ? CompletableFuture.completedFuture(null) : CompletableFuture.failedFuture(fenced());
+            return held.isEmpty()
+                    ? CompletableFuture.completedFuture(null)
+                    : CompletableFuture.failedFuture(ended != null ? ended : fenced());
         }
         Commit commit = new Commit(held, new CompletableFuture<>(), loop.nowMicros() + nodes.timeoutMicros);
         commits.add(commit);
@@ -178,6 +181,7 @@ final class Membership {
             revision = 0;
             rejoin();
         } else {
+            ended = why;
             intake.fail(why);
         }
     }
