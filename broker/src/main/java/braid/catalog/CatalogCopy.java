@@ -76,6 +76,14 @@ public final class CatalogCopy implements Catalog {
         seeds = config.founders();
         file = new CopyFile(host, config.id(), () -> List.copyOf(facts.values()));
         apply(file.load());
+        if (cluster() != 0 && cluster() != file.savedCluster()) {
+            var unused = file.save();
+        }
+    }
+
+    /** Returns the cluster that this node's folder is from, also while it has lost its copy; or 0. */
+    public long clusterOfFolder() {
+        return cluster() != 0 ? cluster() : file.savedCluster();
     }
 
     @Override
@@ -280,7 +288,7 @@ public final class CatalogCopy implements Catalog {
 
     /** Takes in another copy's {@link #factsAfter} this one's edition, or after any earlier one. */
     public void absorb(List<Fact> delta) {
-        long epoch = charterIn(delta).epoch();
+        long epoch = charterIn(delta, charter).epoch();
         if (epoch < charter.epoch()) {
             return;
         }
@@ -320,7 +328,7 @@ public final class CatalogCopy implements Catalog {
     }
 
     private void apply(List<Fact> news) {
-        charter = charterIn(news);
+        charter = charterIn(news, charter);
         for (Fact fact : news) {
             // A value that came in a message shares the whole message's array.
             Fact old = facts.put(
@@ -333,13 +341,12 @@ public final class CatalogCopy implements Catalog {
         news.forEach(this::index);
     }
 
-    /** Returns the charter among some facts, or else this copy's. */
-    private Charter charterIn(List<Fact> some) {
+    static Charter charterIn(List<Fact> some, Charter otherwise) {
         return some.stream()
                 .filter(CatalogCopy::isCharter)
                 .map(fact -> Records.decode(Charter.class, fact.value()))
                 .findAny()
-                .orElse(charter);
+                .orElse(otherwise);
     }
 
     private static boolean isCharter(Fact fact) {

@@ -2,6 +2,7 @@ package braid.catalog;
 
 import braid.host.Disk;
 import braid.host.Host;
+import braid.host.NumbersFile;
 import braid.host.Salvage;
 import braid.link.Futures;
 import braid.model.BraidException;
@@ -35,18 +36,29 @@ final class CopyFile {
     /** Keeps a burst of changes, as when a thousand nodes join, from rewriting the file for each. */
     private static final long PAUSE_MICROS = 200_000;
 
+    /** Outlasts a copy that is damaged or deleted, so that the folder's logs join no other cluster. */
+    private static final NumbersFile CLUSTER = new NumbersFile("cluster", 1);
+
     private record Content(int node, List<Fact> facts) {}
 
     private final Host host;
     private final int node;
     private final Supplier<List<Fact>> facts;
     private @Nullable CompletableFuture<Void> wanted;
+    private volatile long savedCluster;
     private boolean busy;
 
     CopyFile(Host host, int node, Supplier<List<Fact>> facts) {
         this.host = host;
         this.node = node;
         this.facts = facts;
+        long[] saved = CLUSTER.read(host.disk());
+        this.savedCluster = saved == null ? 0 : saved[0];
+    }
+
+    /** Returns the cluster of the last copy that was saved here, or 0. */
+    long savedCluster() {
+        return savedCluster;
     }
 
     /** Returns what was saved, or nothing if that is missing or damaged: any other node can give it again. Blocks. */
@@ -137,6 +149,10 @@ final class CopyFile {
             return false;
         }
         disk.syncFolder();
+        long id = CatalogCopy.charterIn(content.facts, Schema.Charter.NONE).cluster();
+        if (id != savedCluster && CLUSTER.write(disk, true, id)) {
+            savedCluster = id;
+        }
         return true;
     }
 }

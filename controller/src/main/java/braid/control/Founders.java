@@ -68,7 +68,7 @@ final class Founders {
             listened = true;
             foundIfAgreed();
         });
-        if (cluster != 0) {
+        if (catalog.clusterOfFolder() != 0) {
             context.loop().execute(this::greetAll);
         }
     }
@@ -122,8 +122,18 @@ final class Founders {
         boolean fromACluster = other.node() != LinkProtocol.CLIENT && other.cluster() != 0 && !link.isDialled();
         if (fromACluster && catalog.cluster() == 0 && isFounder() && !founding) {
             called = true;
-            // If the caller does not answer, the link closes, and it calls again.
-            Futures.whenDone(context.loop(), greeter.greetCaller(link), card -> {}, unanswered -> link.close());
+            askForCopy(link);
+        }
+    }
+
+    /** A caller may have lost its own copy. If it does not answer, the link closes, and it calls again. */
+    private void askForCopy(Link caller) {
+        if (catalog.cluster() == 0) {
+            Futures.whenDone(
+                    context.loop(),
+                    greeter.greetCaller(caller),
+                    card -> context.loop().schedule(RETRY_MICROS, () -> askForCopy(caller)),
+                    unanswered -> caller.close());
         }
     }
 
@@ -168,7 +178,7 @@ final class Founders {
                     .fail(new BraidException(
                             ErrorCode.WRONG_CLUSTER,
                             "This data folder is from cluster %x, and the founders %s are of another. Stop the nodes of the cluster that you do not want, and give them empty folders."
-                                    .formatted(catalog.cluster(), addresses)));
+                                    .formatted(catalog.clusterOfFolder(), addresses)));
         }
     }
 

@@ -62,7 +62,9 @@ public final class Node {
                 host.network(),
                 dispatcher,
                 () -> Hello.ofNode(
-                        catalog.cluster(), config.id(), shards().replicas().incarnation()));
+                        catalog.clusterOfFolder(),
+                        config.id(),
+                        shards().replicas().incarnation()));
         Peers peers = new Peers(loop, links, catalog, config.id());
         Beat beat = new Beat(loop, () -> router().readBeat(shards().all()));
         RoundMeter rounds =

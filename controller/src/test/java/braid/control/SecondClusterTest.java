@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A founder with an empty disk, or with another cluster's, does not become a second cluster beside a living one. */
 class SecondClusterTest {
@@ -51,6 +53,50 @@ class SecondClusterTest {
         assertThat(cluster.refusals).isEmpty();
         assertThat(IntStream.range(0, 6)).allMatch(node -> cluster.copy(node).cluster() == id);
         assertThat(cluster.copy(0).feed("orders")).isNotNull();
+    }
+
+    @Test
+    void foundersThatHoldNothingAreStillCalledOnEmptyDisks() {
+        TestCluster cluster = TestCluster.of(6);
+        long id = cluster.status().cluster();
+        for (int node = 0; node < 3; node++) {
+            int founder = node;
+            cluster.await(cluster.admin.drain(founder));
+            cluster.awaitStatus(now -> now.healthy()
+                    && now.shards().stream().noneMatch(shard -> shard.replicas().contains(founder)));
+        }
+        IntStream.range(0, 3).forEach(cluster::wipe);
+        cluster.runFor(600_000);
+
+        IntStream.range(0, 3).forEach(cluster::start);
+        cluster.runFor(10_000);
+
+        assertThat(IntStream.range(0, 6)).allMatch(node -> cluster.copy(node).cluster() == id);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void nodesThatHaveLostTheirCopiesJoinNoNewCluster(boolean foundersFirst) {
+        TestCluster cluster = TestCluster.of(6);
+        long id = cluster.status().cluster();
+        cluster.runFor(1000);
+        IntStream.range(0, 3).forEach(cluster::wipe);
+        cluster.kill(3, 4, 5);
+        IntStream.range(3, 6).forEach(node -> cluster.host(node).disk().delete("catalog"));
+
+        IntStream.range(0, 3).forEach(cluster::start);
+        cluster.runFor(foundersFirst ? 4000 : 500);
+        IntStream.range(3, 6).forEach(cluster::start);
+        cluster.runFor(20_000);
+
+        if (foundersFirst) {
+            assertThat(cluster.refusals).containsOnlyKeys("db3", "db4", "db5");
+            assertThat(cluster.refusals.values()).allMatch(refusal -> refusal.code() == ErrorCode.WRONG_CLUSTER);
+        } else {
+            assertThat(IntStream.range(0, 6)
+                            .mapToLong(node -> cluster.copy(node).cluster()))
+                    .isSubsetOf(0L, id);
+        }
     }
 
     @Test
