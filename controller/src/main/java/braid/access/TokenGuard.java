@@ -45,24 +45,31 @@ import org.jspecify.annotations.Nullable;
  * known tokens work while the catalog is down, for as long as the {@link Lease} lasts. Each change of the copy ends the links whose token it revokes.
  */
 final class TokenGuard implements Access {
+    /** The command that begins a suspension must still get its answer. New requests are refused at once. */
+    private static final long LAST_ANSWER_MICROS = 1_000_000;
+
     private record Client(Token token, Writes writes) {}
 
     private final NodeContext context;
     private final Tokens tokens;
+    private final Suspension suspension;
     private final Rights rights;
     private final Lease lease;
     private final Map<Link, Client> clients = new LinkedHashMap<>();
     private long refusals;
 
-    private TokenGuard(NodeContext context, Tokens tokens) {
+    private TokenGuard(NodeContext context, Tokens tokens, Suspension suspension) {
         this.context = context;
         this.tokens = tokens;
+        this.suspension = suspension;
         this.rights = new Rights(context.catalog());
         this.lease = new Lease(context, why -> List.copyOf(clients.keySet()).forEach(link -> link.refuse(why)));
     }
 
     static TokenGuard start(NodeContext context, Security security) {
-        TokenGuard guard = new TokenGuard(context, new Tokens(context.catalog(), security));
+        Suspension suspension = new Suspension(context);
+        TokenGuard guard = new TokenGuard(context, new Tokens(context.catalog(), security, suspension), suspension);
+        suspension.onBegun(() -> context.loop().schedule(LAST_ANSWER_MICROS, guard::endSuspended));
         context.dispatcher()
                 .serve(WhoAmI.class, (link, who) -> completedFuture(new Identity(guard.clientOf(link).token)));
         context.catalog().onChange(guard::endRevoked);
@@ -98,7 +105,7 @@ final class TokenGuard implements Access {
     @Override
     public @Nullable String outage() {
         return lease.isHeld() || context.catalog().shards() == 0
-                ? null
+                ? suspension.outage()
                 : lease.lapsed().getMessage();
     }
 
@@ -156,9 +163,10 @@ final class TokenGuard implements Access {
     }
 
     private CompletableFuture<Void> check(Token token, Message message) {
-        return lease.isHeld() || Rights.isForAnOutage(message)
+        BraidException doubt = lease.isHeld() ? tokens.suspensionOf(token) : lease.lapsed();
+        return doubt == null || Rights.isForAnOutage(message)
                 ? rights.check(token, message)
-                : CompletableFuture.failedFuture(lease.lapsed());
+                : CompletableFuture.failedFuture(doubt);
     }
 
     /** What the frontends read for all their callers together is no tenant's. */
@@ -252,6 +260,15 @@ final class TokenGuard implements Access {
         new LinkedHashMap<>(clients).forEach((link, client) -> {
             if (!validByHash.computeIfAbsent(client.token.hash(), this::isValid)) {
                 link.refuse(revoked(client.token));
+            }
+        });
+    }
+
+    private void endSuspended() {
+        new LinkedHashMap<>(clients).forEach((link, client) -> {
+            BraidException why = tokens.suspensionOf(client.token);
+            if (why != null) {
+                link.refuse(why);
             }
         });
     }

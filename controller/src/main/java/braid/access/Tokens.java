@@ -49,15 +49,18 @@ final class Tokens {
 
     private final Catalog catalog;
     private final Security security;
+    private final Suspension suspension;
 
     private Set<String> revokedLastRound = Set.of();
 
-    Tokens(Catalog catalog, Security security) {
+    Tokens(Catalog catalog, Security security, Suspension suspension) {
         this.catalog = catalog;
         this.security = security;
+        this.suspension = suspension;
     }
 
     void serve(Editor editor) {
+        suspension.serve(editor);
         editor.serve(
                 CreateToken.class,
                 request -> editor.order(
@@ -138,6 +141,12 @@ final class Tokens {
         return token.equals(security.frontends());
     }
 
+    /** Returns why a token is not served although it is not known to be revoked, or null. */
+    @Nullable
+    BraidException suspensionOf(Token token) {
+        return isOfFrontends(token) ? null : suspension.refusalOf(token.name());
+    }
+
     private List<Token> all() {
         List<Token> tokens = new ArrayList<>(catalog.all(TOKEN, ""));
         firstTokens().filter(first -> catalog.get(TOKEN, first.hash()) == null).forEach(tokens::add);
@@ -171,6 +180,7 @@ final class Tokens {
                             .formatted(MAX_BYTES >> 10));
         }
         draft.put(TOKEN, token.hash(), token);
+        suspension.accept(draft, List.of(token.name()));
     }
 
     private void revoke(Draft draft, String name) {

@@ -101,6 +101,9 @@ final class CatalogRecovery {
             catalog.factsAfter(Edition.NONE).forEach(fact -> draft.set(fact.key(), fact.value()));
             Charter old = catalog.charter();
             draft.put(new Charter(old.cluster(), old.shards(), old.formed(), Math.max(term, old.epoch() + 1)));
+            if (unrecorded && (step == null || step.other() == null)) {
+                draft.noteLoss();
+            }
             if (unrecorded) {
                 Catalog.Recovery recovery =
                         new Catalog.Recovery(Catalog.SHARD, step == null ? Stamps.NONE : step.stamp());

@@ -18,7 +18,18 @@ import java.util.Map;
 public final class Draft {
     private final Map<String, Registers.Put> puts = new LinkedHashMap<>();
 
+    private boolean followsLoss;
+
     Draft() {}
+
+    /** Says that this change is the first of a catalog that may have lost some. */
+    void noteLoss() {
+        followsLoss = true;
+    }
+
+    boolean followsLoss() {
+        return followsLoss;
+    }
 
     public <T> void put(Kind<T> kind, Object name, T record) {
         set(kind.key(name), Records.encode(kind.type(), record));

@@ -50,6 +50,7 @@ public final class Editor {
     private final Orders orders;
     private final ArrayDeque<Runnable> waiting = new ArrayDeque<>();
     private final List<Supplier<CompletableFuture<?>>> leadingJobs = new ArrayList<>();
+    private final List<Consumer<Draft>> lossJobs = new ArrayList<>();
     private boolean busy;
 
     Editor(NodeContext context, Shards shards, CatalogCopy catalog) {
@@ -142,6 +143,11 @@ public final class Editor {
         var unused = inTurn(shard -> shard.close(stamp)); // If it fails, so do they.
     }
 
+    /** Adds to each change with which the catalog goes on after a restore, or a recovery that may have lost some. */
+    public void onLoss(Consumer<Draft> job) {
+        lossJobs.add(job);
+    }
+
     /** Runs a job each time this node comes to lead. */
     void onLeading(Supplier<CompletableFuture<?>> job) {
         leadingJobs.add(job);
@@ -195,6 +201,7 @@ public final class Editor {
             return completedFuture(shard);
         }
         return commit(shard, draft -> {
+            draft.noteLoss();
             draft.put(Schema.NOTED, "", due);
             draft.put(Schema.DOUBT, "", new Schema.Doubt(catalog.recoveries().size()));
             return shard;
@@ -220,6 +227,9 @@ public final class Editor {
         Draft draft = new Draft();
         try {
             R result = change.apply(draft);
+            if (draft.followsLoss()) {
+                lossJobs.forEach(job -> job.accept(draft));
+            }
             return (draft.puts().isEmpty() ? shard.close(Stamps.NONE) : shard.update(draft.puts()))
                     .thenApply(stamp -> result);
         } catch (BraidException refusal) {

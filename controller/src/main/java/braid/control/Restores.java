@@ -116,6 +116,7 @@ final class Restores {
                 termId = restore.id();
             } else if (announced && !catalog.wasRestoredAfter(start.coldStartAfter(), shard)) {
                 stamp = start.coldStartAfter();
+                draft.noteLoss();
             }
             kept.add(stamp);
             noticedIn.add(termId);
@@ -123,7 +124,8 @@ final class Restores {
         }
         if (kept.stream().anyMatch(stamp -> stamp != Recovery.SPARED)) {
             long shift = SHIFT_STEP * context.loop().random().nextLong(1, SHIFT_LIMIT / SHIFT_STEP);
-            Recovery restore = Recovery.ofAll(kept, recordedAt, noticedIn, shift);
+            Recovery restore = Recovery.ofAll(kept, recordedAt, noticedIn, shift)
+                    .at(context.loop().wallMicros() / 1000);
             LOG.warn("Recording a restore, which keeps all up to {}", Stamps.toInstant(restore.stamp()));
             draft.put(
                     new Forced(0, restore, context.self(), List.of(), ticket),

@@ -121,7 +121,7 @@ final class LaggingNodeTest {
     }
 
     @Test
-    void anOperatorRecoversTheCatalogOfNodesThatServeNoToken() {
+    void anOperatorRecoversTheCatalogOfNodesThatServeNoToken() throws IOException {
         world.await(admin.admin().createTable("orders", 10));
         world.host("db1").kill();
         world.host("db2").kill();
@@ -129,6 +129,7 @@ final class LaggingNodeTest {
         assertThat(outcome(admin.describe("orders"))).isEqualTo("UNAVAILABLE");
 
         world.await(admin.admin().recoverAll());
+        SuspendedTokensTest.write(world, "db0", SuspendedTokensTest.fileToWrite(world, admin), "first");
         assertThat(outcome(admin.describe("orders"))).isEqualTo("OK");
     }
 

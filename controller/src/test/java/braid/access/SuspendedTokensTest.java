@@ -1,0 +1,179 @@
+package braid.access;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.client.BraidClient;
+import braid.host.Disk;
+import braid.host.tls.Secrets;
+import braid.link.Futures;
+import braid.model.BraidException;
+import braid.model.Right;
+import braid.model.Right.Level;
+import braid.model.Token;
+import braid.node.Node;
+import braid.testing.SimDisk;
+import braid.testing.SimHost;
+import braid.testing.World;
+import braid.wire.Bytes;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A catalog that may have lost a revocation serves no token until an operator vouches for it. */
+final class SuspendedTokensTest {
+    private static final List<Right> EVERYTHING = List.of(new Right(Level.ADMIN, "*"));
+    private static final Pattern FILE = Pattern.compile("accept-tokens-\\w+");
+    private static final String SERVED = "served";
+
+    private final World world = new World(1);
+    private final String first = Secrets.newToken();
+    private final BraidClient admin = connect(first);
+    private String leaver;
+    private String stayer;
+
+    @BeforeEach
+    void startCluster() throws IOException {
+        start(0, 1, 2);
+        world.await(admin.admin().awaitReady());
+        world.await(admin.admin().createTable("orders", 10));
+        leaver = world.await(admin.tokens().create("leaver", "leaver", EVERYTHING));
+        stayer = world.await(admin.tokens().create("stayer", "stayer", EVERYTHING));
+        world.runFor(Duration.ofSeconds(1));
+    }
+
+    @Test
+    void aTokenThatWasRevokedAfterABackupIsNeverServedAgain() throws IOException {
+        List<SimDisk.Image> backup = backUp();
+        world.await(admin.tokens().revoke("leaver"));
+
+        restore(backup);
+        assertThat(List.of(leaver, stayer, first))
+                .allMatch(token -> outcomeFor(token).contains("suspended"));
+
+        String file = fileToWrite(world, admin);
+        write(world, "db1", file, "first\n");
+        world.await(admin.tokens().revoke("leaver"));
+        assertThat(outcomeFor(stayer)).contains("suspended");
+        assertThat(outcomeFor(world.await(admin.tokens().create("new", "new", EVERYTHING))))
+                .isEqualTo(SERVED);
+
+        write(world, "db1", file, "*");
+        assertThat(outcomeFor(stayer)).isEqualTo(SERVED);
+        assertThat(outcomeFor(leaver)).contains("revoked");
+        assertThat(host(1).disk().list("accept-tokens")).isEmpty();
+    }
+
+    @Test
+    void aFileForAnEarlierRestoreAcceptsNothing() throws IOException {
+        List<SimDisk.Image> backup = backUp();
+        restore(backup);
+        String file = fileToWrite(world, admin);
+
+        restore(backup);
+        write(world, "db1", file, "*");
+
+        assertThat(outcomeFor(leaver)).contains("suspended");
+    }
+
+    @Test
+    void anAnnouncedRollbackSuspendsThemToo() throws IOException {
+        List<SimDisk.Image> backup = backUp();
+        kill(0, 1, 2);
+        IntStream.range(0, 3).forEach(node -> host(node).disk().restore(backup.get(node)));
+        start(0, 1, 2);
+
+        world.await(admin.admin().recordRestore());
+        world.runFor(Duration.ofSeconds(1));
+
+        assertThat(outcomeFor(leaver)).contains("suspended");
+    }
+
+    @Test
+    void aRecoveryOfTheCatalogFromANodeThatMissedARevocationDoesNotUndoIt() throws IOException {
+        kill(0);
+        world.await(admin.tokens().revoke("leaver"));
+        kill(1, 2);
+        start(0);
+        world.runFor(Duration.ofSeconds(4));
+
+        world.await(admin.admin().recoverAll());
+
+        assertThat(outcomeFor(leaver)).contains("suspended");
+    }
+
+    @Test
+    void aRecoveryWhoseTwoSurvivorsRuleOutALossSuspendsNothing() throws IOException {
+        kill(0, 1, 2);
+        start(0, 1);
+        world.runFor(Duration.ofSeconds(4));
+
+        world.await(admin.admin().recoverAll());
+
+        assertThat(outcomeFor(stayer)).isEqualTo(SERVED);
+    }
+
+    /** Returns the name of the file that accepts tokens, as the status gives it. */
+    static String fileToWrite(World world, BraidClient client) {
+        world.runFor(Duration.ofSeconds(2));
+        Matcher name =
+                FILE.matcher(world.await(client.admin().status()).problems().toString());
+        assertThat(name.find()).isTrue();
+        return name.group();
+    }
+
+    static void write(World world, String host, String name, String text) throws IOException {
+        try (Disk.File file = world.host(host).disk().create(name)) {
+            file.write(0, Bytes.utf8(text));
+        }
+        world.runFor(Duration.ofSeconds(2));
+    }
+
+    private List<SimDisk.Image> backUp() {
+        return IntStream.range(0, 3).mapToObj(node -> host(node).disk().copy()).toList();
+    }
+
+    private void restore(List<SimDisk.Image> backup) throws IOException {
+        kill(0, 1, 2);
+        IntStream.range(0, 3).forEach(node -> host(node).disk().copyIn(backup.get(node)));
+        start(0, 1, 2);
+    }
+
+    private void kill(int... nodes) {
+        IntStream.of(nodes).forEach(node -> host(node).kill());
+    }
+
+    private void start(int... nodes) throws IOException {
+        for (int node : nodes) {
+            if (!host(node).isUp()) {
+                host(node).restart();
+            }
+            Node.start(host(node), LaggingNodeTest.configOf(node, 3), Security.of(Token.hashOf(first), "none"));
+        }
+    }
+
+    private SimHost host(int node) {
+        return world.host("db" + node);
+    }
+
+    /** Asks again and again until the client gives up, so a moment in which the token is served would show. */
+    private String outcomeFor(String token) {
+        return world.await(connect(token)
+                .describe("orders")
+                .handle((feed, failure) ->
+                        failure == null ? SERVED : ((BraidException) Futures.cause(failure)).getMessage()));
+    }
+
+    private BraidClient connect(String token) {
+        SimHost host = world.host("client");
+        return BraidClient.builder()
+                .servers("db0:1,db1:1,db2:1")
+                .token(token)
+                .loop(host.loop(), host.network())
+                .build();
+    }
+}
