@@ -17,6 +17,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [clocks-trimmed-fresh-changes](clocks-trimmed-fresh-changes.md) | Two clocks that were ahead deleted fresh changes |
 | [close-hid-unsaved-writes](close-hid-unsaved-writes.md) | close() returned normally with writes that were not saved |
 | [commit-during-a-leave](commit-during-a-leave.md) | A commit during a leave never completed |
+| [commit-hid-why-a-worker-ended](commit-hid-why-a-worker-ended.md) | A commit said FENCED when the worker had ended for another reason |
 | [coordinators-clock-hid-new-records](coordinators-clock-hid-new-records.md) | A coordinator's clock that was ahead made a new Kafka group skip records |
 | [copied-file-lived-twice](copied-file-lived-twice.md) | A file that was copied while a replica was down lived for twice the retention |
 | [copy-stopped-at-kafka-records](copy-stopped-at-kafka-records.md) | `tail --json` piped into `put` stopped at some Kafka records, and dropped timestamps |
@@ -122,6 +123,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [returning-survivor-erased-the-cluster](returning-survivor-erased-the-cluster.md) | After two forced recoveries, one returning node made three sound replicas delete their data |
 | [revoked-read-said-nothing](revoked-read-said-nothing.md) | A read whose token was revoked ended with no error line |
 | [revoked-token-on-a-cut-off-node](revoked-token-on-a-cut-off-node.md) | A revoked token worked without limit on a node that was cut off from the catalog |
+| [revoked-token-revived](revoked-token-revived.md) | A revoked token worked again after a restore or a recovery of the catalog |
 | [second-first-token](second-first-token.md) | A host that was added later had an admin token that was neither listed nor revoked |
 | [seek-to-a-lost-cursor](seek-to-a-lost-cursor.md) | `group seek` took a cursor of a lost history |
 | [slow-consumer-starved-a-partition](slow-consumer-starved-a-partition.md) | A Kafka consumer that polled seldom got nothing of some partitions for minutes |
@@ -139,6 +141,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [trimmed-by-stale-settings](trimmed-by-stale-settings.md) | Nodes that were cut off from the catalog trimmed by the old retention |
 | [trimmed-values-stayed-in-the-journal](trimmed-values-stayed-in-the-journal.md) | Values that were trimmed early, or drained away, stayed in the journal for hours |
 | [twin-process](twin-process.md) | A second process with a running node's id and address caused elections without end |
+| [uncalled-founders-second-cluster](uncalled-founders-second-cluster.md) | Empty founders that nobody called founded a second cluster beside the first |
 | [unhealthy-long-after-a-slowdown](unhealthy-long-after-a-slowdown.md) | A cluster counted as unhealthy for minutes after a slowdown |
 | [unreadable-page-kept-a-node-down](unreadable-page-kept-a-node-down.md) | One unreadable page put a node into a crash loop |
 | [worker-charged-for-idle-streams](worker-charged-for-idle-streams.md) | An HTTP worker of many streams got 429 for good |

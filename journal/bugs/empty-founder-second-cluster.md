@@ -13,8 +13,13 @@ founds. If it is called, it takes the catalog over the caller's link, and never 
 
 **What is left.** If every listed founder is empty and no other node reaches any of them in those 2 s, they still found a cluster. Their files, disks and
 messages are then exactly those of a first start, so only a separate step for founding could tell the two apart, and every deployment would have to add it.
-With three founders listed, it takes three lost disks. An empty founder that holds no replica and has no living founder to ask is found only when
-something surveys it, such as `cluster status`.
+With three founders listed, it takes three lost disks while every other node is down, and the new cluster takes writes only if `cluster.size` nodes join it.
+
+| Tried on paper | Why not |
+| --- | --- |
+| A note of the cluster beside the node's settings file | That folder is often read-only, and a new machine has no note. |
+| Founding only once `cluster.size` nodes have called | It is what placing the shards already waits for. A cluster that has grown still has its first size in its files. |
+| A cluster id or a founding step that the operator gives | It would work, but no first start by the manual of any release would. |
 
 **Tests.** `SecondClusterTest`: `onlyFounderOfAClusterThatHasGrownRejoinsItOnAnEmptyDisk`, `allFoundersOnEmptyDisksJoinTheNodesThatAreLeft` and
 `emptyFounderFindsItsClusterThoughTheOtherFoundersAreRemoved`.
