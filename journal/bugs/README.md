@@ -149,5 +149,6 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [write-after-move-in-old-stream](write-after-move-in-old-stream.md) | A write that was sent after a move had returned went to the old stream |
 | [writer-forgotten-at-an-upgrade](writer-forgotten-at-an-upgrade.md) | After an upgrade, an HTTP writer was told of a recovery from before its time |
 | [writer-forgotten-too-soon](writer-forgotten-too-soon.md) | A retry got WRITER_FORGOTTEN after 12 other writers |
+| [writes-after-a-recovery-deleted](writes-after-a-recovery-deleted.md) | Nodes that a recovery had given up took writes, and then deleted them |
 | [writes-into-another-table](writes-into-another-table.md) | After a restore, a running writer's writes were saved in another table |
 | [wrong-stream-after-a-move](wrong-stream-after-a-move.md) | A read until now named the wrong stream |

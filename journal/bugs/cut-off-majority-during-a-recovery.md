@@ -7,7 +7,7 @@ have a majority, acknowledge writes, and lose them when the cut heals.
 
 **What was fixed.** They used to go on until a message of the same shard reached them, which could be never. Now they stop serving as soon
 as they reach any node that knows of the recovery, and their replicas are deleted only once the new era is seen to hold the shard. See
-[the second catalog](returning-nodes-kept-a-second-catalog.md).
+[the second catalog](returning-nodes-kept-a-second-catalog.md). If they have taken writes since the recovery, [they stop and keep those](writes-after-a-recovery-deleted.md).
 
 The operator may see more than the survivor does. So the command now asks each silent node itself, and fails with `CONFLICT` if one sees a leader of the
 shard and not the survivor. Before, it went ahead on the very machine from which the majority was taking writes.

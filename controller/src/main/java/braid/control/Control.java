@@ -34,7 +34,7 @@ public final class Control {
         new Twins(context, shards.replicas(), catalog).start();
         joiner.start(reconciler::startReplicas);
         reconciler.start();
-        new ReplicaDisposer(context, shards.replicas(), catalog, surveyor, spreader).start();
+        new ReplicaDisposer(context, shards, catalog, surveyor, spreader).start();
         new ShardFinder(context, shards, catalog, surveyor).start(editor);
         new Lookout(context, catalog, shards.replicas(), spreader).start();
         new FailureDetector(context, shards.replicas(), catalog).start();

@@ -10,12 +10,15 @@ import braid.host.Disk;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.model.Stamps;
 import braid.model.Words;
 import braid.peer.NodeContext;
 import braid.raft.Eras;
 import braid.raft.Members;
 import braid.replication.ReplicaStatus;
 import braid.replication.Replicas;
+import braid.shard.Shard;
+import braid.shard.Shards;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
@@ -39,6 +42,7 @@ final class ReplicaDisposer {
     private static final String CONSENT = "accept-recovery";
 
     private final NodeContext context;
+    private final Shards shards;
     private final Replicas replicas;
     private final CatalogCopy catalog;
     private final Surveyor surveyor;
@@ -50,9 +54,10 @@ final class ReplicaDisposer {
     private boolean consent;
     private boolean asking;
 
-    ReplicaDisposer(NodeContext context, Replicas replicas, CatalogCopy catalog, Surveyor surveyor, Spreader spreader) {
+    ReplicaDisposer(NodeContext context, Shards shards, CatalogCopy catalog, Surveyor surveyor, Spreader spreader) {
         this.context = context;
-        this.replicas = replicas;
+        this.shards = shards;
+        this.replicas = shards.replicas();
         this.catalog = catalog;
         this.surveyor = surveyor;
         this.spreader = spreader;
@@ -133,15 +138,14 @@ final class ReplicaDisposer {
                 unwanted.stream().filter(replica -> isRival(replica, census)).toList();
         for (ReplicaStatus replica : rivals) {
             if (isHeldInLaterEra(replica, census)) {
-                context.loop().fail(conflict(rivals));
+                context.loop().fail(conflict(rivals, census));
                 return;
             }
         }
         for (ReplicaStatus replica : unwanted) {
-            // The rivals' history is of no use without its catalog.
-            boolean kept = rivals.contains(replica) || (replica.shard() == Catalog.SHARD && !rivals.isEmpty());
             if (isLeftOut(replica)) {
-                if (!kept && isHeldInLaterEra(replica, census)) {
+                // The rivals' history is of no use without its catalog and its other shards.
+                if (rivals.isEmpty() && isHeldInLaterEra(replica, census)) {
                     discard(replica);
                 }
             } else if (fresh && isHeldWithout(replica, census)) {
@@ -192,19 +196,31 @@ final class ReplicaDisposer {
 
     /**
      * Returns whether a replica has a history that no operator chose to give up. Only clocks say that it is the older, so it
-     * yields to nothing but a shard with more voters.
+     * yields to nothing but a shard with more voters, and not at all if it has saved changes since it was left out.
      */
     private boolean isRival(ReplicaStatus replica, Census census) {
         Succession succession = Succession.of(catalog, replica.shard());
-        ReplicaStatus leader = census.leaderOf(replica.shard());
         return !consent
                 && replica.shard() != Catalog.SHARD
                 && succession.hasEnded(replica.term())
                 && replica.lastIndex() > 0
-                && !succession.hasGivenUp(replica)
-                && (leader == null
-                        || leader.members().voters().size()
-                                <= replica.members().voters().size());
+                && (succession.wasOutlivedBy(replica.lastTerm(), lastChangeIn(replica))
+                        || !(succession.hasGivenUp(replica) || isOutvoted(replica, census)));
+    }
+
+    /** Any log of the present era shows its voters, also in the moment between two leaders. */
+    private boolean isOutvoted(ReplicaStatus replica, Census census) {
+        int shard = replica.shard();
+        return catalog.replicasOf(shard).stream()
+                .map(node -> census.replica(node, shard))
+                .filter(other -> other != null && Eras.of(other.lastTerm()) == Eras.of(presentTerm(shard)))
+                .anyMatch(other -> requireNonNull(other).members().voters().size()
+                        > replica.members().voters().size());
+    }
+
+    private long lastChangeIn(ReplicaStatus replica) {
+        Shard shard = shards.get(replica.shard());
+        return shard == null ? Stamps.NONE : shard.logs().lastStamp();
     }
 
     /** Without a leader, most of the others will do: they may need this node's vote to elect one. */
@@ -231,19 +247,27 @@ final class ReplicaDisposer {
                         && !leader.members().isVoter(context.self()));
     }
 
-    private BraidException conflict(List<ReplicaStatus> rivals) {
+    /** The catalog may already be moving the shard to nodes that have the other history too, or have just stopped for it. */
+    private boolean hasEndedOn(int node, int shard, Census census) {
+        ReplicaStatus replica = census.replica(node, shard);
+        return replica == null
+                ? !requireNonNull(catalog.holding(shard)).replicas().contains(node)
+                : isLeftOut(replica);
+    }
+
+    private BraidException conflict(List<ReplicaStatus> rivals, Census census) {
         List<Integer> shards = rivals.stream().map(ReplicaStatus::shard).toList();
         List<Integer> holders = shards.stream()
-                .flatMap(shard -> catalog.replicasOf(shard).stream())
+                .flatMap(shard -> catalog.replicasOf(shard).stream().filter(node -> !hasEndedOn(node, shard, census)))
                 .filter(node -> node != context.self())
                 .distinct()
                 .sorted()
                 .toList();
         return new BraidException(
                 ErrorCode.CONFLICT,
-                ("This node has a history of %s that a forced recovery did not know of, and the cluster now has another,"
-                                + " on nodes %s. Both may have acknowledged writes, and this node's is kept. To give it up,"
-                                + " create an empty file named %s in the data folder and start the node. To go back to it,"
+                ("This node has a history of %s that a forced recovery did not know of, or that went on after it,"
+                                + " and the cluster now has another, on nodes %s. Both may have acknowledged writes, and this"
+                                + " node's is kept. To give it up, create an empty file named %s in the data folder and start the node. To go back to it,"
                                 + " see 'Two histories' in docs/nodes.md.")
                         .formatted(Words.shards(shards), holders, CONSENT));
     }

@@ -2,6 +2,7 @@ package braid.control;
 
 import braid.catalog.Catalog;
 import braid.catalog.Kind;
+import braid.model.Stamps;
 import braid.raft.Eras;
 import braid.replication.ReplicaStatus;
 import java.util.Collections;
@@ -51,6 +52,15 @@ record Succession(List<Step> steps) {
         return Eras.of(term) <= Eras.of(Math.max(keptTerm, term()))
                 ? this
                 : new Succession(Stream.concat(steps.stream(), Stream.of(step)).toList());
+    }
+
+    /** Returns whether a change of a term is later than the recovery that ended its era, so that no operator gave it up. */
+    boolean wasOutlivedBy(long term, long stamp) {
+        return steps.stream()
+                .filter(step -> Eras.of(step.term) > Eras.of(term))
+                .findFirst()
+                .filter(step -> Eras.isDated(step.term) && Stamps.toMillis(stamp) > Eras.begunByMillis(step.term))
+                .isPresent();
     }
 
     /**

@@ -78,6 +78,35 @@ class TwoHistoriesTest {
         assertEveryNodeFollows(3, 4, 5);
     }
 
+    /** Their catalog has not been recovered, so it yields to the other, whichever recovery is the later. */
+    @Test
+    void nodesThatTookWritesAfterTheyWereGivenUpStopAndKeepThem() throws IOException {
+        recoverWithoutTheFounders();
+        cluster.runFor(4_000);
+        cluster.kill(3, 4, 5);
+        start(0, 1, 2);
+        cluster.runFor(8_000);
+        cluster.await(cluster.connect(0).admin().recoverAll());
+        List<String> later = writeAfresh("later");
+        cluster.runFor(4_000);
+
+        start(3, 4, 5);
+        cluster.runFor(20_000);
+        assertThat(cluster.refusals).containsOnlyKeys("db0", "db1", "db2");
+        assertThat(cluster.refusals.values()).allSatisfy(why -> assertThat(why).hasMessageContaining("[3, 4, 5]"));
+
+        // The manual's way back.
+        cluster.kill(0, 1, 2, 3, 4, 5);
+        for (int node : List.of(0, 1, 2)) {
+            cluster.wipe(node + 3);
+            cluster.host(node).restart();
+            cluster.host(node).disk().delete("catalog");
+        }
+        start(0, 1, 2, 3, 4, 5);
+        cluster.awaitStatus(ClusterStatus::healthy);
+        assertThat(cluster.readAll("orders")).containsAll(later);
+    }
+
     @Test
     void aReplicaSetThatWasOnlyCutOffFollowsTheRecoveryOnceItIsHeard() {
         begin(6);

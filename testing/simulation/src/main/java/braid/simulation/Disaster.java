@@ -99,6 +99,7 @@ final class Disaster {
 
         lost.forEach(node -> node.host.crash());
         loss.onHistoryEnded();
+        allowForClocks();
         world.network().heal();
         if (random.nextInt(4) == 0) {
             survivor.restart();
@@ -123,11 +124,23 @@ final class Disaster {
         Loss loss = cluster.history.expectForcedRecovery();
         cluster.nodes.forEach(node -> node.host.crash());
         loss.onHistoryEnded();
+        allowForClocks();
         cluster.nodes.stream().filter(node -> node != lost).forEach(SimNode::restart);
         world.runFor(random.nextLong(3_000_000, 4_000_000));
         recover(loss, cluster.pick(voters.stream().filter(node -> node != lost).toList()));
         world.schedule(random.nextLong(1_000_000), lost::startIfDown);
         faults.resume();
+    }
+
+    /** If a clock is behind a stamp, changes that are given up may seem later than the recovery. Only then may a node stop to keep them. */
+    private void allowForClocks() {
+        long highest = cluster.nodes.stream()
+                .mapToLong(SimNode::highestClockMillis)
+                .max()
+                .orElseThrow();
+        if (cluster.nodes.stream().anyMatch(node -> node.host.loop().wallMicros() / 1000 + 1_000 < highest)) {
+            cluster.nodes.forEach(node -> node.standByTheLastRecovery(log));
+        }
     }
 
     /** Recovers the shards all at once, or one by one. A survivor may lose power in the midst. */

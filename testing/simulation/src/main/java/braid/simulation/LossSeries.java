@@ -10,15 +10,11 @@ import braid.client.Reader;
 import braid.client.Start;
 import braid.config.NodeConfig.Policy;
 import braid.config.NodeConfig.Tuning;
-import braid.model.BraidException;
-import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.simulation.SimCluster.Plan;
 import braid.testing.SimDisk;
 import braid.testing.SimHost;
 import braid.testing.World;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -61,7 +57,7 @@ final class LossSeries {
         Tuning tuning = Simulation.tuning(3_000, 3, 500, 20_000, 0, 0);
         cluster = new SimCluster(world, new Plan(random.nextInt(3, 8), random.nextInt(2, 7), Policy.DEFAULT, tuning));
         veteran = cluster.client(cluster.newHost("veteran"));
-        cluster.nodes.forEach(node -> node.host.onFailure(cause -> onStopped(node, cause)));
+        cluster.nodes.forEach(node -> node.standByTheLastRecovery(log));
     }
 
     /** Throws an {@link AssertionError} if a promise is broken. */
@@ -174,33 +170,6 @@ final class LossSeries {
         saved.clear();
         inDoubt.clear();
         saved.addAll(readAll());
-    }
-
-    /** Does what the node's message asks of an operator who stands by the last recovery. */
-    private void onStopped(SimNode node, Throwable cause) {
-        if (!(cause instanceof BraidException refusal) || refusal.code() != ErrorCode.CONFLICT) {
-            world.fail(node.name(), cause);
-            return;
-        }
-        log.accept(node.name() + " has stopped: " + refusal.getMessage());
-        world.schedule(random.nextLong(1_000_000), () -> {
-            if (refusal.getMessage().contains("accept-recovery")) {
-                consent(node.host);
-            } else {
-                node.host.disk().wipe();
-            }
-            node.restart();
-        });
-    }
-
-    private static void consent(SimHost host) {
-        host.restart();
-        try {
-            host.disk().create("accept-recovery").close();
-            host.disk().syncFolder();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 
     private void verify() {

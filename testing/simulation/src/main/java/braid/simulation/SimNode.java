@@ -174,6 +174,35 @@ final class SimNode {
                 config.tuning());
     }
 
+    /** From now on, whenever the node stops for having another history, does what its message asks to give that up. */
+    void standByTheLastRecovery(Consumer<String> log) {
+        host.onFailure(cause -> {
+            if (!(cause instanceof BraidException refusal) || refusal.code() != ErrorCode.CONFLICT) {
+                onFailure(cause);
+                return;
+            }
+            log.accept(name() + " has stopped: " + refusal.getMessage());
+            world.schedule(world.random().nextLong(1_000_000), () -> {
+                if (refusal.getMessage().contains("accept-recovery")) {
+                    consent();
+                } else {
+                    host.disk().wipe();
+                }
+                restart();
+            });
+        });
+    }
+
+    private void consent() {
+        host.restart();
+        try {
+            host.disk().create("accept-recovery").close();
+            host.disk().syncFolder();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     private void onFailure(Throwable cause) {
         boolean wasRemoved = leaving && cause instanceof BraidException;
         if (!wasRemoved && !isInjected(cause)) {
