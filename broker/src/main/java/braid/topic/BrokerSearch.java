@@ -84,7 +84,8 @@ final class BrokerSearch {
                 .thenCompose(answers -> answers.stream()
                         .filter(home -> !home.address().isEmpty())
                         .min(Comparator.comparingLong(Broker::quietMicros))
-                        .map(home -> completedFuture(new Broker(home.node(), home.address())))
+                        .map(home -> completedFuture(
+                                new Broker(home.node(), home.address(), Math.max(1, home.quietMicros()))))
                         .orElseGet(() -> firstOf(nodes)));
     }
 

@@ -34,6 +34,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,9 +46,20 @@ public final class Admin {
     public static final int DEFAULT_STREAMS = 0;
 
     private final BraidClient client;
+    private final Supplier<CompletableFuture<Void>> stillWanted;
 
     Admin(BraidClient client) {
+        this(client, () -> CompletableFuture.completedFuture(null));
+    }
+
+    private Admin(BraidClient client, Supplier<CompletableFuture<Void>> stillWanted) {
         this.client = client;
+        this.stillWanted = stillWanted;
+    }
+
+    /** For a frontend, whose own client may have gone on: makes a change only once {@code check} has succeeded. */
+    public Admin onlyIf(Supplier<CompletableFuture<Void>> check) {
+        return new Admin(client, check);
     }
 
     /** Creates a table that is partitioned by the whole key, and returns the feed of the same name. */
@@ -83,7 +95,7 @@ public final class Admin {
     /** Drops a feed. Its readers get an error, and its tables keep their changes. */
     public CompletableFuture<Void> dropFeed(String name) {
         return client.describe(name)
-                .thenCompose(feed -> client.call(new DropFeed(feed.id())))
+                .thenCompose(feed -> callIfWanted(new DropFeed(feed.id())))
                 .thenAccept(done -> {});
     }
 
@@ -207,7 +219,11 @@ public final class Admin {
     }
 
     <R extends Message> CompletableFuture<R> once(LongFunction<Request<R>> request) {
-        return client.call(new GetTicket()).thenCompose(ticket -> client.call(request.apply(ticket.number())));
+        return client.call(new GetTicket()).thenCompose(ticket -> callIfWanted(request.apply(ticket.number())));
+    }
+
+    private <R extends Message> CompletableFuture<R> callIfWanted(Request<R> request) {
+        return stillWanted.get().thenCompose(wanted -> client.call(request));
     }
 
     private static @Nullable Long millisOf(@Nullable Duration duration) {

@@ -225,7 +225,9 @@ final class Inbox {
         try {
             consumer.run();
             return true;
-        } catch (RuntimeException thrown) {
+        } catch (VirtualMachineError fatal) {
+            throw fatal;
+        } catch (Throwable thrown) { // Other languages let checked exceptions out.
             if (!isClosed()) {
                 LOG.error("A reader or worker has ended, because its onReady callback threw", thrown);
             }

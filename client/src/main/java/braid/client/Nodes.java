@@ -10,6 +10,7 @@ import braid.link.LinkProtocol.Hello;
 import braid.link.Links;
 import braid.link.Request;
 import braid.model.BraidException;
+import braid.model.ErrorCode;
 import braid.wire.Message;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -29,6 +30,9 @@ final class Nodes {
 
     private static final long SHUNNED_MICROS = 5_000_000;
 
+    /** How long nodes that are silent may still turn out to be this cluster's, once another has been met. */
+    private static final long FOREIGN_MICROS = 30_000_000;
+
     private static final class Contact {
         @Nullable
         Link link;
@@ -36,6 +40,7 @@ final class Nodes {
         long usedAt;
         long shunnedUntil = Long.MIN_VALUE;
         boolean lost;
+        boolean foreign;
 
         boolean answers() {
             return link != null && link.answers();
@@ -58,6 +63,9 @@ final class Nodes {
     private @Nullable String lastUsed;
     private @Nullable BraidException closed;
     private long cluster;
+
+    /** When another cluster was first met since this one was last heard. */
+    private long foreignSince = Long.MAX_VALUE;
 
     Nodes(Loop loop, Network network, List<String> seeds, String token, String zone, long timeoutMicros) {
         this.zone = zone;
@@ -219,6 +227,7 @@ final class Nodes {
     private Link dial(String address) {
         if (links == null) {
             links = new Links(loop, network, dispatcher, this::hello);
+            links.reviseReasons(this::revise);
             tidier = loop.every(UNUSED_MICROS / 2, this::closeUnused);
         }
         return links.dial(address);
@@ -228,6 +237,22 @@ final class Nodes {
     private Hello hello() {
         contacts.values().forEach(contact -> noteCluster(contact.link));
         return Hello.of(cluster, LinkProtocol.CLIENT, token);
+    }
+
+    /** An address that a node has left can pass to another cluster. That is final only if this one is nowhere else. */
+    private BraidException revise(Link link, BraidException reason) {
+        boolean foreign = reason.code() == ErrorCode.WRONG_CLUSTER;
+        contacts.values().stream()
+                .filter(contact -> contact.link == link)
+                .forEach(contact -> contact.foreign = foreign);
+        if (contacts.values().stream().anyMatch(contact -> !contact.foreign && contact.answers())) {
+            foreignSince = Long.MAX_VALUE;
+        } else if (foreign) {
+            foreignSince = Math.min(foreignSince, loop.nowMicros());
+        }
+        boolean gone = contacts.values().stream().allMatch(contact -> contact.foreign)
+                || foreignSince < loop.nowMicros() - FOREIGN_MICROS;
+        return foreign && !gone ? new BraidException(ErrorCode.UNAVAILABLE, reason.getMessage()) : reason;
     }
 
     private void noteCluster(@Nullable Link link) {

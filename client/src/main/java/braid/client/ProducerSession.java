@@ -29,6 +29,9 @@ final class ProducerSession {
     /** Longer than a change of leader takes. */
     private static final long PATIENCE_MICROS = 2_000_000;
 
+    private static final long LOOK_AT_UPLOAD_MICROS = 100_000;
+    private static final int UPLOAD_BYTES = 32 << 10;
+
     private static final int MAX_STALL_DOUBLINGS = 2;
     private static final int QUICK_MOVES = 8;
     private static final long MIN_PAUSE_MICROS = 10_000;
@@ -223,7 +226,7 @@ final class ProducerSession {
     }
 
     void onLost(Link lost, BraidException why) {
-        if (lost != link) {
+        if (lost != link || isGivenTime()) {
             return;
         }
         if (isIdle()) {
@@ -242,7 +245,10 @@ final class ProducerSession {
      */
     void watch() {
         long now = loop.nowMicros();
-        if (isIdle() || now - waitingSince <= STALL_MICROS << silentStalls) {
+        if (isUploading(now)) {
+            deadlines.onSlowWay(now - inFlight.element().sentAt);
+        }
+        if (isIdle() || now - waitingSince <= STALL_MICROS << silentStalls || isGivenTime()) {
             return;
         }
         if (now - waitingSince > PATIENCE_MICROS || !progress.isMadeThrough(route.link())) {
@@ -253,8 +259,30 @@ final class ProducerSession {
         }
     }
 
+    /** Returns whether much is still on its way to the proxy. */
+    private boolean isUploading(long now) {
+        return hasMuchInFlight()
+                && inFlight.element().sent
+                && now - inFlight.element().sentAt > LOOK_AT_UPLOAD_MICROS
+                && link != null
+                && link.backlogMicros() > STALL_MICROS / 2;
+    }
+
+    /** On a way that has been slow a copy is given its whole life. Another would only share the uplink with it. */
+    private boolean isGivenTime() {
+        return deadlines.lifeMicros() > STALL_MICROS
+                && hasMuchInFlight()
+                && loop.nowMicros() - inFlight.element().sentAt < deadlines.lifeMicros()
+                && link != null
+                && link.isOpen();
+    }
+
+    private boolean hasMuchInFlight() {
+        return inFlight.stream().mapToInt(each -> each.changes.length()).sum() > UPLOAD_BYTES;
+    }
+
     void returnToPreferredProxy() {
-        if (route.tryReturn()) {
+        if (!isGivenTime() && route.tryReturn()) {
             startOver(0);
         }
     }

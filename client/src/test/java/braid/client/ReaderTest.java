@@ -238,6 +238,19 @@ class ReaderTest {
     }
 
     @Test
+    void anotherClusterAtSomeOfTheAddressesIsPassedOver() {
+        Reader reader = open(ReadOptions.feed("changes"));
+        world.network().isolate("c");
+        cluster.id++;
+        List.of("a", "b").forEach(cluster::restart);
+        world.runFor(Duration.ofSeconds(10));
+        assertThat(reader.poll()).as("while the third may be only cut off").isNull();
+
+        world.runFor(Duration.ofMinutes(1));
+        assertRefused(ErrorCode.WRONG_CLUSTER, "made anew", reader::poll);
+    }
+
+    @Test
     void aClusterMadeAnewStopsTheReader() {
         Reader reader = open(ReadOptions.feed("changes"));
         cluster.id++;

@@ -81,6 +81,19 @@ class EndingTest {
     }
 
     @Test
+    void aCallbackThatLetsOutMoreThanARuntimeExceptionLeavesTheClientRunning() {
+        rig.writeRound();
+        GroupWorker failing = rig.world.await(rig.client.joinAsync(options));
+        failing.onReady(() -> {
+            throw new AssertionError("As a checked exception of another language.");
+        });
+        rig.runFor(1000);
+
+        assertThatThrownBy(failing::poll).hasMessageContaining("has left its group");
+        rig.writeRound();
+    }
+
+    @Test
     void aWorkerWhoseCallbackThrowsLeavesItsBatchToAnother() {
         rig.writeRound();
         GroupWorker failing = rig.world.await(rig.client.joinAsync(options));

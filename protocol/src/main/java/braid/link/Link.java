@@ -107,6 +107,11 @@ public final class Link {
         return liveness.takeSlowestEchoMicros();
     }
 
+    /** Returns how long what is sent now has been seen to queue on a way that works. Only repeated calls find that out. */
+    public long backlogMicros() {
+        return liveness.backlogMicros();
+    }
+
     public boolean isWritable() {
         return closed == null && requireNonNull(connection).isWritable();
     }
@@ -186,10 +191,11 @@ public final class Link {
         Futures.whenDone(links.loop, reason, this::refuse, this::refuse);
     }
 
-    void close(BraidException reason) {
+    void close(BraidException given) {
         if (closed != null) {
             return;
         }
+        BraidException reason = links.reviser.apply(this, given);
         LOG.debug("Link closed: {}", reason.getMessage());
         closed = reason;
         requireNonNull(connection).close();

@@ -12,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -22,6 +23,7 @@ public final class Links {
 
     final Loop loop;
     final Dispatcher dispatcher;
+    BiFunction<Link, BraidException, BraidException> reviser = (link, reason) -> reason;
     final Patience patience = new Patience();
     private final Network network;
     private final Supplier<Hello> self;
@@ -38,6 +40,11 @@ public final class Links {
         this.network = network;
         this.dispatcher = dispatcher;
         this.self = self;
+    }
+
+    /** Lets the owner give another reason for the end of a link, before any of its users hears of it. */
+    public void reviseReasons(BiFunction<Link, BraidException, BraidException> revise) {
+        reviser = revise;
     }
 
     /** Returns a link that can be used at once. It closes within a second if the other side falls silent. */

@@ -107,6 +107,12 @@ final class Prober implements Liveness {
     }
 
     @Override
+    public long backlogMicros() {
+        check();
+        return doubted || link.remote() == null ? 0 : links.loop.nowMicros() - askedAt;
+    }
+
+    @Override
     public boolean isDoubted() {
         return doubted;
     }

@@ -78,6 +78,12 @@ public final class Deadlines {
         learn(told, sentAt);
     }
 
+    /** Hears that a copy is still travelling after so long, on a way that works. The next must not be late too. */
+    public void onSlowWay(long travelledMicros) {
+        lifeMicros = Math.max(lifeMicros, Math.min(2 * travelledMicros, LONGEST_LIFE_MICROS));
+        mayLengthenAt = loop.nowMicros() + lifeMicros;
+    }
+
     /** The leader's time is now at least what it told, and at most a round trip more. */
     private void learn(@Nullable LeaderTime told, long sentAt) {
         if (told != null) {

@@ -145,6 +145,6 @@ final class AdminRoutes {
     }
 
     private static Admin admin(Exchange exchange) {
-        return exchange.client().admin();
+        return exchange.client().admin().onlyIf(exchange::awaited);
     }
 }

@@ -91,9 +91,13 @@ final class Exchange {
 
     /** Returns the groups, which change only while the client waits for this answer. */
     Groups groups() {
-        return client().groups()
-                .onlyIf(() -> CompletableFuture.completedFuture(this)
-                        .thenComposeAsync(asked -> Attendance.confirm(site.context, () -> !hasEnded()), site.loop));
+        return client().groups().onlyIf(this::awaited);
+    }
+
+    /** Completes if the client still waits for the answer, so that a change cannot land behind its later ones. */
+    CompletableFuture<Void> awaited() {
+        return CompletableFuture.completedFuture(this)
+                .thenComposeAsync(asked -> Attendance.confirm(site.context, () -> !hasEnded()), site.loop);
     }
 
     BraidClient client() {

@@ -54,7 +54,10 @@ final class Broker {
         this.cache = new Cache(this);
         this.coordinator = new Coordinator(loop, directory);
         loop.every(SWEEP_MICROS, this::sweep);
-        context.onTroubleChange(() -> List.copyOf(connections).forEach(this::sendAwayIfInTrouble));
+        context.onTroubleChange(() -> {
+            List.copyOf(connections).forEach(this::sendAwayIfInTrouble);
+            sweepGroups();
+        });
     }
 
     /** Completes in a later turn of the loop, after the sockets have had theirs. */
@@ -83,10 +86,18 @@ final class Broker {
 
     private void sweep() {
         cache.sweep();
-        coordinator.sweep();
+        sweepGroups();
         if (!connections.isEmpty()) {
             Futures.whenDone(loop, directory.refresh(), brokers -> {}, later -> {});
         }
+    }
+
+    /** Members that were sent away have another coordinator. Their silence here says nothing, so their groups are let go. */
+    private void sweepGroups() {
+        if (context.trouble().isPresent()) {
+            directory.forget();
+        }
+        coordinator.sweep();
     }
 
     /** A node that is cut off must not look idle. A closed connection makes a client ask another node. */

@@ -47,6 +47,9 @@ final class Caller implements Callers.Caller {
     final Outages outages;
     final String owner;
 
+    /** Whether the cluster has let it read a group. Until then it must not use one that another token has brought into memory. */
+    boolean mayUseGroups;
+
     private final FrontendContext context;
     private final Loop loop;
     private final BatchSender sender;

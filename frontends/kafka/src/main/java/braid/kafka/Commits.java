@@ -329,7 +329,7 @@ final class Commits {
                             });
                 });
         return Refusals.orElse(offsets, why -> {
-                    if (why.isRetryable()) {
+                    if (why.isRetryable() || why.code() == ErrorCode.FORBIDDEN) {
                         throw why;
                     }
                     // If the topic comes back, it is another feed.
@@ -346,7 +346,15 @@ final class Commits {
                                         .setMetadata(committed == null ? "" : committed.metadata()));
                     }
                     return answers;
-                });
+                })
+                .exceptionallyCompose(failure -> Futures.isRefusal(failure, ErrorCode.FORBIDDEN)
+                        ? completedFuture(new OffsetFetchResponseTopic()
+                                .setName(topic)
+                                .setPartitions(partitions.stream()
+                                        .map(partition -> answer(partition, NO_OFFSET)
+                                                .setErrorCode(Errors.TOPIC_AUTHORIZATION_FAILED.code()))
+                                        .toList()))
+                        : CompletableFuture.failedFuture(failure));
     }
 
     /**

@@ -41,7 +41,7 @@ final class Coordinator {
     CompletableFuture<StoredGroup> find(Broker broker, Caller caller, String name) {
         Key key = new Key(caller.owner, name);
         StoredGroup known = groups.get(key);
-        if (known != null && !known.hasFailed() && !known.isIdle()) {
+        if (known != null && caller.mayUseGroups && !known.hasFailed() && !known.isIdle()) {
             return CompletableFuture.completedFuture(known);
         }
         return directory
@@ -49,6 +49,7 @@ final class Coordinator {
                 .thenCompose(brokers -> directory.coordinates(name)
                         ? caller.client.call(new ReadKafkaGroup(name))
                         : CompletableFuture.failedFuture(elsewhere()))
+                .whenComplete((record, refusal) -> caller.mayUseGroups |= refusal == null)
                 .thenCompose(record -> ticketFor(caller, name, record)
                         .thenApply(ticket -> groups.compute(key, (same, present) -> {
                             if (present != null && !present.hasFailed() && !present.isOlderThan(record)) {

@@ -42,6 +42,12 @@ final class Directory {
         return asked;
     }
 
+    /** Takes this frontend to coordinate nothing, until the next answer. */
+    void forget() {
+        known = null;
+        asked = null;
+    }
+
     /** Returns whether the last answer made this frontend a group's coordinator. */
     boolean coordinates(String group) {
         return known != null && coordinatorOf(known, group).node() == self;

@@ -1,5 +1,7 @@
 package braid.kafka;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import braid.client.Batch;
 import braid.client.Reader;
 import braid.client.Scan;
@@ -7,8 +9,11 @@ import braid.host.Loop;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.model.Stamps;
 import braid.protocol.KafkaProtocol.Goal;
+import braid.protocol.KafkaProtocol.Offset;
 import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +33,13 @@ final class Filler {
     private static final int RECORD_OVERHEAD_BYTES = 64;
 
     /** A consumer that is no further ahead of a filler than this waits for it, rather than opening another. */
-    private static final int NEAR_CHANGES = 2_000;
+    static final int NEAR_CHANGES = 2_000;
+
+    /** A consumer that has read all older changes is most likely live. */
+    private static final long RECENT_MILLIS = 3_000;
+
+    /** A filler that has no more than this left to give need not keep its place until a fetch has taken it. */
+    private static final int REMNANT_BYTES = 16 << 10;
 
     private static final long TURN_MICROS = 2_000_000;
 
@@ -64,20 +75,41 @@ final class Filler {
     void open() {
         Futures.whenDone(
                 loop,
-                partition.find(Goal.OFFSET, openedFor),
-                start -> {
+                partition.find(Goal.OFFSET, openedFor).thenCompose(start -> {
                     position = start.changes();
                     startStamp = start.stamp();
+                    return startsRecently();
+                }),
+                recently -> {
                     if (closed) {
                         return;
                     }
                     if (openedFor < partition.end() && !partition.cache.isFurther(this)) {
-                        readAheads.await(this);
+                        readAheads.await(this, recently);
                     } else {
                         read();
                     }
                 },
                 this::fail);
+    }
+
+    /**
+     * Finds out whether all that is unread was saved in the last moments. It asks for the end anew, since the one that is
+     * known may be from before its consumer rested.
+     */
+    private CompletableFuture<Boolean> startsRecently() {
+        if (!partition.isNearItsEnd(openedFor)) {
+            return completedFuture(false);
+        }
+        return partition.find(Goal.LATEST, 0).thenCompose(end -> {
+            partition.onEnd(end.changes());
+            return openedFor >= end.changes()
+                    ? completedFuture(true)
+                    : partition
+                            .find(Goal.TIME, Stamps.toMillis(end.stamp()) - RECENT_MILLIS)
+                            .handle((recent, refusal) ->
+                                    recent != null && recent.changes() != Offset.NONE && openedFor >= recent.changes());
+        });
     }
 
     void read() {
@@ -143,8 +175,7 @@ final class Filler {
 
     /** Gives up its queue. The partition's end then tells the next filler that it starts behind. */
     void fallBehind() {
-        partition.onEnd(position
-                + queue.stream().mapToLong(batch -> batch.page().changes()).sum());
+        partition.onEnd(queuedEnd());
         close();
     }
 
@@ -171,12 +202,20 @@ final class Filler {
             fail(refusal);
         }
         if (!closed) {
-            long counted = partition.cache.isFurther(this) ? 0 : queuedBytes;
-            readAheads.onQueue(this, counted, queue.isEmpty() && position >= partition.end());
+            boolean caughtUp = queuedBytes <= REMNANT_BYTES && queuedEnd() >= partition.end();
+            if (caughtUp) {
+                partition.cache.forget(this); // It is live now, and takes no more turns.
+            }
+            readAheads.onQueue(this, partition.cache.isFurther(this) ? 0 : queuedBytes, caughtUp);
         }
         if (queuedBytes > before) {
             partition.onMore(hasRoom() && position >= openedFor ? queuedBytes - before : Integer.MAX_VALUE);
         }
+    }
+
+    private long queuedEnd() {
+        return position
+                + queue.stream().mapToLong(batch -> batch.page().changes()).sum();
     }
 
     private boolean hasRoom() {

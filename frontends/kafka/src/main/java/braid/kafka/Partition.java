@@ -56,6 +56,10 @@ final class Partition {
         return numbering.positionOf(offset) <= end;
     }
 
+    boolean isNearItsEnd(long position) {
+        return end - position <= Filler.NEAR_CHANGES;
+    }
+
     void onEnd(long position) {
         end = Math.max(end, position);
     }
@@ -176,7 +180,7 @@ final class Partition {
             return best;
         }
         Filler fresh = new Filler(this, position);
-        if (fillers.isEmpty() || cache.admit(fresh) || position == end) {
+        if (fillers.isEmpty() || cache.admit(fresh) || isNearItsEnd(position)) {
             fillers.add(fresh);
             fresh.open();
         }

@@ -26,6 +26,9 @@ final class ReadAheads {
     /** By feed. The first feed has the next turn. */
     private final Map<Integer, Set<Filler>> waiting = new LinkedHashMap<>();
 
+    /** These have a quarter more places to themselves, which most give back at once. */
+    private final Set<Filler> waitingBriefly = new LinkedHashSet<>();
+
     private final Map<Filler, Long> liveQueues = new LinkedHashMap<>();
     private long liveBytes;
     private boolean settling;
@@ -36,20 +39,20 @@ final class ReadAheads {
         this.mostLiveBytes = budgetBytes / 4;
     }
 
-    /** Has a filler {@linkplain Filler#read read} once it has a place. */
-    void await(Filler filler) {
-        waiting.computeIfAbsent(filler.partition.feed.id(), feed -> new LinkedHashSet<>())
+    /** Has a filler {@linkplain Filler#read read} once it has a place. One that starts only moments behind goes first. */
+    void await(Filler filler, boolean recent) {
+        (recent ? waitingBriefly : waiting.computeIfAbsent(filler.partition.feed.id(), feed -> new LinkedHashSet<>()))
                 .add(filler);
         settleSoon();
     }
 
-    /** Hears of a filler's queue. One that has given out all that is known to exist needs its place no more. */
+    /** Hears of a filler's queue. One that has read all that is known to exist, and holds little of it, needs its place no more. */
     void onQueue(Filler filler, long bytes, boolean caughtUp) {
         if (placed.contains(filler)) {
-            if (caughtUp) {
-                forget(filler);
+            if (!caughtUp) {
+                return;
             }
-            return;
+            forget(filler);
         }
         Long before = bytes == 0 ? liveQueues.remove(filler) : liveQueues.put(filler, bytes);
         liveBytes += bytes - (before == null ? 0 : before);
@@ -62,6 +65,7 @@ final class ReadAheads {
         if (placed.remove(filler)) {
             settleSoon();
         }
+        waitingBriefly.remove(filler);
         waiting.computeIfPresent(
                 filler.partition.feed.id(), (feed, line) -> line.remove(filler) && line.isEmpty() ? null : line);
         onQueue(filler, 0, false);
@@ -71,7 +75,8 @@ final class ReadAheads {
     void sweep() {
         List<Filler> done = placed.stream()
                 .filter(filler -> filler.hasHadItsTurn() || filler.isObstructed())
-                .limit(waiting.values().stream().mapToLong(Set::size).sum())
+                .limit(waitingBriefly.size()
+                        + waiting.values().stream().mapToLong(Set::size).sum())
                 .toList();
         done.forEach(Filler::close);
     }
@@ -92,6 +97,12 @@ final class ReadAheads {
                     .orElseThrow()
                     .getKey()
                     .fallBehind();
+        }
+        while (placed.size() <= places + places / 4 && !waitingBriefly.isEmpty()) {
+            Filler next = waitingBriefly.iterator().next();
+            waitingBriefly.remove(next);
+            placed.add(next);
+            next.read();
         }
         while (placed.size() < places && !waiting.isEmpty()) {
             int feed = waiting.keySet().iterator().next();

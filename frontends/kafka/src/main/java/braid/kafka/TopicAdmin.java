@@ -107,6 +107,7 @@ final class TopicAdmin {
                 : call.caller()
                         .client
                         .admin()
+                        .onlyIf(call::awaited)
                         .createTable(topic.name(), partitions, "", streams)
                         .thenApply(feed -> result.setNumPartitions(Topics.partitionsOf(feed))
                                 .setReplicationFactor((short) 1));

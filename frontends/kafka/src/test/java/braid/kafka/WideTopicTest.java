@@ -11,33 +11,35 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WideTopicTest {
     private static final int PARTITIONS = 100;
     private static final int RECORDS = 2_000;
+    private static final List<TopicPartition> ALL = IntStream.range(0, PARTITIONS)
+            .mapToObj(partition -> new TopicPartition("wide", partition))
+            .toList();
 
     /** The node's heap has places for 16 partitions that are behind. A merger may outlast its place for a moment. */
-    @Test
-    void thePartitionsOfAConsumerThatIsBehindTakeTurnsAndAllAreRead(@TempDir Path folder) {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void thePartitionsOfAConsumerThatIsBehindTakeTurnsAndAllAreRead(boolean rested, @TempDir Path folder) {
         try (TestCluster cluster =
                         new TestCluster(folder, ClusterPlan.of(1).withJavaOptions(List.of("-Xms256m", "-Xmx256m")));
                 var consumer = cluster.consumer("fetch.max.bytes", 1 << 20)) {
             cluster.createTable("wide", PARTITIONS);
-            String value = "v".repeat(100_000);
-            for (int i = 0; i < RECORDS; i++) {
-                var saved = cluster.braid.writer().put("wide", "k" + i, value);
-                if (i % 50 == 49) {
-                    cluster.braid.await(saved);
-                }
+            consumer.assign(ALL);
+            consumer.seekToBeginning(ALL);
+            if (rested) {
+                TestCluster.await("it to wait on every partition", () -> {
+                    assertThat(consumer.poll(Duration.ofMillis(100))).isEmpty();
+                    return mergersOf(cluster) >= PARTITIONS;
+                });
+                TestCluster.await("the node to let go of its partitions", () -> mergersOf(cluster) == 0);
             }
-            cluster.braid.await(cluster.braid.writer().flush());
-            List<TopicPartition> partitions = IntStream.range(0, PARTITIONS)
-                    .mapToObj(partition -> new TopicPartition("wide", partition))
-                    .toList();
-            consumer.assign(partitions);
-            consumer.seekToBeginning(partitions);
+            writeBacklog(cluster);
 
             Map<Integer, Long> next = new HashMap<>();
             int[] read = {0};
@@ -47,14 +49,28 @@ class WideTopicTest {
             });
             TestCluster.await("the first records", () -> {
                 poll.run();
+                assertThat(mergersOf(cluster)).isLessThanOrEqualTo(32);
                 return read[0] >= 50;
             });
-            assertThat(cluster.braid.await(cluster.braid.call(new GetStats())).get("mergers"))
-                    .isLessThanOrEqualTo(32);
             TestCluster.await("all records", () -> {
                 poll.run();
                 return read[0] == RECORDS;
             });
         }
+    }
+
+    private static void writeBacklog(TestCluster cluster) {
+        String value = "v".repeat(100_000);
+        for (int i = 0; i < RECORDS; i++) {
+            var saved = cluster.braid.writer().put("wide", "k" + i, value);
+            if (i % 50 == 49) {
+                cluster.braid.await(saved);
+            }
+        }
+        cluster.braid.await(cluster.braid.writer().flush());
+    }
+
+    private static long mergersOf(TestCluster cluster) {
+        return cluster.braid.await(cluster.braid.call(new GetStats())).get("mergers");
     }
 }

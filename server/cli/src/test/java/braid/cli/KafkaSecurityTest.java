@@ -110,6 +110,35 @@ final class KafkaSecurityTest extends SecuredFixture {
     }
 
     @Test
+    void aGroupWithMembersGivesItsOwnersOtherTokensNoMoreThanTheirRights() {
+        Map<String, Object> group = Map.of("group.id", "audit");
+        String reader =
+                cluster.token("team", List.of(new Right(Level.READ, "wages"))).secret();
+        String writer =
+                cluster.token("team", List.of(new Right(Level.WRITE, "wages"))).secret();
+        String ofOrders =
+                cluster.token("team", List.of(new Right(Level.READ, "orders"))).secret();
+        try (var member = consumer(reader, group);
+                var writing = consumer(writer, group);
+                var elsewhere = consumer(ofOrders, group)) {
+            member.subscribe(List.of("wages"));
+            assertThat(firstValue(member)).isEqualTo("paid");
+            member.commitSync();
+
+            assertThatThrownBy(() -> elsewhere.committed(member.assignment()))
+                    .isInstanceOf(TopicAuthorizationException.class);
+            writing.subscribe(List.of("wages"));
+            assertThatThrownBy(() -> {
+                        while (true) {
+                            member.poll(Duration.ofMillis(100));
+                            writing.poll(Duration.ofMillis(100));
+                        }
+                    })
+                    .isInstanceOf(GroupAuthorizationException.class);
+        }
+    }
+
+    @Test
     void revokingEndsAConsumer() {
         Issued key = cluster.token(Level.READ, "changes");
         try (var consumer = consumer(key.secret(), Map.of())) {

@@ -1,0 +1,66 @@
+package braid.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.client.Admin;
+import braid.model.Feed;
+import braid.wire.Bytes;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** An HTTP request that waited in a paused node must not undo what its client has done elsewhere since. */
+final class LateAdminRequestsTest extends Story {
+    private Admin admin;
+
+    @BeforeEach
+    void startCluster() {
+        start(3, 3, 30, 1);
+        admin = cluster.operator.admin();
+        world.await(make());
+    }
+
+    @Test
+    void aLateDropLeavesTheNewFeedOfThatName() {
+        overtake("DELETE /v1/feeds/billing", "", () -> admin.dropFeed("billing").thenCompose(dropped -> make()));
+
+        assertThat(world.await(admin.list())).extracting(Feed::name).contains("billing");
+    }
+
+    @Test
+    void aLateResizeDoesNotUndoALaterOne() {
+        overtake("POST /v1/feeds/billing/resize", "{\"streams\": 3}", () -> admin.resize("billing", 6));
+
+        assertThat(world.await(cluster.operator.describe("billing")).streams()).isEqualTo(6);
+    }
+
+    @Test
+    void aLateCreateDoesNotBringBackADroppedFeed() {
+        overtake(
+                "POST /v1/feeds", "{\"name\": \"billing\", \"tables\": [\"orders\"]}", () -> admin.dropFeed("billing"));
+
+        assertThat(world.await(admin.list())).extracting(Feed::name).doesNotContain("billing");
+    }
+
+    /** The pause is too short for the node to send all its clients away. */
+    private void overtake(String request, String body, Supplier<CompletableFuture<?>> later) {
+        SimSocket socket = SimSocket.dial(cluster.newHost("client"), SimNode.httpAddressOf(2), bytes -> {}, why -> {});
+        pass(1);
+        node(2).host.pause();
+        socket.send(Bytes.utf8("%s HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n%s"
+                .formatted(request, body.length(), body)));
+        world.runFor(100_000);
+        socket.close();
+        CompletableFuture<?> done = later.get();
+        pass(1);
+        node(2).host.resume();
+        world.await(done);
+        pass(3);
+    }
+
+    private CompletableFuture<Feed> make() {
+        return admin.createFeed("billing", List.of("orders"), 2);
+    }
+}
