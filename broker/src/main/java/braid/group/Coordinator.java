@@ -50,7 +50,8 @@ final class Coordinator {
     }
 
     GroupTicket ticket() {
-        return new GroupTicket(register.revision(), passes.of(shard, name));
+        return new GroupTicket(
+                register.revision(), passes.of(shard, name), Losses.groupsLostAfter(shard, context.catalog()));
     }
 
     /** Returns an edited group, unless the edit changes it and its ticket is void. */

@@ -9,7 +9,9 @@ import braid.model.BraidException;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
 import braid.model.Limits;
+import braid.model.Stamps;
 import braid.peer.NodeContext;
+import braid.protocol.GroupProtocol.GroupTicket;
 import braid.protocol.GroupProtocol.JoinedAfter;
 import braid.protocol.GroupProtocol.LogEnd;
 import braid.protocol.GroupProtocol.Report;
@@ -34,6 +36,20 @@ final class Losses {
 
     static LogEnd logEndOf(Shard shard) {
         return new LogEnd(shard.closedStamp(), shard.marks().epochAt(shard.closedStamp()));
+    }
+
+    /**
+     * Returns {@link GroupTicket#lostAfter}. The names of lost groups are gone with them, so any may be one. That ends with the
+     * retention, when every change from before the recovery has expired.
+     */
+    static long groupsLostAfter(Shard shard, Catalog catalog) {
+        long now = Stamps.toMillis(shard.nextStamp());
+        return catalog.recoveries().stream()
+                .filter(recovery -> recovery.concerns(shard.id()))
+                .filter(recovery -> recovery.millis() > 0 && now - recovery.millis() < catalog.retentionMillis())
+                .mapToLong(recovery -> recovery.keptIn(shard.id()))
+                .min()
+                .orElse(GroupTicket.NOTHING_LOST);
     }
 
     CompletableFuture<Void> check(List<Cursor> given) {

@@ -152,7 +152,7 @@ public final class GroupWorker implements Source {
 
     private CompletableFuture<GroupWorker> enter(Opener opener, Described described) {
         return Groups.makingIfNew(
-                        membership::join, options.hasStart ? () -> opener.locateStart(described, List.of()) : null)
+                        membership::join, options.hasStart ? () -> opener.locateGroup(described, options.group) : null)
                 .whenComplete((joined, error) -> {
                     if (error != null) {
                         intake.close("worker");

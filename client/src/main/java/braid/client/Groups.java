@@ -172,9 +172,11 @@ public final class Groups {
                 .thenCompose(seek -> preview ? client.call(seek) : change(group, seek::with));
     }
 
-    private CompletableFuture<Located> locate(Start start, Described described) {
-        return start.locate(
-                described, edge -> client.call(new Locate(described.feed().id(), List.of(), edge)));
+    private CompletableFuture<Located> locate(String group, Start start, Described described) {
+        return start.locateForGroup(
+                described,
+                edge -> client.call(new Locate(described.feed().id(), List.of(), edge)),
+                () -> client.call(new GetGroupTicket(group)));
     }
 
     private static Kind kindFor(int stream) {
@@ -193,7 +195,7 @@ public final class Groups {
                                     ? client.call(advance.apply(GroupTicket.NONE))
                                     : change(group, advance);
                         },
-                        origin == null ? null : () -> locate(origin, described)))
+                        origin == null ? null : () -> locate(group, origin, described)))
                 .thenApply(Checkpoints::cursors);
     }
 

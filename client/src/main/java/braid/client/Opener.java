@@ -8,6 +8,7 @@ import braid.model.Cursor;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.View;
+import braid.protocol.GroupProtocol.GetGroupTicket;
 import braid.protocol.ReadProtocol.Describe;
 import braid.protocol.ReadProtocol.Described;
 import braid.protocol.ReadProtocol.Edge;
@@ -80,6 +81,13 @@ final class Opener {
     /** Returns the stamp at which these streams start, or with none named, all. */
     CompletableFuture<Located> locateStart(Described described, List<Integer> streams) {
         return options.start.locate(described, edge -> locate(described.feed(), streams, edge));
+    }
+
+    CompletableFuture<Located> locateGroup(Described described, String group) {
+        return options.start.locateForGroup(
+                described,
+                edge -> locate(described.feed(), List.of(), edge),
+                () -> switchboard.nodes.call(new GetGroupTicket(group), options.via));
     }
 
     CompletableFuture<Intake> openIntake(Feed feed, List<Integer> streams) {

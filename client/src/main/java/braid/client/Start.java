@@ -6,6 +6,7 @@ import braid.model.Cursor;
 import braid.model.Feed;
 import braid.model.Position;
 import braid.model.Stamps;
+import braid.protocol.GroupProtocol.GroupTicket;
 import braid.protocol.ReadProtocol.Described;
 import braid.protocol.ReadProtocol.Edge;
 import braid.protocol.ReadProtocol.Located;
@@ -14,6 +15,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Where reading begins. */
@@ -101,6 +103,28 @@ public final class Start {
                 stamp != NO_STAMP,
                 "A stream has no cursor to start after. Pass one for each, or say where the others start.");
         return CompletableFuture.completedFuture(new Located(stamp, described.recoveries()));
+    }
+
+    /**
+     * Does the same for a new group. One that may be a lost group made anew is not started at the latest change, which
+     * would skip all that it had not processed.
+     */
+    CompletableFuture<Located> locateForGroup(
+            Described described,
+            Function<Edge, CompletableFuture<Located>> locator,
+            Supplier<CompletableFuture<GroupTicket>> tickets) {
+        if (edge != Edge.LATEST) {
+            return locate(described, locator);
+        }
+        return tickets.get()
+                .thenCompose(ticket -> !ticket.mayBeOfALostGroup()
+                        ? locator.apply(Edge.LATEST)
+                        : locator.apply(Edge.EARLIEST)
+                                .thenApply(first -> new Located(
+                                        Math.max(first.stamp(), ticket.lostAfter()),
+                                        first.recoveries(),
+                                        first.earliestAt(),
+                                        List.of())));
     }
 
     static Cursor cursorAt(Located located, Feed feed, int stream, int place) {

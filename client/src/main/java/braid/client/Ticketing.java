@@ -25,7 +25,8 @@ record Ticketing<T>(
             return tries == 1
                     ? Futures.refused(ErrorCode.BUSY, "The group keeps changing. Try again.")
                     : tickets.get()
-                            .thenCompose(next -> send(new GroupTicket(ticket.revision(), next.pass()), tries - 1));
+                            .thenCompose(next ->
+                                    send(new GroupTicket(ticket.revision(), next.pass(), next.lostAfter()), tries - 1));
         });
     }
 }

@@ -37,11 +37,19 @@ public final class GroupProtocol implements Vocabulary.Protocol {
      * @param revision a seek or a drop is a {@code CONFLICT} once the group has another
      * @param pass void once the group is moved or dropped, or a worker leaves, and now and then for no reason. The
      *     request is then {@code FENCED}, and a sender that still waits gets another.
+     * @param lostAfter a stamp after which a recent recovery or restore may have lost what the group stored, the group itself
+     *     included; otherwise {@link #NOTHING_LOST}
      */
     @Tag(195)
-    public record GroupTicket(long revision, long pass) implements Message {
+    public record GroupTicket(long revision, long pass, long lostAfter) implements Message {
+        public static final long NOTHING_LOST = Long.MAX_VALUE;
+
         /** Enough for a request that changes nothing. */
-        public static final GroupTicket NONE = new GroupTicket(0, 0);
+        public static final GroupTicket NONE = new GroupTicket(0, 0, NOTHING_LOST);
+
+        public boolean mayBeOfALostGroup() {
+            return lostAfter != NOTHING_LOST;
+        }
     }
 
     /** Where a group's progress is kept. */

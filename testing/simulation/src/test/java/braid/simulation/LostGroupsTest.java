@@ -2,8 +2,11 @@ package braid.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.client.Batch;
 import braid.client.BraidClient;
 import braid.client.Change;
+import braid.client.GroupOptions;
+import braid.client.GroupWorker;
 import braid.client.ReadOptions;
 import braid.client.Start;
 import braid.group.Groups;
@@ -18,8 +21,12 @@ import braid.protocol.MonitorProtocol.Finding;
 import braid.simulation.SimCluster.Plan;
 import braid.wire.Bytes;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopic;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -27,12 +34,57 @@ import org.junit.jupiter.api.Test;
 final class LostGroupsTest extends Story {
     private static final int RETENTION_SECONDS = 120;
 
+    private final String inLostShard = groupIn(1, "team");
     private BraidClient client;
 
     @BeforeEach
     void startCluster() {
         start(new Plan(6, 2, keeping(Duration.ofSeconds(RETENTION_SECONDS)), SMALL), 20, 1);
         client = cluster.client(cluster.newHost("application"));
+    }
+
+    @Test
+    void aWorkerWhoseGroupWasLostSkipsNothing() {
+        world.await(join(inLostShard).leave());
+        put(0, "unread");
+        loseAllOfShardOne();
+
+        GroupWorker worker = join(inLostShard);
+        put(0, "later");
+        List<String> values = new ArrayList<>();
+        await(() -> {
+            for (Batch batch = worker.poll(); batch != null; batch = worker.poll()) {
+                batch.forEach(change -> values.add(change.valueText()));
+            }
+            return values.contains("later");
+        });
+        assertThat(values).containsExactly("unread", "later");
+    }
+
+    @Test
+    void aGroupThatTheSurvivorNeverHadStartsWhereItsLogEnded() {
+        put(0, "older");
+        put(1, "older");
+        pass(1);
+        SimNode survivor = followerOf(1);
+        network.isolate(survivor.name());
+        assertThat(unprocessedBy(inLostShard)).isEmpty();
+        put(0, "unread");
+        recoverFrom(survivor);
+
+        assertThat(unprocessedBy(inLostShard)).containsExactly("unread");
+    }
+
+    @Test
+    void newGroupsStartAtTheEndInOtherShardsAndOnceTheRetentionHasPassed() {
+        loseAllOfShardOne();
+        put(0, "older");
+        assertThat(unprocessedBy(groupIn(0, "team"))).isEmpty();
+        assertThat(kafkaStartOf(groupIn(0, "kafka"))).isEqualTo(-1);
+
+        pass(RETENTION_SECONDS);
+        put(0, "older");
+        assertThat(unprocessedBy(inLostShard)).isEmpty();
     }
 
     @Test
@@ -69,6 +121,12 @@ final class LostGroupsTest extends Story {
                 .orElseThrow();
     }
 
+    private void loseAllOfShardOne() {
+        cluster.replicasOf(1).forEach(node -> node.host.crash());
+        pass(3);
+        world.await(cluster.operator.admin().recover(1));
+    }
+
     private void recoverFrom(SimNode survivor) {
         cluster.replicasOf(1).stream().filter(node -> node != survivor).forEach(node -> node.host.crash());
         network.blackHoleConnections(survivor.name());
@@ -81,11 +139,27 @@ final class LostGroupsTest extends Story {
         world.await(cluster.client(cluster.newHost("writer")).writer().put("orders", keyIn(shard), value));
     }
 
+    private GroupWorker join(String group) {
+        return world.await(client.joinAsync(GroupOptions.of(group, "changes").startingAt(Start.latest())));
+    }
+
     /** Makes the group at the latest change, if it is new. */
     private List<String> unprocessedBy(String group) {
         Cursor checkpoint = world.await(client.groups().checkpoint(group, "changes", View.WHOLE_FEED, Start.latest()));
         return read(ReadOptions.feed("changes").from(Start.after(checkpoint)).untilNow()).stream()
                 .map(Change::valueText)
                 .toList();
+    }
+
+    private long kafkaStartOf(String group) {
+        var topic = new OffsetFetchRequestTopic().setName("changes").setPartitionIndexes(List.of(0));
+        var request = new OffsetFetchRequestData().setGroupId(group).setTopics(List.of(topic));
+        var kafka = new SimKafkaClient(cluster, cluster.newHost("consumer"));
+        return world.await(kafka.call(SimNode.kafkaAddressOf(0), request, 7, OffsetFetchResponseData.class))
+                .topics()
+                .get(0)
+                .partitions()
+                .get(0)
+                .committedOffset();
     }
 }
