@@ -53,6 +53,7 @@ final class ReplicaDisposer {
 
     private boolean consent;
     private boolean asking;
+    private boolean freeing;
 
     ReplicaDisposer(NodeContext context, Shards shards, CatalogCopy catalog, Surveyor surveyor, Spreader spreader) {
         this.context = context;
@@ -105,32 +106,41 @@ final class ReplicaDisposer {
     }
 
     private void look() {
-        if (asking) {
+        if (asking && (freeing || !replicas.isDiskFull())) {
             return;
         }
         List<Integer> due = replicas.statuses().stream()
                 .filter(this::isUnwanted)
                 .map(ReplicaStatus::shard)
                 .toList();
-        if (!due.isEmpty()) {
+        if (due.isEmpty()) {
+            return;
+        }
+        if (!asking) {
             asking = true;
-            Futures.whenDone(context.loop(), dispose(due), done -> asking = false, refusal -> asking = false);
+            Futures.whenDone(context.loop(), dispose(due, true), done -> asking = false, refusal -> asking = false);
+        } else {
+            freeing = true;
+            Futures.whenDone(context.loop(), dispose(due, false), done -> freeing = false, refusal -> freeing = false);
         }
     }
 
-    /** A replica goes only once the copy that says so is durable, or a restart would bring it back empty. */
-    private CompletableFuture<?> dispose(List<Integer> due) {
+    /**
+     * A replica goes as a whole only once the copy that says so is durable, or a restart would bring it back empty. That takes room,
+     * as its tombstone does. So on a full disk its history goes first.
+     */
+    private CompletableFuture<?> dispose(List<Integer> due, boolean wholly) {
         return catalog.refresh()
                 .handle((done, behind) -> behind == null)
-                .thenCompose(fresh -> catalog.save()
+                .thenCompose(fresh -> (wholly ? catalog.save() : CompletableFuture.completedFuture(null))
                         .thenCompose(saved -> surveyor.survey(due.stream()
                                 .flatMap(shard -> catalog.replicasOf(shard).stream())
                                 .distinct()
                                 .toList()))
-                        .thenAccept(census -> dispose(due, census, fresh)));
+                        .thenAccept(census -> dispose(due, census, fresh, wholly)));
     }
 
-    private void dispose(List<Integer> due, Census census, boolean fresh) {
+    private void dispose(List<Integer> due, Census census, boolean fresh, boolean wholly) {
         List<ReplicaStatus> unwanted = replicas.statuses().stream()
                 .filter(replica -> due.contains(replica.shard()) && isUnwanted(replica))
                 .toList();
@@ -143,12 +153,19 @@ final class ReplicaDisposer {
             }
         }
         for (ReplicaStatus replica : unwanted) {
+            // The rivals' history is of no use without its catalog and its other shards.
+            boolean held = isLeftOut(replica)
+                    ? rivals.isEmpty() && isHeldInLaterEra(replica, census)
+                    : fresh && isHeldWithout(replica, census);
+            if (held && replicas.isDiskFull()) {
+                requireNonNull(shards.get(replica.shard())).logs().history().abandonBefore(Long.MAX_VALUE);
+            }
+            if (!held || !wholly) {
+                continue;
+            }
             if (isLeftOut(replica)) {
-                // The rivals' history is of no use without its catalog and its other shards.
-                if (rivals.isEmpty() && isHeldInLaterEra(replica, census)) {
-                    discard(replica);
-                }
-            } else if (fresh && isHeldWithout(replica, census)) {
+                discard(replica);
+            } else {
                 LOG.info("Dropping the replica of shard {}, which has moved away", replica.shard());
                 replicas.remove(replica.shard());
             }

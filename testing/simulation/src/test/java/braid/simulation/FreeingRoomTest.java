@@ -2,10 +2,12 @@ package braid.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.config.NodeConfig.Policy;
 import braid.config.NodeConfig.Tuning;
 import braid.simulation.SimCluster.Plan;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -49,6 +51,40 @@ class FreeingRoomTest extends Story {
         assertThat(isReady(node(2))).isFalse();
 
         await(() -> isReady(node(2)));
+    }
+
+    @Test
+    void aDrainFreesAFullDisk() {
+        start(new Plan(3, 3, Policy.DEFAULT, LONG_FILES), 30, 1);
+        fillWithHistory(node(2));
+        cluster.addNode();
+        await(() -> node(0).node().context().catalog().nodes() == 4);
+
+        world.await(cluster.operator.admin().drain(2));
+
+        await(() -> node(2).node().shards().all().isEmpty());
+        await(() -> historyFilesOf(node(2)).isEmpty());
+    }
+
+    @Test
+    void aRebuildLeavesASuccessorThatItHasFilled() {
+        start(new Plan(3, 4, new Policy(Policy.DEFAULT.retention(), 0, Duration.ofSeconds(5)), LONG_FILES), 40, 1);
+        writeMegabytes(4);
+        node(2).destroy();
+        pass(7);
+
+        SimNode small = cluster.addNode();
+        SimNode large = cluster.addNode();
+        pass(1);
+        small.host.disk().fill(500_000);
+
+        await(() -> IntStream.range(0, 4)
+                .allMatch(shard ->
+                        node(0).node().context().catalog().replicasOf(shard).contains(large.id())));
+        await(() -> historyFilesOf(small).isEmpty());
+        long copied = small.counter("history_copied_bytes_total");
+        pass(30);
+        assertThat(small.counter("history_copied_bytes_total")).isEqualTo(copied);
     }
 
     private void fillWithHistory(SimNode node) {

@@ -14,10 +14,13 @@ import braid.protocol.KafkaProtocol.FindOffset;
 import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.KafkaProtocol.Offset;
 import braid.protocol.Numbering;
+import braid.raft.RaftMessage.Detour;
 import braid.replication.Replica;
+import braid.replication.ReplicationProtocol.PeerMessage;
 import braid.testing.SimHost;
 import braid.testing.SimNetwork;
 import braid.wire.Bytes;
+import braid.wire.Message;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -149,9 +152,15 @@ class RecoverAllTest extends Story {
                 cluster.votersOf(1).stream().filter(node -> node != leader).toList();
         // It keeps its role if it always reaches one follower.
         network.cut(followers.get(0).name(), followers.get(1).name());
+        network.intercept((from, to, envelope, forward) -> {
+            if (!to.equals(followers.get(1).name()) || !isDetour(envelope.message())) {
+                forward.accept(envelope, 0);
+            }
+        });
         followers.get(0).restart();
         pass(1);
         followers.get(1).host.crash();
+        network.intercept(null);
         pass(3);
         List<Recovered> plan = world.await(admin().previewRecovery());
 
@@ -162,6 +171,11 @@ class RecoverAllTest extends Story {
 
         assertThat(world.await(admin().recover(plan))).isEqualTo(plan);
         assertAllIsKept();
+    }
+
+    private static boolean isDetour(Message message) {
+        return message instanceof PeerMessage peer
+                && peer.raftMessages().stream().anyMatch(each -> each.body() instanceof Detour);
     }
 
     /** The catalog is on the lost nodes too, and three others are left to take a retry. */
