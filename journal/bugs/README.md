@@ -55,6 +55,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [force-ignored-its-preview](force-ignored-its-preview.md) | `recover all --force` planned anew, and lost what its preview had promised to keep |
 | [foreign-address-ended-clients](foreign-address-ended-clients.md) | Another cluster at a moved node's old address ended library clients |
 | [full-btrfs-node-could-not-start](full-btrfs-node-could-not-start.md) | A node whose btrfs was full did not start again |
+| [full-disk-was-never-freed](full-disk-was-never-freed.md) | Neither retention nor a drain freed a single full disk |
 | [full-follower-filled-its-leaders-heap](full-follower-filled-its-leaders-heap.md) | One follower's full disk ran a sound leader out of memory |
 | [grant-epochs-came-twice](grant-epochs-came-twice.md) | After a restore, a stream was granted under an epoch that had been used before |
 | [group-list-outgrows-a-frame](group-list-outgrows-a-frame.md) | Very many groups broke the list of groups, and the connection that asked for it |
@@ -113,6 +114,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [raised-files-came-too-late](raised-files-came-too-late.md) | Every file asked for a longer retention, and the first nodes to start trimmed by the old one |
 | [readers-copy-the-feed](readers-copy-the-feed.md) | Idle HTTP readers of an often reshaped feed ended the node |
 | [rebuild-outlasted-the-retention](rebuild-outlasted-the-retention.md) | Under heavy writes, a rebuild took longer than the retention |
+| [rebuild-stayed-with-a-full-node](rebuild-stayed-with-a-full-node.md) | A rebuild stayed with a successor that it had filled |
 | [recovered-catalog-deleted-sound-replicas](recovered-catalog-deleted-sound-replicas.md) | After a recovery of the catalog from an old copy, nodes deleted sound replicas |
 | [refused-commit-was-stored](refused-commit-was-stored.md) | A refused Kafka commit sent its group back to offset 0 |
 | [refused-write-saved-later](refused-write-saved-later.md) | A write that a node had refused was saved later, over newer ones |
