@@ -63,6 +63,7 @@ final class Producers {
      * @param fences not 0 if this epoch is refused; above 1, how many batches of which there is no trace are yet to be
      *     refused, counting this epoch's
      * @param checksums only from earlier releases: for each of the last batches, a checksum that covers its timestamps too
+     * @param reuses for how many more batches the producer may take a number back without being refused for it
      */
     private record Mark(
             long producer,
@@ -74,10 +75,14 @@ final class Producers {
             long[] checksums,
             long unusedTimestamp,
             @Nullable Traces stored,
-            int unusedCount,
+            int reuses,
             @Nullable Doubt storedDoubt) {
         Mark(long producer, int epoch, int next, long[] recent, long usedAt, int fences, Traces traces, Doubt doubt) {
             this(producer, epoch, next, recent, usedAt, fences, NONE, 0, traces, 0, doubt.batches() > 0 ? doubt : null);
+        }
+
+        Mark withReuses(int count) {
+            return new Mark(producer, epoch, next, recent, usedAt, fences, checksums, 0, stored, count, storedDoubt);
         }
 
         Doubt doubt() {
@@ -142,12 +147,14 @@ final class Producers {
             throw fenced();
         }
         boolean sameEpoch = batch.epoch() == mark.epoch;
-        if (sameEpoch && mark.recent.length > 0 && isBefore(batch.sequence(), mark.next)) {
+        boolean reusesNumber = sameEpoch && mark.recent.length > 0 && isBefore(batch.sequence(), mark.next);
+        if (reusesNumber) {
             gaps.close(key);
-            requireRepeat(batch, print, mark);
-            return false;
-        }
-        if (batch.epoch() < mark.epoch || batch.sequence() != (sameEpoch ? mark.next : 0)) {
+            if (isRepeat(batch, print, mark)) {
+                return false;
+            }
+            requireToldOfReuse(key, batch, checksum, mark);
+        } else if (batch.epoch() < mark.epoch || batch.sequence() != (sameEpoch ? mark.next : 0)) {
             if (gaps.isLasting(key, batch, now)) {
                 throw batch.epoch() < mark.epoch ? fenced() : fence(key, batch, mark.fences, mark.doubt(), now);
             }
@@ -165,9 +172,12 @@ final class Producers {
         }
         // A client keeps its records in order. So if a new epoch's first is not saved, none that follows it is.
         Traces traces = (sameEpoch ? mark.traces() : Traces.NONE).with(batch, now);
-        long[] recent = append(sameEpoch ? mark.recent : NONE, print);
+        long[] recent = append(sameEpoch ? before(batch, mark.recent) : NONE, print);
         int next = (batch.sequence() + batch.count()) & Integer.MAX_VALUE;
-        put(key, new Mark(batch.producer(), batch.epoch(), next, recent, now, 0, traces, Doubt.NONE));
+        int reuses = reusesNumber ? RECENT_BATCHES : sameEpoch ? Math.max(0, mark.reuses - 1) : 0;
+        put(
+                key,
+                new Mark(batch.producer(), batch.epoch(), next, recent, now, 0, traces, Doubt.NONE).withReuses(reuses));
         return true;
     }
 
@@ -234,11 +244,11 @@ final class Producers {
         return mark;
     }
 
-    /** Throws unless a batch from before the producer's next is one of its last few. */
-    private static void requireRepeat(ProducerBatch batch, long print, Mark mark) {
+    /** Returns whether a batch from before the producer's next is one of its last few, or throws if it is older. */
+    private static boolean isRepeat(ProducerBatch batch, long print, Mark mark) {
         int ignoredBits = mark.hasOtherEncoding() ? Integer.SIZE : 0;
         if (Arrays.stream(mark.recent).anyMatch(earlier -> (earlier ^ print) >>> ignoredBits == 0)) {
-            return;
+            return true;
         }
         if (isBefore(batch.sequence(), (int) (mark.recent[0] >>> 32))) {
             // While one node owes a producer this answer, any number of later batches can pass through another.
@@ -247,10 +257,29 @@ final class Producers {
                     "Sequence number %d was saved before the producer's last %d batches."
                             .formatted(batch.sequence(), mark.recent.length));
         }
-        throw new BraidException(
-                ErrorCode.CONFLICT,
-                "The producer has used sequence number %d before, for other records. Make a new producer."
-                        .formatted(batch.sequence()));
+        return false;
+    }
+
+    /**
+     * When a request fails, kafkajs takes back the numbers of all its partitions, saved or not, and gives them to other
+     * records. The first such batch is refused, since it may be a retry that was partitioned anew. That refusal fails
+     * another request, so the next few are taken, or the producer would never get in step again.
+     */
+    private void requireToldOfReuse(String key, ProducerBatch batch, int checksum, Mark mark) {
+        if (mark.reuses == 0 || Arrays.stream(mark.recent).anyMatch(earlier -> (int) earlier == checksum)) {
+            put(key, mark.withReuses(RECENT_BATCHES));
+            throw new BraidException(
+                    ErrorCode.CONFLICT,
+                    ("The producer has used sequence number %d before, for other records. If it has sent records to"
+                                    + " another partition on a retry, they may be saved twice.")
+                            .formatted(batch.sequence()));
+        }
+    }
+
+    private static long[] before(ProducerBatch batch, long[] prints) {
+        return Arrays.stream(prints)
+                .filter(print -> isBefore((int) (print >>> 32), batch.sequence()))
+                .toArray();
     }
 
     private static long[] append(long[] earlier, long last) {

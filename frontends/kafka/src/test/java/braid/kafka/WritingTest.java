@@ -8,10 +8,13 @@ import braid.client.Change;
 import braid.client.ReadOptions;
 import braid.client.Reader;
 import java.io.EOFException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Future;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.CreateTopicsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -144,8 +147,38 @@ class WritingTest extends ClusterFixture {
         assertThat(cluster.readAll("passed")).hasSize(140);
     }
 
+    /** kafkajs takes a failed request's numbers back, and never takes a new epoch. */
     @Test
-    void sequenceNumberUsedForOtherRecordsIsRefusedUntilANewEpoch() throws Exception {
+    void producerThatTakesNumbersBackIsToldOnceAndGoesOn() throws Exception {
+        cluster.createTable("rewound", 1);
+        try (Wire wire = new Wire(cluster.nodes.kafkaAddress(1))) {
+            long producer = wire.newProducer();
+            BiFunction<Integer, String, Errors> send = (sequence, value) -> {
+                try {
+                    return wire.produce("rewound", Wire.batch(producer, 0, sequence, value));
+                } catch (IOException broken) {
+                    throw new UncheckedIOException(broken);
+                }
+            };
+            assertThat(send.apply(0, "a")).isEqualTo(Errors.NONE);
+            assertThat(send.apply(20, "b")).isEqualTo(Errors.NONE);
+            assertThat(send.apply(20, "refused")).isEqualTo(Errors.INVALID_RECORD);
+            assertThat(send.apply(0, "b")).as("saved under another number").isEqualTo(Errors.INVALID_RECORD);
+            for (String value : List.of("c", "c", "d")) {
+                assertThat(send.apply(20, value)).isEqualTo(Errors.NONE);
+            }
+            for (int sequence = 40; sequence <= 120; sequence += 20) {
+                assertThat(send.apply(sequence, "e")).isEqualTo(Errors.NONE);
+            }
+            assertThat(send.apply(120, "refused")).as("a later failure").isEqualTo(Errors.INVALID_RECORD);
+        }
+        assertThat(cluster.readAll("rewound"))
+                .hasSize(9 * 20)
+                .noneMatch(record -> record.value().startsWith("refused"));
+    }
+
+    @Test
+    void sequenceNumberUsedForOtherRecordsIsRefusedAndANewEpochIsTaken() throws Exception {
         cluster.createTable("reused", 1);
         try (Wire wire = new Wire(cluster.nodes.kafkaAddress(1))) {
             long producer = wire.newProducer();
