@@ -6,6 +6,10 @@ import braid.model.ErrorCode;
 import braid.wire.ByteReader;
 import braid.wire.Bytes;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import net.jpountz.xxhash.XXHash64;
 import net.jpountz.xxhash.XXHashFactory;
@@ -18,10 +22,12 @@ import org.jspecify.annotations.Nullable;
  * key may therefore change partition only with a later timestamp, and once its last record is saved. Otherwise the batch
  * is refused. A producer that sends each key to one partition, by whatever rule, never waits and is never refused.
  *
- * <p>The frontend's recent keys are kept in a table of fixed size, where a new one displaces whichever had its slot.
+ * <p>The frontend's recent keys are kept in a table of fixed size, where a new one displaces whichever had its slot. Once a
+ * producer is known to move keys, a record whose key is not there is held to all that it has had displaced.
  */
 final class KeyOrder {
     private static final int SLOTS = 1 << 17;
+    private static final int SOURCES = 1 << 14;
     static final XXHash64 HASH = XXHashFactory.safeInstance().hash64();
 
     /**
@@ -32,6 +38,19 @@ final class KeyOrder {
      */
     record Sent(long source, int partition, CompletableFuture<Boolean> saved) {}
 
+    /** What is known of a producer beyond its keys in the table. */
+    private static final class Source {
+        boolean movesKeys;
+        long displacedTimestamp = Long.MIN_VALUE;
+
+        /** Batches with displaced keys that may not be saved yet. */
+        final Set<CompletableFuture<Boolean>> displacedBatches = new LinkedHashSet<>();
+    }
+
+    /** The least recently used come first. */
+    private final Map<Long, Source> sources = new LinkedHashMap<>(16, 0.75f, true);
+
+    private final @Nullable Source[] owners = new Source[SLOTS];
     private final ChangeFormat change = new ChangeFormat();
     private final long[] hashes = new long[SLOTS];
     private final long[] timestamps = new long[SLOTS];
@@ -47,6 +66,7 @@ final class KeyOrder {
      */
     @Nullable
     CompletableFuture<?> admit(Sent batch, Bytes changes) {
+        Source source = sourceOf(batch);
         int count = 0;
         for (ByteReader in = changes.reader(); in.hasRemaining(); ) {
             change.read(in);
@@ -56,7 +76,19 @@ final class KeyOrder {
             long hash = HASH.hash(change.array(), change.keyOffset(), change.keyLength(), batch.source);
             int slot = slotOf(hash);
             Sent earlier = hashes[slot] == hash ? batches[slot] : null;
+            if (earlier == null && source.movesKeys) {
+                if (change.timestamp() <= source.displacedTimestamp) {
+                    throw new BraidException(
+                            ErrorCode.INVALID_ARGUMENT,
+                            "The producer sends a key to several partitions, and has too many keys under way for"
+                                    + " their order to be checked. Use a partitioner that sends each key to one partition.");
+                }
+                if (!source.displacedBatches.isEmpty()) {
+                    return source.displacedBatches.iterator().next();
+                }
+            }
             if (earlier != null && earlier.partition != batch.partition) {
+                source.movesKeys = true;
                 if (change.timestamp() <= timestamps[slot] || !earlier.saved.getNow(true)) {
                     throw new BraidException(
                             ErrorCode.INVALID_ARGUMENT,
@@ -77,11 +109,35 @@ final class KeyOrder {
         }
         for (int i = 0; i < count; i++) {
             int slot = slotOf(newHashes[i]);
+            if (hashes[slot] != newHashes[i]) {
+                displace(slot);
+            }
+            owners[slot] = source;
             hashes[slot] = newHashes[i];
             timestamps[slot] = newTimestamps[i];
             batches[slot] = batch;
         }
         return null;
+    }
+
+    private Source sourceOf(Sent batch) {
+        Source source = sources.computeIfAbsent(batch.source, unknown -> new Source());
+        if (sources.size() > SOURCES) {
+            sources.remove(sources.keySet().iterator().next());
+        }
+        source.displacedBatches.removeIf(CompletableFuture::isDone);
+        return source;
+    }
+
+    private void displace(int slot) {
+        Source owner = owners[slot];
+        Sent batch = batches[slot];
+        if (owner != null && batch != null) {
+            owner.displacedTimestamp = Math.max(owner.displacedTimestamp, timestamps[slot]);
+            if (owner.movesKeys && !batch.saved.isDone()) {
+                owner.displacedBatches.add(batch.saved);
+            }
+        }
     }
 
     private static int slotOf(long hash) {
