@@ -69,8 +69,17 @@ final class Seeks {
                         ? MirrorProgress.requireNoneIn(call.broker(), feed.name())
                                 .thenApply(none -> edge)
                         : completedFuture(edge))
-                .thenApply(edge -> new ListOffsetsPartitionResponse()
-                        .setOffset(Numbering.of(edge).offsetAt(edge.changes())));
+                .thenCompose(edge -> which == EARLIEST_TIMESTAMP && edge.changes() == 0 && edge.firstEra() > 0
+                        ? firstOffset(call, feed, stream)
+                        : completedFuture(Numbering.of(edge).offsetAt(edge.changes())))
+                .thenApply(new ListOffsetsPartitionResponse()::setOffset);
+    }
+
+    /** Offset 0 would do for a feed with a reused name too, but clients subtract the beginning from the end. */
+    private static CompletableFuture<Long> firstOffset(Call<?> call, Feed feed, int stream) {
+        return call.caller()
+                .offset(feed, stream, Goal.RECENT, 0)
+                .thenApply(end -> end.changes() == 0 ? 0 : Numbering.of(end).offsetAfter(0));
     }
 
     private static ListOffsetsPartitionResponse refusal(Errors error) {

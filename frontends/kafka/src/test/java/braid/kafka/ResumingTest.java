@@ -168,6 +168,23 @@ class ResumingTest extends ClusterFixture {
     }
 
     @Test
+    void offsetsOfAReusedNameAreDenseFromItsBeginningToItsEnd() {
+        tableWithTenRecords("source");
+        createFeed("dense", "source", 1);
+        replaceFeed("dense", "source", 1);
+        TopicPartition partition = new TopicPartition("dense", 0);
+        try (var consumer = cluster.consumer()) {
+            assertThat(consumer.beginningOffsets(List.of(partition))).containsEntry(partition, ERA_OFFSETS);
+            assertThat(consumer.endOffsets(List.of(partition))).containsEntry(partition, ERA_OFFSETS + 10);
+            consumer.assign(List.of(partition));
+            consumer.seekToBeginning(List.of(partition));
+            assertThat(TestCluster.take(consumer, 10))
+                    .map(record -> record.offset() - ERA_OFFSETS)
+                    .isEqualTo(range(0, 10));
+        }
+    }
+
+    @Test
     void refusedCommitLeavesTheGroupWhereItIsInTheNewFeed() {
         TopicPartition partition = new TopicPartition("renewed", 0);
         tableWithTenRecords("under");
