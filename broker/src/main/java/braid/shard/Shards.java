@@ -212,6 +212,18 @@ public final class Shards {
         }
     }
 
+    /** Returns the refusal for writes to a shard whose disks are full, or null. */
+    public @Nullable BraidException lackOfRoom(Shard shard) {
+        List<Integer> full = replicas.fullDisksStalling(shard.id());
+        return full.isEmpty()
+                ? null
+                : new BraidException(
+                        ErrorCode.DISK_FULL,
+                        "Shard %d has no room for writes: the disk is full on %s %s."
+                                .formatted(shard.id(), full.size() == 1 ? "node" : "nodes", Words.ranges(full)),
+                        500);
+    }
+
     void tell(Consumer<Observer> event) {
         observers.forEach(event);
     }
@@ -222,13 +234,9 @@ public final class Shards {
 
     /** A full leader of a shard that can do without it is about to hand over, so its writers need not hear of the disk. */
     private void requireDiskSpace(Shard shard, Batch batch) {
-        List<Integer> full = replicas.fullDisksStalling(shard.id());
-        if (!full.isEmpty()) {
-            throw new BraidException(
-                    ErrorCode.DISK_FULL,
-                    "Shard %d has no room for writes: the disk is full on %s %s."
-                            .formatted(shard.id(), full.size() == 1 ? "node" : "nodes", Words.ranges(full)),
-                    500);
+        BraidException full = lackOfRoom(shard);
+        if (full != null) {
+            throw full;
         }
         if (replicas.isDiskFull()) {
             throw leading.notLeader(shard.id());

@@ -3,7 +3,6 @@ package braid.topic;
 import braid.link.LinkProtocol.Failure;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
-import braid.model.Words;
 import braid.peer.NodeContext;
 import braid.peer.Reach;
 import braid.protocol.KafkaChecks.CheckRoom;
@@ -29,7 +28,6 @@ import braid.topic.TopicProtocol.PeekShard;
 import braid.topic.TopicProtocol.ReadBacklog;
 import braid.topic.TopicProtocol.ReadRoom;
 import braid.topic.TopicProtocol.Submit;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -90,13 +88,8 @@ public final class TopicService implements Shards.Observer {
     }
 
     private static Room roomOf(Shards shards, Shard shard) {
-        List<Integer> full = shards.replicas().fullDisksStalling(shard.id());
-        String why = "Shard %d has no room for the batch: the disk is full on node %s.";
-        return new Room(
-                full.isEmpty()
-                        ? null
-                        : Failure.of(new BraidException(
-                                ErrorCode.DISK_FULL, why.formatted(shard.id(), Words.ranges(full)))));
+        BraidException full = shards.lackOfRoom(shard);
+        return new Room(full == null ? null : Failure.of(full));
     }
 
     private Intake intakeOf(Shard shard) {
