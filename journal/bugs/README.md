@@ -70,6 +70,8 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [http-worker-starved-streams](http-worker-starved-streams.md) | An HTTP worker that was behind got one stream at a time |
 | [image-made-a-group](image-made-a-group.md) | A page of another origin could make a group with an image tag |
 | [journal-without-room](journal-without-room.md) | While most journals have no room, the settings cannot be changed (open) |
+| [kafka-earliest-skips-kept-changes](kafka-earliest-skips-kept-changes.md) | Under a limit of size, Kafka's earliest passes over changes that are kept |
+| [kafkajs-keyless-retry](kafkajs-keyless-retry.md) | Idempotent kafkajs producers repeated records without a key, and then failed for good |
 | [keyless-record-changed-partition](keyless-record-changed-partition.md) | A Kafka record without a key was read in another partition than its producer chose |
 | [lag-of-new-streams](lag-of-new-streams.md) | The metrics and the doctor left out a stopped group's lag in new streams |
 | [lapsed-lease-called-available](lapsed-lease-called-available.md) | A secured cluster that refused every client was called available, and its nodes were ready |
@@ -130,6 +132,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [retry-across-an-upgrade-refused](retry-across-an-upgrade-refused.md) | A saved Kafka batch was refused when it was retried across an upgrade from 0.3.0 |
 | [returning-nodes-kept-a-second-catalog](returning-nodes-kept-a-second-catalog.md) | Nodes that returned after a forced recovery kept a second catalog, and served the old history |
 | [returning-survivor-erased-the-cluster](returning-survivor-erased-the-cluster.md) | After two forced recoveries, one returning node made three sound replicas delete their data |
+| [reused-name-was-not-dense](reused-name-was-not-dense.md) | A feed with a reused name seemed to hold 10^15 records |
 | [revoked-read-said-nothing](revoked-read-said-nothing.md) | A read whose token was revoked ended with no error line |
 | [revoked-token-on-a-cut-off-node](revoked-token-on-a-cut-off-node.md) | A revoked token worked without limit on a node that was cut off from the catalog |
 | [revoked-token-revived](revoked-token-revived.md) | A revoked token worked again after a restore or a recovery of the catalog |
@@ -138,6 +141,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [seek-to-a-lost-cursor](seek-to-a-lost-cursor.md) | `group seek` took a cursor of a lost history |
 | [slow-consumer-starved-a-partition](slow-consumer-starved-a-partition.md) | A Kafka consumer that polled seldom got nothing of some partitions for minutes |
 | [sound-offset-of-a-new-feed-refused](sound-offset-of-a-new-feed-refused.md) | A Kafka consumer was refused a sound offset after its feed was made anew |
+| [spread-key-unnoticed](spread-key-unnoticed.md) | A Kafka partitioner that spreads a key was not always caught |
 | [stalled-node-safe-to-stop](stalled-node-safe-to-stop.md) | A needed node was called safe to stop as soon as it stalled |
 | [stranger-outstayed-its-limit](stranger-outstayed-its-limit.md) | An HTTP connection without a token stayed for good if it stopped reading |
 | [strangers-took-all-places](strangers-took-all-places.md) | Connections without a token could take all places of a port |

@@ -15,6 +15,7 @@ Each shard is told separately which answers it may drop, or the healthy ones wou
 round in flight, not two. If two full rounds are set aside, only batches of up to 384 KiB pass.
 
 **Left.** An intake lives in a shard, the first of a run of up to 24. Without that one, the partitions of the whole run take no idempotent writes. To move
-it would need its marks, which are in that shard.
+it would need its marks, which are in that shard. And a shard whose nodes have all restarted waits up to 30 s for its intakes. Its disks may have been rolled back without a trace,
+and an intake's old parts would then land over newer writes. The library's writer was not affected: its buffer leaves room for the other shards.
 
 **Test.** `StalledShardTest`: `idempotentProducerOfHealthyShardsGoesOn` and `batchThatFollowsAnUnsavedOneIsNotAcknowledgedEvenByTheIntakesNextLeader`.

@@ -16,13 +16,21 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
+import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
@@ -93,6 +101,19 @@ final class SimKafkaClient {
             check(leader != null, "A leader is not among the brokers", reply);
             return leader.host() + ":" + leader.port();
         });
+    }
+
+    /** Sends node 0 one batch without a producer's id, with a record for each key. */
+    CompletableFuture<PartitionProduceResponse> producePlainly(String topic, List<String> keys) {
+        SimpleRecord[] records = keys.stream()
+                .map(key -> new SimpleRecord(0, Bytes.utf8(key).copy(), new byte[1]))
+                .toArray(SimpleRecord[]::new);
+        var data = new PartitionProduceData().setRecords(MemoryRecords.withRecords(Compression.NONE, records));
+        var request = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(6_000);
+        request.topicData().add(new TopicProduceData().setName(topic).setPartitionData(List.of(data)));
+        return call(SimNode.kafkaAddressOf(0), request, 9, ProduceResponseData.class)
+                .thenApply(reply ->
+                        reply.responses().iterator().next().partitionResponses().get(0));
     }
 
     <R extends ApiMessage> CompletableFuture<R> call(String address, ApiMessage request, int version, Class<R> reply) {

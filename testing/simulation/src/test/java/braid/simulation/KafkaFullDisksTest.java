@@ -6,19 +6,11 @@ import braid.protocol.KafkaChecks.Room;
 import braid.protocol.KafkaProtocol.FindOffset;
 import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.WriteProtocol.Written;
-import braid.wire.Bytes;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import org.apache.kafka.common.compress.Compression;
-import org.apache.kafka.common.message.ProduceRequestData;
-import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
-import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
-import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -125,14 +117,7 @@ final class KafkaFullDisksTest extends Story {
 
     /** Sends a record for each shard from this one on. */
     private CompletableFuture<PartitionProduceResponse> produce(int firstShard) {
-        SimpleRecord[] records = IntStream.range(firstShard, 2)
-                .mapToObj(shard -> new SimpleRecord(0, Bytes.utf8(keyIn(shard)).copy(), new byte[1]))
-                .toArray(SimpleRecord[]::new);
-        var data = new PartitionProduceData().setRecords(MemoryRecords.withRecords(Compression.NONE, records));
-        var request = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(6_000);
-        request.topicData().add(new TopicProduceData().setName("orders").setPartitionData(List.of(data)));
-        return client.call(SimNode.kafkaAddressOf(0), request, 9, ProduceResponseData.class)
-                .thenApply(reply ->
-                        reply.responses().iterator().next().partitionResponses().get(0));
+        return client.producePlainly(
+                "orders", IntStream.range(firstShard, 2).mapToObj(this::keyIn).toList());
     }
 }

@@ -6,7 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import braid.client.ReadOptions;
 import braid.config.NodeConfig.Policy;
 import braid.model.ChangeFormat;
+import braid.protocol.KafkaChecks.Room;
+import braid.protocol.KafkaProtocol;
+import braid.protocol.KafkaProtocol.NewProducer;
 import braid.protocol.KafkaProtocol.Produce;
+import braid.protocol.KafkaProtocol.Produced;
 import braid.protocol.KafkaProtocol.ProducerBatch;
 import braid.shard.Registers.Put;
 import braid.simulation.SimCluster.Plan;
@@ -14,6 +18,7 @@ import braid.wire.ByteWriter;
 import braid.wire.Bytes;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 
 /** The README's known issues that need simulated time or messages. The others are in testing/known-issues. */
@@ -62,6 +67,92 @@ class KnownIssuesTest extends Story {
                 .filteredOn(change -> change.valueText().equals("retried"))
                 .as(SYMPTOM)
                 .hasSize(1);
+    }
+
+    @ExpectedToFail
+    void aKafkaBatchIsSavedOnceThoughItsProducersClockIsAheadByTheOutage() {
+        start(6, 2, 20, 1);
+        long producer = world.await(cluster.operator.call(new NewProducer())).id();
+        world.await(produce(1, record(producer + 1, 0, 0, 0, 0)));
+        pass(1);
+        long ahead = node(0).host.loop().wallMicros() / 1000 + 20_000;
+        SimNode survivor = followerOf(1);
+        network.isolate(survivor.name());
+        for (int sent = 0; sent < 6; sent++) {
+            world.await(produce(1, record(producer, 0, sent, 0, ahead + sent)));
+        }
+        cluster.replicasOf(1).stream().filter(node -> node != survivor).forEach(node -> node.host.crash());
+        network.blackHoleConnections(survivor.name());
+        network.heal();
+        pass(3);
+        world.await(cluster.operator.admin().recover(1));
+        pass(30);
+
+        for (int epoch = 0; epoch < 6; epoch++) {
+            world.await(produce(1, record(producer, epoch, 0, 0, ahead + epoch)));
+        }
+
+        assertThat(read(ReadOptions.feed("changes").untilNow())).as(SYMPTOM).hasSize(1 + 6);
+    }
+
+    @ExpectedToFail
+    void aKafkaProducerOfAHealthyShardNeedsNoOtherShard() {
+        start(6, 6, 60, 6);
+        assertThat(KafkaProtocol.sectionSize(6)).isEqualTo(2);
+        assertThat(cluster.replicasOf(2)).doesNotContainAnyElementsOf(cluster.replicasOf(3));
+        world.await(produce(1, record(1, 0, 0, 3, 0)));
+        List.of(leaderOf(2), followerOf(2)).forEach(node -> node.host.crash());
+        pass(3);
+
+        var answer = produce(1, record(1, 0, 1, 3, 0));
+        pass(20);
+
+        assertThat(answer).as(SYMPTOM).isCompleted();
+    }
+
+    @ExpectedToFail
+    void aRestartedShardTakesWritesWithoutWaitingForAnIntake() {
+        start(6, 2, 20, 1);
+        world.await(produce(0, record(1, 0, 0, 1, 0)));
+        world.await(cluster.operator.writer().put("orders", keyIn(1), "before"));
+        pass(5);
+        List<SimNode> returning = cluster.replicasOf(1);
+        cluster.nodes.forEach(node -> node.host.crash());
+        returning.forEach(SimNode::restart);
+
+        var saved = cluster.operator.writer().put("orders", keyIn(1), "after");
+        pass(15);
+
+        assertThat(saved).as(SYMPTOM).isCompleted();
+    }
+
+    @ExpectedToFail
+    void aPlainKafkaBatchUnderWhichADiskFillsIsSavedWholeOrNotAtAll() {
+        start(6, 2, 20, 1);
+        network.intercept((from, to, envelope, forward) ->
+                forward.accept(envelope, envelope.message() instanceof Room && !from.equals(to) ? 800_000 : 0));
+        var answer = new SimKafkaClient(cluster, cluster.newHost("producer"))
+                .producePlainly("orders", List.of(keyIn(0), keyIn(1)));
+        world.runFor(100_000);
+        cluster.votersOf(1).forEach(node -> node.host.disk().fill(0));
+        network.intercept(null);
+        world.await(answer);
+        cluster.votersOf(1).forEach(node -> node.host.disk().makeRoom());
+        pass(5);
+
+        assertThat(read(ReadOptions.feed("changes").untilNow()).size())
+                .as(SYMPTOM)
+                .isIn(0, 2);
+    }
+
+    private CompletableFuture<Produced> produce(int section, ProducerBatch batch) {
+        return cluster.operator.call(new Produce(section, List.of(batch)));
+    }
+
+    private ProducerBatch record(long producer, int epoch, int sequence, int shard, long timestamp) {
+        ByteWriter record = new ByteWriter();
+        ChangeFormat.writeRecord(record, Bytes.utf8(keyIn(shard)), 0, Bytes.EMPTY, Bytes.EMPTY, Bytes.EMPTY, timestamp);
+        return new ProducerBatch(orders.id(), 0, producer, epoch, sequence, 1, record.view());
     }
 
     /** Sends the first batches of some idempotent producers. */
