@@ -35,6 +35,9 @@ final class Assessment {
 
     private final CatalogCopy catalog;
     private final Census census;
+    /** How many replicas a shard should have, with the nodes that there are. */
+    private final long copies;
+
     private final List<String> problems = new ArrayList<>();
 
     /** Shards that have the same trouble share a sentence. */
@@ -48,6 +51,9 @@ final class Assessment {
     private Assessment(CatalogCopy catalog, Census census) {
         this.catalog = catalog;
         this.census = census;
+        this.copies = Math.min(
+                ReplicaSets.COPIES,
+                catalog.members().stream().filter(Member::takesReplicas).count());
     }
 
     static ClusterStatus of(CatalogCopy catalog, Census census, NodeConfig asked) {
@@ -211,7 +217,8 @@ final class Assessment {
                                     : "")
                             + "If their data is gone for good, see 'braid cluster recover'.";
         } else if (census.isHeld(holding.shard())) {
-            return "started from copied folders, and held until the restore is recorded, which takes a leader in every shard.";
+            return "held until the restore is recorded, which takes a leader in every shard, or until a recovered catalog has"
+                    + " its lost records back.";
         } else if (holding.isMoving()) {
             return "being copied to "
                     + nodes(holding.target().stream()
@@ -219,11 +226,20 @@ final class Assessment {
                             .toList()) + ".";
         } else if (!waitingFor.isEmpty()) {
             return "short of a copy, waiting for " + nodes(waitingFor) + ".";
+        } else if (holding.replicas().size() < copies) {
+            return "short of a copy, waiting for its turn to be copied.";
+        } else if (holding.replicas().stream().anyMatch(this::isDraining)) {
+            return "on a draining node, waiting for its turn to be copied.";
         }
         int preferred = census.isOnProbation(holding.replicas().get(0))
                 ? catalog.slowLast(holding.replicas()).get(0)
                 : holding.replicas().get(0);
         return leader.leader() == preferred ? null : "not led by the preferred node yet.";
+    }
+
+    private boolean isDraining(int node) {
+        Member member = catalog.member(node);
+        return member != null && member.duty() == Duty.DRAINING;
     }
 
     private boolean isHeldUpByARestart(Holding holding) {
