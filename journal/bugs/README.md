@@ -13,6 +13,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [batch-half-saved-beside-full-shards](batch-half-saved-beside-full-shards.md) | A plain Kafka batch was saved in part beside full shards, or saved though it was refused |
 | [body-half-saved-with-429](body-half-saved-with-429.md) | A valid HTTP body got 429 with most of it saved |
 | [callback-stopped-the-client](callback-stopped-the-client.md) | One reader's failure in onReady stopped the whole client |
+| [catalog-forgot-a-restore](catalog-forgot-a-restore.md) | A recovered catalog forgot a restore, and Kafka offsets went back |
 | [checked-exception-stopped-the-client](checked-exception-stopped-the-client.md) | A checked exception in onReady stopped the whole client |
 | [clients-shut-out-nodes](clients-shut-out-nodes.md) | Clients at the connection limit shut out other nodes and the frontends |
 | [clocks-trimmed-fresh-changes](clocks-trimmed-fresh-changes.md) | Two clocks that were ahead deleted fresh changes |
@@ -63,6 +64,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [group-without-a-commit-skipped](group-without-a-commit-skipped.md) | A Kafka group without a commit skipped a new topic's first records, or expired ones |
 | [groups-open-to-any-token](groups-open-to-any-token.md) | A token with no right on a feed could see, seize or take the name of a group |
 | [head-start-lost-with-the-leader](head-start-lost-with-the-leader.md) | A start at `earliest` expired at once if a leader changed |
+| [healthy-with-one-copy](healthy-with-one-copy.md) | Status said healthy while shards had one copy |
 | [held-hand-off-not-shown](held-hand-off-not-shown.md) | A hand-off that held an HTTP worker was shown nowhere |
 | [hidden-names-by-number](hidden-names-by-number.md) | Any token could list the names of tables and feeds that it may not see |
 | [history-paced-below-the-writes](history-paced-below-the-writes.md) | History was paced below the write rate, until a reader expired |
@@ -84,7 +86,10 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [late-order-undoes-later](late-order-undoes-later.md) | A late copy of an operator's request undid a later one |
 | [live-consumer-waited-for-a-backfill](live-consumer-waited-for-a-backfill.md) | A live Kafka consumer waited 20 s behind another team's backfill |
 | [lost-cursor-resumed-after-many-terms](lost-cursor-resumed-after-many-terms.md) | A cursor that had seen lost changes resumed, once its shard had had 256 more terms and a trim |
+| [lost-drop-stalled-a-feed](lost-drop-stalled-a-feed.md) | A feed whose drop a recovered catalog had lost could never be read |
+| [lost-move-stalled-streams](lost-move-stalled-streams.md) | Streams stalled for good after a recovered catalog had lost a move |
 | [lost-raise-of-the-retention](lost-raise-of-the-retention.md) | A restore or a recovery of the catalog undid a raise of the retention, and history was trimmed |
+| [lost-tables-offsets-came-again](lost-tables-offsets-came-again.md) | A table that was made again after a recovery took the lost one's Kafka offsets |
 | [many-prefixes-stall-the-loop](many-prefixes-stall-the-loop.md) | One reader of a feed with many prefixes caused dozens of elections |
 | [many-requests-for-a-wide-group](many-requests-for-a-wide-group.md) | Many requests for a group of many streams ended the node |
 | [mergers-hold-an-entry-of-each-shard](mergers-hold-an-entry-of-each-shard.md) | Teams that caught up on large values ended nodes |

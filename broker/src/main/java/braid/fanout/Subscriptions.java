@@ -20,6 +20,7 @@ import braid.protocol.ReadProtocol.Describe;
 import braid.protocol.ReadProtocol.Described;
 import braid.protocol.ReadProtocol.Relocate;
 import braid.protocol.ReadProtocol.Subscribe;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** The front of the read path: says where streams are best read, checks each request, and hands it to the flows. */
@@ -28,7 +29,8 @@ public final class Subscriptions {
     private final OutgoingSubscriptions outgoingSubscriptions;
     private final IncomingSubscriptions incomingSubscriptions;
     private final Flows flows;
-    private int recoveries;
+    private List<Catalog.Recovery> recoveries = List.of();
+    private long epoch;
     private boolean avoided;
 
     public Subscriptions(
@@ -65,7 +67,8 @@ public final class Subscriptions {
                 Deliver.class,
                 (link, deliver) -> incomingSubscriptions.with(
                         link, deliver.id(), Upstream.class, up -> up.onPage(deliver.page())));
-        recoveries = catalog.recoveries().size();
+        recoveries = catalog.recoveries();
+        epoch = catalog.epoch();
         catalog.onChange(this::onCatalogChanged);
         catalog.onChange(this::sendReadersAwayIfSlow);
     }
@@ -112,6 +115,12 @@ public final class Subscriptions {
             throw new BraidException(ErrorCode.CURSOR_FOREIGN, "The cursor is from another feed or another cluster.");
         }
         if (!view.existsIn(feed)) {
+            if (context.catalog().wasRecoveredSince(request.lineage().recoveries(), Catalog.SHARD)) {
+                throw new BraidException(
+                        ErrorCode.CURSOR_UNSAFE,
+                        "Feed '%s' has no stream %d since a restore or a recovery of the catalog took back a resize. Check your copy, then read all streams from an earlier time."
+                                .formatted(feed.name(), view.stream()));
+            }
             throw new BraidException(
                     ErrorCode.NOT_FOUND, "Feed '" + feed.name() + "' has no such stream or partition.");
         }
@@ -135,9 +144,11 @@ public final class Subscriptions {
 
     /** After a forced recovery every subscriber must come back and have its position checked. */
     private void onCatalogChanged() {
-        int now = context.catalog().recoveries().size();
-        if (now != recoveries) {
-            recoveries = now;
+        Catalog catalog = context.catalog();
+        // A recovered catalog can have as many records as before.
+        if (!catalog.recoveries().equals(recoveries) || catalog.epoch() != epoch) {
+            recoveries = catalog.recoveries();
+            epoch = catalog.epoch();
             flows.endAll(new BraidException(ErrorCode.UNAVAILABLE, "A shard was recovered by force."));
         }
     }

@@ -34,10 +34,15 @@ final class Seek {
         Edits.checkKind(group, seek.group(), whole ? Kind.WHOLE_FEED : Kind.CHECKPOINTS);
         Edits.checkFeed(group, seek.group(), seek.feedIdentity());
         GroupRecord moved = seek.all() == null ? group : group.movedTo(Edits.checkStart(seek.all()));
+        Feed feed = catalog.feed(group.feed().id());
+        if (seek.all() != null && feed != null) {
+            // A recovered catalog may have lost streams. Any that this copy has only not heard of begin there anyway.
+            moved = moved.withSeats(
+                    moved.seats().stream().limit(feed.homes().size()).toList());
+        }
         if (seek.cursors().isEmpty()) {
             return moved;
         }
-        Feed feed = catalog.feed(group.feed().id());
         if (feed == null) {
             throw new BraidException(ErrorCode.NOT_FOUND, "The group's feed was dropped.");
         }

@@ -28,14 +28,19 @@ record DroppedFeeds(List<Run> runs) {
         return runs.stream().anyMatch(run -> run.first <= feed && feed <= run.last);
     }
 
-    /** Returns the put that adds a dropped feed, and all below it that a current copy of the catalog lacks. */
-    Registers.Put adding(int feed, Catalog catalog) {
-        int highest = runs.isEmpty() ? feed : Math.max(feed, runs.get(runs.size() - 1).last);
+    /** Returns the highest id, or 0. */
+    int last() {
+        return runs.isEmpty() ? 0 : runs.get(runs.size() - 1).last;
+    }
+
+    /** Returns the put that makes these the feeds that a current copy of the catalog lacks, at least up to an id. */
+    Registers.Put through(int feed, Catalog catalog) {
+        int highest = Math.max(feed, last());
         List<Run> gaps = new ArrayList<>();
         int first = Limits.TABLES + 1;
         for (int live : catalog.feeds().stream()
                 .mapToInt(Feed::id)
-                .filter(id -> id < highest)
+                .filter(id -> id <= highest)
                 .sorted()
                 .toArray()) {
             if (live > first) {
@@ -43,7 +48,9 @@ record DroppedFeeds(List<Run> runs) {
             }
             first = Math.max(first, live + 1);
         }
-        gaps.add(new Run(first, highest));
+        if (first <= highest) {
+            gaps.add(new Run(first, highest));
+        }
         return new Registers.Put(KEY, Registers.Put.ANY, Records.encode(DroppedFeeds.class, new DroppedFeeds(gaps)));
     }
 }

@@ -1,6 +1,7 @@
 package braid.shard;
 
 import braid.catalog.Catalog;
+import braid.model.Feed;
 import braid.model.Stamps;
 import braid.peer.Leaders;
 import braid.shard.ShardProtocol.Fence;
@@ -14,7 +15,10 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /**
  * A fence is a register in a stream's home shard, and stands at the stamp of the entry that set it. So the first for a
@@ -62,30 +66,63 @@ public final class Fences {
                 .thenCompose(read -> leaders.call(new UpdateRegisters(home, merging(read.registers(), proposal))));
     }
 
-    /** Removes the fences of dropped feeds. They are listed before the catalog is asked, so a new feed's are safe. */
+    /** Returns, by feed, the last proposal that has a fence in a shard. */
+    public static SortedMap<Integer, Long> lastProposals(Registers registers) {
+        SortedMap<Integer, Long> last = new TreeMap<>();
+        registers.under(PREFIX).forEach(fence -> last.merge(feedOf(fence.key()), proposalOf(fence), Math::max));
+        return last;
+    }
+
+    /** Returns the highest id of a feed that has or had a fence in a shard, or 0. */
+    public static int lastFeed(Registers registers) {
+        return lastProposals(registers).keySet().stream()
+                .reduce(DroppedFeeds.in(registers).last(), Math::max);
+    }
+
+    /**
+     * Removes the fences of dropped feeds. They are listed before the catalog is asked, so a new feed's are safe. A feed
+     * whose drop a recovered catalog has lost gets fences again.
+     */
     public static CompletableFuture<?> sweep(Shard shard, Catalog catalog) {
         List<String> suspects = shard.registers().under(PREFIX).stream()
                 .map(Registers.Register::key)
                 .filter(key -> catalog.feed(feedOf(key)) == null)
                 .limit(MAX_REMOVED_AT_ONCE)
                 .toList();
-        if (suspects.isEmpty()) {
+        if (suspects.isEmpty() && revivedIn(shard, catalog).isEmpty()) {
             return CompletableFuture.completedFuture(null);
         }
         return catalog.refresh().thenCompose(fresh -> {
             List<String> dropped = suspects.stream()
                     .filter(key -> catalog.feed(feedOf(key)) == null)
                     .toList();
+            List<Feed> revived = revivedIn(shard, catalog);
             List<Registers.Put> puts = new ArrayList<>();
             dropped.forEach(key -> puts.add(new Registers.Put(key, Registers.Put.ANY, null)));
-            dropped.stream()
-                    .mapToInt(Fences::feedOf)
-                    .max()
-                    .ifPresent(
-                            feed -> puts.add(DroppedFeeds.in(shard.registers()).adding(feed, catalog)));
+            revived.forEach(feed -> puts.addAll(standIns(feed, shard.id())));
+            if (!dropped.isEmpty() || !revived.isEmpty()) {
+                int highest = dropped.stream().mapToInt(Fences::feedOf).max().orElse(0);
+                puts.add(DroppedFeeds.in(shard.registers()).through(highest, catalog));
+            }
             return shard.update(puts)
                     .thenCompose(removed -> sweep(shard, catalog).thenAccept(swept -> {}));
         });
+    }
+
+    private static List<Feed> revivedIn(Shard shard, Catalog catalog) {
+        DroppedFeeds dropped = DroppedFeeds.in(shard.registers());
+        return catalog.feeds().stream()
+                .filter(feed -> dropped.contains(feed.id()))
+                .toList();
+    }
+
+    /** Returns merged fences in the place of any that a feed has had in a shard. */
+    private static List<Registers.Put> standIns(Feed feed, int home) {
+        return IntStream.range(0, feed.homes().size())
+                .filter(stream -> feed.settled() > 0 && feed.homes().get(stream) == home)
+                .mapToObj(stream ->
+                        new Registers.Put(prefix(feed.id(), stream) + feed.settled(), Registers.Put.ANY, MERGED))
+                .toList();
     }
 
     /** A feed has one open proposal at most, so all before this one are decided. */

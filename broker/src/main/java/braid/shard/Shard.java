@@ -132,8 +132,8 @@ public final class Shard implements StateMachine {
     }
 
     /**
-     * Returns whether the shard has started from copies, and this node's catalog has no record of that yet. It then serves
-     * nobody, since the record is what tells clients of a restore.
+     * Returns whether this node's catalog has no record of the shard's start from copies, or of a recovery that the shard has
+     * {@linkplain RecoveryNote noted}. It then serves nobody, since the record is what tells clients of the loss.
      */
     public boolean isHeld() {
         return held;
@@ -146,7 +146,7 @@ public final class Shard implements StateMachine {
 
     /** Commits a command, and returns its stamp. After {@code NOT_LEADER} it may or may not have been committed. */
     public CompletableFuture<Long> submit(Command command) {
-        if (held) {
+        if (isHeldFromObservers()) {
             return CompletableFuture.failedFuture(awaitingRecord());
         }
         return replica.isLeader()
@@ -169,7 +169,7 @@ public final class Shard implements StateMachine {
      * committed before the call, so this is also the way to read the present.
      */
     public CompletableFuture<Long> close(long stamp) {
-        if (held) {
+        if (isHeldFromObservers()) {
             return CompletableFuture.failedFuture(awaitingRecord());
         }
         return awaitsIntakes && replica.isLeader()
@@ -331,37 +331,47 @@ public final class Shard implements StateMachine {
         if (entry.termStart() != null) {
             marks.onTermStart(closedStamp, entry.termStart());
             sessions.forgetByCountOnly();
-            held = lacksRecord();
-            if (held) {
-                watches.refuseAll();
-            }
+            holdIfUnrecorded();
         }
         closedStamp = entry.stamp();
         windowBytes += entry.payload().length() + ENTRY_OVERHEAD_BYTES;
     }
 
-    /** Lets a shard that was held serve, once the catalog has its record. */
+    /** Lets a shard that was held serve once the catalog has its record, and holds one whose record it has lost. */
     void onCatalogChanged() {
-        if (held && !lacksRecord()) {
-            held = false;
-            tellOfLeadership();
-        }
+        holdIfUnrecorded();
+        tellOfLeadership();
     }
 
     BraidException awaitingRecord() {
         return new BraidException(
                 ErrorCode.UNAVAILABLE,
-                "Shard %d has started from copied folders, and serves once the restore is recorded. That takes a leader in every shard: see 'braid cluster status'."
+                "Shard %d was restored or recovered, and serves once the catalog has a record of that. For a restore, that takes a leader in every shard: see 'braid cluster status'."
                         .formatted(id()));
     }
 
-    private boolean lacksRecord() {
+    boolean lacksRecord() {
         LogMarks.Restore restore = marks.restore();
-        return restore != null && id() != Catalog.SHARD && !context.catalog().hasRecorded(id(), restore.id());
+        Catalog catalog = context.catalog();
+        return id() != Catalog.SHARD
+                && ((restore != null && !catalog.hasRecorded(id(), restore.id()))
+                        || !RecoveryNote.in(registers).isKnownTo(catalog));
+    }
+
+    private void holdIfUnrecorded() {
+        held = lacksRecord();
+        if (held) {
+            watches.refuseAll();
+        }
+    }
+
+    /** Observers keep a leadership until its term ends. If the shard is held meanwhile, only new requests are refused. */
+    private boolean isHeldFromObservers() {
+        return held && (servedTerm == 0 || servedTerm != ledTerm);
     }
 
     private void tellOfLeadership() {
-        long term = held ? 0 : ledTerm;
+        long term = isHeldFromObservers() ? 0 : ledTerm;
         if (term != servedTerm) {
             servedTerm = term;
             shards.tell(observer -> observer.onLeadership(this, term != 0));

@@ -106,7 +106,7 @@ public final class Shards {
                 this::create,
                 context.config().tuning().windowBytes());
         anchor.start(replicas);
-        context.catalog().onChange(this::releaseRecorded);
+        context.catalog().onChange(this::holdOrRelease);
         replicas.keptSegments()
                 .allow(
                         (long) WINDOWS_PER_KEPT_SEGMENT
@@ -246,8 +246,8 @@ public final class Shards {
         }
     }
 
-    private void releaseRecorded() {
-        if (!held().isEmpty()) {
+    private void holdOrRelease() {
+        if (all().stream().anyMatch(shard -> shard.isHeld() || shard.lacksRecord())) {
             context.loop().execute(() -> all().forEach(Shard::onCatalogChanged));
         }
     }

@@ -4,6 +4,7 @@ import static braid.protocol.Arguments.require;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.catalog.Schema;
 import braid.catalog.Schema.Committed;
@@ -103,7 +104,7 @@ final class Definitions {
                         ErrorCode.UNAVAILABLE, "The cluster is still forming. See 'braid cluster status'.", 100);
             }
             checkRoom(catalog);
-            int firstEra = usedEras(name);
+            int firstEra = usedEras(name) + erasOfLostFeeds();
             require(firstEra <= MAX_FIRST_ERA, "The name '%s' has been used too often. Choose another.", name);
             Feed feed = maker.apply(draft);
             draft.put(Schema.FEED, feed.id(), Definition.of(feed, ticket, firstEra));
@@ -225,6 +226,14 @@ final class Definitions {
     private int usedEras(String name) {
         Schema.UsedEras used = catalog.get(Schema.USED_ERAS, hashOf(name));
         return used == null ? 0 : used.count();
+    }
+
+    /** A recovered catalog may have lost a feed of any name, with an era for each recovery before its own. */
+    private int erasOfLostFeeds() {
+        List<Integer> recovered = catalog.recoveries().stream()
+                .map(recovery -> recovery.isRestore() ? 0 : recovery.shard())
+                .toList();
+        return Math.min(recovered.lastIndexOf(Catalog.SHARD) + 1, MAX_FIRST_ERA / 2);
     }
 
     private static int hashOf(String name) {

@@ -15,6 +15,7 @@ import braid.model.Limits;
 import braid.model.Stamps;
 import braid.peer.NodeContext;
 import braid.replication.ReplicaStatus;
+import braid.shard.Fences;
 import braid.shard.Shard;
 import braid.shard.Shards;
 import java.util.Objects;
@@ -90,8 +91,9 @@ final class Ids {
                 .thenCompose(answers -> editor.edit(draft -> {
                     Last last = lastIn(catalog);
                     if (last.epoch != epoch && catalog.charter().epoch() == epoch) {
-                        int table = answers.stream().mapToInt(LastTable::id).reduce(last.table, Math::max);
-                        long feed = (long) last.feed + context.loop().random().nextInt(LEAST_LEAP, MOST_LEAP);
+                        int table = answers.stream().mapToInt(LastTable::table).reduce(last.table, Math::max);
+                        long feed = answers.stream().mapToLong(LastTable::feed).reduce(last.feed, Math::max)
+                                + context.loop().random().nextInt(LEAST_LEAP, MOST_LEAP);
                         draft.put(LAST, "", new Last(table, (int) Math.min(feed, Integer.MAX_VALUE), epoch));
                     }
                 }));
@@ -121,7 +123,8 @@ final class Ids {
                 || Succession.of(catalog, shard.id()).lacks(shard.replica().term())) {
             throw justRecovered();
         }
-        return shard.close(Stamps.NONE).thenApply(closed -> new LastTable(shard.lastTable()));
+        return shard.close(Stamps.NONE)
+                .thenApply(closed -> new LastTable(shard.lastTable(), Fences.lastFeed(shard.registers())));
     }
 
     private Last prepared() {

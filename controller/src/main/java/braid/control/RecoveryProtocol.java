@@ -11,17 +11,26 @@ import braid.link.Request;
 import braid.peer.ToShard;
 import braid.protocol.AdminProtocol.Recovered;
 import braid.shard.LogMarks;
+import braid.shard.RecoveryNote;
 import braid.wire.Message;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What nodes say to each other during and after a forced recovery or a restore. Tags 345 and 350 to 359. */
+/** What nodes say to each other during and after a forced recovery or a restore. Tags 345 to 347 and 350 to 359. */
 public final class RecoveryProtocol implements Vocabulary.Protocol {
     /** Brings a node what the catalog has gained after an edition. */
     @Tag(345)
     record Proclaim(Edition after, Delta delta) implements Request<Done> {}
+
+    /** A shard has a fence of this proposal, of which the sender's catalog knows nothing. */
+    @Tag(346)
+    record FoundFence(int feed, long proposal) implements ToCatalog<Done> {}
+
+    /** A shard has noted these recoveries, of which the sender's catalog lacks some. */
+    @Tag(347)
+    record FoundRecoveries(RecoveryNote note) implements ToCatalog<Done> {}
 
     /** Tells the catalog's survivor to carry out its forced recovery, with the newest copy. */
     @Tag(350)
@@ -37,9 +46,9 @@ public final class RecoveryProtocol implements Vocabulary.Protocol {
     /** The term that a takeover has led to. It is of the old era if the old majority came back in time. */
     record Outcome(Takeover takeover, long term) {}
 
-    /** The leader of a term says where its shard really is. */
+    /** The leader of a term says where its shard really is, and what it has noted. */
     @Tag(353)
-    record Found(Holding instead, long term, List<Integer> voters) implements ToCatalog<Done> {}
+    record Found(Holding instead, long term, List<Integer> voters, RecoveryNote note) implements ToCatalog<Done> {}
 
     /** An operator has been shown a plan that keeps these logs; {@code ofAll} if no other shard was stuck. */
     @Tag(354)
@@ -52,8 +61,9 @@ public final class RecoveryProtocol implements Vocabulary.Protocol {
     @Tag(355)
     record ReadLastTable(int shard, long epoch) implements ToShard<LastTable> {}
 
+    /** That table, and the highest feed that has had a fence there. */
     @Tag(356)
-    record LastTable(int id) implements Message {}
+    record LastTable(int table, int feed) implements Message {}
 
     /** The sender leads a shard that is held until its restore is recorded. */
     @Tag(357)
@@ -69,5 +79,6 @@ public final class RecoveryProtocol implements Vocabulary.Protocol {
      * @param closed the stamp of an entry that it has committed for this answer
      */
     @Tag(359)
-    record LastStart(long coldStartAfter, LogMarks.@Nullable Restore restore, long closed) implements Message {}
+    record LastStart(long coldStartAfter, LogMarks.@Nullable Restore restore, long closed, RecoveryNote note)
+            implements Message {}
 }

@@ -13,11 +13,14 @@ import braid.control.RecoveryProtocol.ReadLastStart;
 import braid.control.RecoveryProtocol.RestoreNoticed;
 import braid.link.Futures;
 import braid.link.LinkProtocol.Done;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
 import braid.model.Stamps;
 import braid.peer.NodeContext;
 import braid.protocol.AdminProtocol.RecordRestore;
 import braid.protocol.AdminProtocol.Restored;
 import braid.shard.LogMarks;
+import braid.shard.RecoveryNote;
 import braid.shard.Shard;
 import braid.shard.Shards;
 import java.util.ArrayList;
@@ -36,6 +39,7 @@ import org.slf4j.LoggerFactory;
 final class Restores {
     private static final Logger LOG = LoggerFactory.getLogger(Restores.class);
     private static final long LOOK_MICROS = 100_000;
+    private static final long NOTE_MICROS = 3_000_000;
 
     private final NodeContext context;
     private final Shards shards;
@@ -74,7 +78,10 @@ final class Restores {
     private static CompletableFuture<LastStart> lastStartOf(Shard shard) {
         return shard.closeForRecord()
                 .thenApply(closed -> new LastStart(
-                        shard.marks().coldStartAfter(), shard.marks().restore(), closed));
+                        shard.marks().coldStartAfter(),
+                        shard.marks().restore(),
+                        closed,
+                        RecoveryNote.in(shard.registers())));
     }
 
     private CompletableFuture<Done> recordNoticed() {
@@ -86,13 +93,31 @@ final class Restores {
 
     private CompletableFuture<Restored> recordAnnounced(RecordRestore request) {
         require(catalog.charter().formed(), "The cluster has not formed yet, so nothing was restored.");
-        return askAll().thenCompose(starts -> editor.decide(draft -> {
+        CompletableFuture<Restored> recorded = askAll().thenCompose(starts -> editor.decide(draft -> {
             if (!request.preview() && !isRecorded(request.ticket())) {
                 record(draft, starts, true, request.ticket());
             }
             return new Restored(
                     starts.stream().mapToLong(LastStart::coldStartAfter).max().orElseThrow());
         }));
+        return request.preview()
+                ? recorded
+                : recorded.thenCompose(restored -> awaitNotes().thenApply(noted -> restored));
+    }
+
+    /** Until a shard has its note, nothing but the catalog knows of the restore. */
+    private CompletableFuture<Void> awaitNotes() {
+        return Futures.retrying(
+                context.loop(),
+                NOTE_MICROS,
+                () -> askAll().thenAccept(starts -> {
+                    for (int shard = 0; shard < starts.size(); shard++) {
+                        if (starts.get(shard).note().records().size() < RecoveryNote.lengthFor(shard, catalog)) {
+                            throw new BraidException(
+                                    ErrorCode.UNAVAILABLE, "Shard " + shard + " has not heard of the restore yet.", 50);
+                        }
+                    }
+                }));
     }
 
     private CompletableFuture<List<LastStart>> askAll() {
@@ -103,6 +128,10 @@ final class Restores {
 
     /** Spares the shards whose last start has its record, since a second would void the offsets given out after it. */
     private void record(Draft draft, List<LastStart> starts, boolean announced, long ticket) {
+        if (!starts.stream().allMatch(start -> start.note().isKnownTo(catalog))) {
+            throw new BraidException(
+                    ErrorCode.UNAVAILABLE, "The catalog is getting back records that it had lost.", 100);
+        }
         List<Long> kept = new ArrayList<>();
         List<Long> recordedAt = new ArrayList<>();
         List<Integer> noticedIn = new ArrayList<>();

@@ -1,5 +1,6 @@
 package braid.control;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
@@ -17,6 +18,7 @@ import braid.peer.NodeContext;
 import braid.raft.Eras;
 import braid.raft.Role;
 import braid.replication.ReplicaStatus;
+import braid.shard.RecoveryNote;
 import braid.shard.Shards;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -68,8 +70,12 @@ final class ShardFinder {
                 .filter(replica -> replica.role() == Role.LEADER && replica.inTouch())
                 .flatMap(leader -> Stream.ofNullable(catalog.holding(leader.shard()))
                         .filter(holding -> isUnknown(leader, holding))
-                        .map(holding -> new Found(holding, leader.term(), votersOf(leader))))
+                        .map(holding -> new Found(holding, leader.term(), votersOf(leader), noteOf(leader))))
                 .toList();
+    }
+
+    private RecoveryNote noteOf(ReplicaStatus leader) {
+        return RecoveryNote.in(requireNonNull(shards.get(leader.shard())).registers());
     }
 
     private boolean isUnknown(ReplicaStatus leader, Holding holding) {
@@ -138,14 +144,18 @@ final class ShardFinder {
         LOG.warn("Found shard {} on nodes {}", shard, found.voters());
         draft.put(Holding.at(shard, found.voters()));
         Succession succession = Succession.of(catalog, shard);
-        if (succession.lacks(found.term())) {
+        if (!succession.lacks(found.term())) {
+            return;
+        }
+        draft.put(Succession.KIND, shard, succession.then(found.term(), 0, found.voters(), List.of()));
+        // A shard that has a note of its recovery is held until that is on record again.
+        if (!found.note().isOfEra(found.term())) {
             // Nobody knows any longer how much that recovery kept.
             Catalog.Recovery recovery =
                     new Catalog.Recovery(shard, Stamps.NONE).at(context.loop().wallMicros() / 1000);
             draft.put(
                     new Forced(0, recovery, found.voters().get(0), List.of(), 0),
                     catalog.recoveries().size());
-            draft.put(Succession.KIND, shard, succession.then(found.term(), 0, found.voters(), List.of()));
         }
     }
 }

@@ -80,6 +80,8 @@ final class ShardRecovery {
         herald.start();
         new CatalogRecovery(context, shards, catalog, editor).start();
         new Survivor(context, shards, catalog).start();
+        new LostRecoveries(context, shards, catalog).start(editor);
+        new LostMoves(context, catalog).start(shards, editor);
     }
 
     private CompletableFuture<Census> survey() {

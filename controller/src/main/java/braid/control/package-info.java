@@ -10,8 +10,9 @@
  *       drops them, {@code Duties} marks nodes, and the {@code ReplicaAssigner} moves replicas.
  *   <li>Without a leader, the {@code Greeter} finds the catalog's replicas, {@code Health} gives the status from what the
  *       {@code Surveyor} gathers, and the {@code ShardRecovery} forces a recovery.
- *   <li>After one, the {@code Lookout} spreads it to nodes that were left out, the {@code ShardFinder} reports what the
- *       catalog has lost, and {@code Ids} keeps lost ids out of use. {@code Restores} records a start from a backup.
+ *   <li>After one, the {@code Lookout} spreads it to nodes that were left out, the {@code ShardFinder},
+ *       {@code LostRecoveries} and {@code LostMoves} report what the catalog has lost, and {@code Ids} keeps lost ids out
+ *       of use. {@code Restores} records a start from a backup.
  * </ul>
  *
  * <p>May use: protocol, catalog, config, peer, raft, replication, reshape, shard.
