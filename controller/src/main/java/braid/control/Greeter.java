@@ -12,7 +12,6 @@ import braid.host.Loop;
 import braid.link.Futures;
 import braid.link.Link;
 import braid.peer.NodeContext;
-import braid.raft.Role;
 import braid.replication.ReplicaStatus;
 import braid.replication.Replicas;
 import java.util.HashMap;
@@ -60,7 +59,6 @@ final class Greeter {
         context.dispatcher().serve(Greet.class, (link, greet) -> completedFuture(answer(link, greet)));
         replicas.onProcessesChanged(this::forgetReplaced);
         context.loop().every(ROUND_MICROS, this::greetAllIfAdrift);
-        context.loop().every(ROUND_MICROS, this::callFounders);
     }
 
     /** Greets the node with this place in the list of founders, and returns its card. */
@@ -82,15 +80,6 @@ final class Greeter {
         founders().forEach(founder -> nodes.add(CatalogCopy.FIRST_SEED + founder));
         for (int node : nodes) {
             Futures.whenDone(context.loop(), greet(node), other -> {}, unanswered -> {});
-        }
-    }
-
-    /** Nobody else calls a founder whose replicas have moved away. On an empty disk it would found a second cluster. */
-    private void callFounders() {
-        ReplicaStatus own = replicas.status(Catalog.SHARD);
-        if (own != null && own.role() == Role.LEADER) {
-
-            founders().filter(node -> catalog.member(node) != null).forEach(context.peers()::to);
         }
     }
 

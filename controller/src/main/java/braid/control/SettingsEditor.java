@@ -61,13 +61,16 @@ final class SettingsEditor {
 
     private CompletableFuture<SettingsChange> preview(PreviewSettings asked) {
         return catalog.refresh().thenCompose(fresh -> surveyor.surveyAll()).thenCompose(census -> {
-            ClusterSettings before = catalog.settings();
             ClusterSettings basis =
-                    requireNonNullElse(before, SettingsAdopter.mostOfTheFiles(catalog, context.config()));
+                    requireNonNullElse(catalog.settings(), SettingsAdopter.mostOfTheFiles(catalog, context.config()));
             ClusterSettings after = checked(new ClusterSettings(
                     requireNonNullElse(asked.retentionMillis(), basis.retentionMillis()),
                     requireNonNullElse(asked.retentionBytes(), basis.retentionBytes()),
                     requireNonNullElse(asked.replaceAfterMillis(), basis.replaceAfterMillis())));
+            // A cluster in doubt keeps everything. Only the limits that the operator gives are vouched for.
+            boolean givesLimits =
+                    asked.retentionMillis() != null && (asked.retentionBytes() != null || !after.limitsSize());
+            ClusterSettings before = isInDoubt() && !givesLimits ? null : catalog.settings();
             boolean sooner = before == null || after.retentionMillis() < before.retentionMillis();
             long fullest = census.reports().stream()
                     .mapToLong(Report::historyBytes)
@@ -104,17 +107,22 @@ final class SettingsEditor {
 
     private void change(Draft draft, ChangeSettings change) {
         ClusterSettings now = catalog.settings();
-        if (!checked(change.after()).equals(now) && !Objects.equals(now, change.before())) {
+        boolean asPreviewed = Objects.equals(now, change.before()) || (change.before() == null && isInDoubt());
+        if (!checked(change.after()).equals(now) && !asPreviewed) {
             throw new BraidException(
                     ErrorCode.CONFLICT, "The cluster's settings have changed since the preview. Look at them again.");
         }
         Schema.Adopted commanded = new Schema.Adopted(change.after(), true);
         if (!commanded.equals(catalog.get(Schema.SETTINGS, ""))) {
             draft.put(Schema.SETTINGS, "", commanded);
-            if (catalog.get(Schema.DOUBT, "") != null) {
-                draft.remove(Schema.DOUBT, "");
-            }
         }
+        if (isInDoubt()) {
+            draft.remove(Schema.DOUBT, "");
+        }
+    }
+
+    private boolean isInDoubt() {
+        return catalog.get(Schema.DOUBT, "") != null;
     }
 
     private static ClusterSettings checked(ClusterSettings settings) {

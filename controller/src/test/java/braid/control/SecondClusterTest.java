@@ -56,17 +56,16 @@ class SecondClusterTest {
     }
 
     @Test
-    void foundersThatHoldNothingAreStillCalledOnEmptyDisks() {
+    void foundersThatWereGivenUpAreStillCalledOnEmptyDisks() {
         TestCluster cluster = TestCluster.of(6);
         long id = cluster.status().cluster();
         for (int node = 0; node < 3; node++) {
             int founder = node;
-            cluster.await(cluster.admin.drain(founder));
-            cluster.awaitStatus(now -> now.healthy()
-                    && now.shards().stream().noneMatch(shard -> shard.replicas().contains(founder)));
+            cluster.wipe(founder);
+            cluster.runFor(400_000);
+            assertThat(cluster.copy(5).holdings())
+                    .noneMatch(holding -> holding.nodes().contains(founder));
         }
-        IntStream.range(0, 3).forEach(cluster::wipe);
-        cluster.runFor(600_000);
 
         IntStream.range(0, 3).forEach(cluster::start);
         cluster.runFor(10_000);

@@ -11,6 +11,7 @@ import braid.simulation.SimCluster.Plan;
 import braid.testing.SimDisk;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -114,6 +115,40 @@ class RaisedRetentionTest extends Story {
         }
 
         assertKeptUntilTheRetentionIsGiven();
+    }
+
+    @Test
+    void whileInDoubtAChangeThatLeavesALimitOutCountsAsKeepingLess() {
+        start(new Plan(6, 4, keeping(SHORT), SMALL), 40, 1);
+        save(200, i -> keyIn(3));
+        restore(backUp(), Duration.ZERO);
+        pass(60);
+
+        SettingsChange other = preview(null, null, Duration.ofMinutes(30));
+
+        assertThat(other.shortens()).isTrue();
+        assertThat(other.changesTooOld()).isEqualTo(200);
+        assertThat(preview(SHORT, null, null).shortens()).isFalse();
+        world.await(cluster.operator.admin().changeSettings(other));
+        await(() -> leaderOf(3).counter("history_stored_bytes") == 0);
+    }
+
+    @Test
+    void settingsThatAnOperatorGaveBeforeTheBackupCanBeConfirmed() {
+        start(new Plan(6, 4, keeping(SHORT), SMALL), 40, 1);
+        long size = 1L << 30;
+        world.await(cluster.operator.admin().changeSettings(preview(SHORT, size, null)));
+        save(200, i -> keyIn(3));
+        restore(backUp(), Duration.ZERO);
+
+        assertThat(preview(SHORT, null, null).shortens()).isTrue();
+        world.await(cluster.operator.admin().changeSettings(preview(SHORT, size, null)));
+
+        await(() -> leaderOf(3).counter("history_stored_bytes") == 0);
+    }
+
+    private SettingsChange preview(@Nullable Duration retention, @Nullable Long size, @Nullable Duration replaceAfter) {
+        return world.await(cluster.operator.admin().previewSettings(retention, size, replaceAfter));
     }
 
     private void assertKeptUntilTheRetentionIsGiven() {
