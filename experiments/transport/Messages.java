@@ -1,4 +1,5 @@
 import braid.authority.Authority;
+import braid.model.Dates;
 import braid.host.Connection;
 import braid.host.real.NettyLoop;
 import braid.host.real.NetworkOptions;
@@ -72,7 +73,7 @@ public final class Messages {
     private static long[] time(Pair pair, int bytes, long roundMicros, int rounds) {
         Piece piece = new Piece(1, 1, 1, bytes, Bytes.EMPTY, Bytes.of(new byte[bytes]));
         Page page = new Page(Position.endOf(1), Position.endOf(2), null, new Lineage(0, 0, 0), List.of(piece));
-        Envelope envelope = new Envelope(0, new Deliver(1, page));
+        Envelope envelope = new Envelope(0, new Deliver(1, page, Dates.NONE));
         long sending = cpu(pair.sender);
         long receiving = cpu(pair.receiver);
         for (int round = 0; round < rounds; round++) {

@@ -3,6 +3,7 @@ package braid.catalog;
 import braid.catalog.Schema.Member;
 import braid.model.BraidException;
 import braid.model.ClusterSettings;
+import braid.model.Dates;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Table;
@@ -176,6 +177,11 @@ public interface Catalog {
     default @Nullable ClusterSettings settings() {
         Schema.Adopted adopted = get(Schema.SETTINGS, "");
         return adopted == null ? null : adopted.settings();
+    }
+
+    default Dates dates() {
+        Dates dates = get(Schema.DATES, "");
+        return dates == null ? Dates.NONE : dates;
     }
 
     /** Returns the retention by time, which is endless while the cluster has no {@link #settings()}. */

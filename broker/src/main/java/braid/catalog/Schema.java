@@ -2,6 +2,7 @@ package braid.catalog;
 
 import braid.config.NodeConfig;
 import braid.model.ClusterSettings;
+import braid.model.Dates;
 import braid.model.Feed;
 import braid.model.Layout;
 import java.util.List;
@@ -21,6 +22,9 @@ public final class Schema {
 
     /** There is one, named by the empty string, once the catalog has started from copies of its folders. */
     public static final Kind<Noted> NOTED = new Kind<>("restored/", Noted.class);
+
+    /** There is one, named by the empty string, once all clocks have gone back. */
+    public static final Kind<Dates> DATES = new Kind<>("dates/", Dates.class);
 
     /** By node. */
     public static final Kind<Member> MEMBER = new Kind<>("node/", Member.class);

@@ -4,6 +4,7 @@ import braid.host.Loop;
 import braid.merge.Openings;
 import braid.merge.PageSource;
 import braid.model.BraidException;
+import braid.model.Dates;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Page;
@@ -156,6 +157,10 @@ final class Flows {
     /** Returns how long so many bytes of history would take if everyone who is behind read alone. */
     long microsAlone(int bytes) {
         return 1_000_000L * bytes * laggards / context.config().tuning().historyBytesPerSecond();
+    }
+
+    Dates dates() {
+        return context.catalog().dates();
     }
 
     int recoveries() {

@@ -52,8 +52,9 @@ final class PageDispatcher {
         }
     }
 
+    /** Returns the time as stamps show it. */
     long wallMicros() {
-        return context.loop().wallMicros();
+        return context.loop().wallMicros() + context.catalog().dates().leadMillis() * 1000;
     }
 
     private void flush() {

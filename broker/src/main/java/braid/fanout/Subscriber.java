@@ -167,6 +167,6 @@ final class Subscriber extends OutgoingSubscription {
         lineage = page.past(page.lineageFor(position, lineage));
         position = page.to();
         flows.dispatcher.onDelivered(this, page);
-        send(new Deliver(id(), page), page.weight());
+        send(new Deliver(id(), page, flows.dates()), page.weight());
     }
 }

@@ -84,7 +84,9 @@ public final class Subscriptions {
                 .thenApply(feed -> new Described(
                         feed,
                         catalog.recoveries().size(),
-                        current && catalog.get(Schema.PROPOSAL, feed.id()) == null)));
+                        current && catalog.get(Schema.PROPOSAL, feed.id()) == null,
+                        catalog.dates(),
+                        context.loop().wallMicros() / 1000)));
     }
 
     private void subscribe(Link link, Subscribe request) {

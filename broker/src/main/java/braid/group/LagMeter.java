@@ -192,7 +192,7 @@ final class LagMeter {
     }
 
     private long now() {
-        return Stamps.ofMillis(context.loop().wallMicros() / 1000);
+        return Stamps.ofMillis(context.stampMillis());
     }
 
     /** The first change after a place stays the same, so it is sought once for as long as any group stands there. */

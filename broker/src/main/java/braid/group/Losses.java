@@ -9,7 +9,6 @@ import braid.model.BraidException;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
 import braid.model.Limits;
-import braid.model.Stamps;
 import braid.peer.NodeContext;
 import braid.protocol.GroupProtocol.GroupTicket;
 import braid.protocol.GroupProtocol.JoinedAfter;
@@ -43,7 +42,7 @@ final class Losses {
      * retention, when every change from before the recovery has expired.
      */
     static long groupsLostAfter(Shard shard, Catalog catalog) {
-        long now = Stamps.toMillis(shard.nextStamp());
+        long now = catalog.dates().millisOf(shard.nextStamp());
         return catalog.recoveries().stream()
                 .filter(recovery -> recovery.concerns(shard.id()))
                 .filter(recovery -> recovery.millis() > 0 && now - recovery.millis() < catalog.retentionMillis())

@@ -28,6 +28,11 @@ public record NodeContext(
         return host.loop();
     }
 
+    /** Returns this node's clock as new stamps show it, to be compared with those. */
+    public long stampMillis() {
+        return loop().wallMicros() / 1000 + catalog.dates().leadMillis();
+    }
+
     public int self() {
         return config.id();
     }

@@ -27,6 +27,7 @@ final class Leading {
 
     final WriteGate gate;
     final StampClock clock;
+    final DateCheck dateCheck;
 
     private final NodeContext context;
     private final Gather gather;
@@ -40,6 +41,7 @@ final class Leading {
     Leading(NodeContext context) {
         this.context = context;
         this.clock = new StampClock(context);
+        this.dateCheck = new DateCheck(context);
         this.gate = WriteGate.of(context);
         this.gather = new Gather(context.loop(), context::tickMicros, this::flush);
     }
@@ -79,14 +81,19 @@ final class Leading {
      */
     long tickStamp() {
         long tick = context.tickMicros();
-        return Stamps.ofMillis((clock.micros() / tick + 1) * tick / 1000);
+        return Stamps.ofMillis((clock.micros() / tick + 1) * tick / 1000
+                + context.catalog().dates().leadMillis());
     }
 
     void answer(Link proxy, Ack ack) {
         if (answers.isEmpty()) {
             context.loop().execute(this::sendAnswers);
         }
-        answers.computeIfAbsent(proxy, key -> new ArrayList<>()).add(ack);
+        answers.computeIfAbsent(proxy, key -> new ArrayList<>())
+                .add(
+                        ack.stamp() == Stamps.NONE
+                                ? ack
+                                : ack.leading(context.catalog().dates().leadAt(ack.stamp())));
     }
 
     BraidException notLeader(int shard) {

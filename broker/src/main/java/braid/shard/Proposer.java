@@ -197,13 +197,13 @@ final class Proposer {
                     write,
                     write.fresh
                             ? new Ack(
-                                    batch.shard(),
-                                    batch.session(),
-                                    batch.number(),
-                                    entry.stamp(),
-                                    sequencer.sequencesOf(saved++),
-                                    null,
-                                    now)
+                                            batch.shard(),
+                                            batch.session(),
+                                            batch.number(),
+                                            entry.stamp(),
+                                            sequencer.sequencesOf(saved++),
+                                            null)
+                                    .at(now)
                             : answerToUnsaved(write).at(now));
             if (write.fresh && pending.get(batch.session()) == batch.number()) {
                 pending.remove(batch.session());

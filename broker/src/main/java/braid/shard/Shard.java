@@ -257,7 +257,7 @@ public final class Shard implements StateMachine {
             shards.replicas().keptSegments().noteLasting(blocks.add(entry, block));
             shards.writeRate.onWritten(News.weightOf(block.pieces()));
             if ((replica.isLeader() || watches.size() > 0) && replica.isTrusted()) {
-                long tickStart = Stamps.toMillis(entry.stamp()) * 1000 - context.tickMicros();
+                long tickStart = context.catalog().dates().millisOf(entry.stamp()) * 1000 - context.tickMicros();
                 shards.historyRate.onLiveWait(context.beat().micros() - tickStart);
             }
         } else if (command instanceof Update update) {

@@ -1,5 +1,7 @@
 package braid.shard;
 
+import braid.catalog.Catalog;
+import braid.link.LinkProtocol.Done;
 import braid.link.Request;
 import braid.model.PartitionSet;
 import braid.model.Piece;
@@ -15,7 +17,7 @@ import braid.wire.Vocabulary;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What nodes ask of each other's shards. Tags 60 to 79, and 115. */
+/** What nodes ask of each other's shards. Tags 60 to 79, 108 and 115. */
 public final class ShardProtocol implements Vocabulary.Protocol {
     /** No cuts. It is one array, so that equal counts are equal records. */
     private static final long[] WHOLE = {};
@@ -140,11 +142,20 @@ public final class ShardProtocol implements Vocabulary.Protocol {
     @Tag(74)
     public record FixStart(int shard) implements ToShard<Stamped> {}
 
+    /** Tells the catalog's leader of a stamp that is far ahead of the sender's clock. */
+    @Tag(108)
+    public record Redate(long stamp) implements ToShard<Done> {
+        @Override
+        public int shard() {
+            return Catalog.SHARD;
+        }
+    }
+
     @Tag(79)
-    record ReadClock() implements Request<ClockRead> {}
+    public record ReadClock() implements Request<ClockRead> {}
 
     @Tag(115)
-    record ClockRead(long wallMicros) implements Message {}
+    public record ClockRead(long wallMicros) implements Message {}
 
     /** Sees to it that the shard has closed more than a stamp, which must come from a shard, and tells its epoch. */
     @Tag(75)

@@ -120,6 +120,7 @@ public final class Shards {
         replicas.watchDisk(diskSpace::isFull);
         context.counters().add("elections_total", replicas::electionsWon);
         context.peers().onLost(replicas::onPeerLost);
+        context.loop().every(HEARTBEAT_MICROS, () -> all().forEach(leading.dateCheck::check));
         context.loop().every(RAISE_AGAIN_MICROS, () -> all().forEach(Shard::askToClose));
         context.loop()
                 .every(
@@ -203,6 +204,7 @@ public final class Shards {
                 Shard shard = led(batch.shard());
                 requireDiskSpace(shard, batch);
                 shard.requireRoom();
+                leading.dateCheck.requireDated(shard);
                 Lineages.requireCurrent(batch, context.catalog());
                 Admission.requireSize(batch);
                 shard.write(proxy, batch);

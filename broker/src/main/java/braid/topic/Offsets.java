@@ -9,6 +9,7 @@ import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
+import braid.model.Moment;
 import braid.model.PartitionSet;
 import braid.model.Position;
 import braid.model.Stamps;
@@ -46,20 +47,22 @@ final class Offsets {
 
     private record Point(long changes, long stamp) {}
 
+    private final NodeContext context;
     private final Leaders leaders;
     private final EraStarts eraStarts;
     private final Feed feed;
     private final int stream;
     private final SortedMap<Integer, PartitionSet> partitions;
 
-    private Offsets(Leaders leaders, EraStarts eraStarts, Feed feed, int stream) {
+    private Offsets(NodeContext context, EraStarts eraStarts, Feed feed, int stream) {
         if (!feed.prefixes().isEmpty()
                 || stream < 0
                 || stream >= feed.layouts().get(0).streams()) {
             throw new BraidException(
                     ErrorCode.NOT_FOUND, "'%s' has no Kafka partition %d.".formatted(feed.name(), stream));
         }
-        this.leaders = leaders;
+        this.context = context;
+        this.leaders = context.leaders();
         this.eraStarts = eraStarts;
         this.feed = feed;
         this.stream = stream;
@@ -72,7 +75,7 @@ final class Offsets {
         boolean namesEra = request.goal() == Goal.LATEST && request.given() >= KafkaProtocol.ERA_OFFSETS;
         CompletableFuture<?> current = namesEra ? catalog.refresh().exceptionally(down -> null) : completedFuture(null);
         return current.thenCompose(known -> catalog.requireFeed(request.feed()))
-                .thenCompose(feed -> new Offsets(context.leaders(), eraStarts, feed, request.stream())
+                .thenCompose(feed -> new Offsets(context, eraStarts, feed, request.stream())
                         .find(request, firstEraOf(feed, catalog), List.copyOf(catalog.recoveries())));
     }
 
@@ -88,7 +91,7 @@ final class Offsets {
         context.leaders().requireRoom();
         FindOffset end = new FindOffset(claim.feed(), claim.stream(), Goal.LATEST, claim.offset());
         return context.catalog().requireFeed(claim.feed()).thenCompose(feed -> {
-            var shards = new Offsets(context.leaders(), eraStarts, feed, claim.stream()).partitions.keySet();
+            var shards = new Offsets(context, eraStarts, feed, claim.stream()).partitions.keySet();
             int shard = shards.stream().findFirst().orElse(0);
             return RefusedOffsets.claim(context.leaders(), shard, feed, claim, () -> find(context, eraStarts, end));
         });
@@ -148,8 +151,12 @@ final class Offsets {
         return earliest(false).thenCompose(first -> latest().thenCompose(last -> search.apply(first, last)));
     }
 
+    private long firstStampAt(long millis) {
+        return context.catalog().dates().firstStampAt(millis, context.loop().wallMicros() / 1000);
+    }
+
     private CompletableFuture<Point> atTime(long millis, Point first, Point last) {
-        long before = Math.max(Stamps.NONE, Stamps.ofMillis(millis) - 1);
+        long before = Math.max(Stamps.NONE, firstStampAt(millis) - 1);
         if (before < first.stamp()) {
             return Futures.refused(
                     ErrorCode.CURSOR_EXPIRED,
@@ -179,9 +186,9 @@ final class Offsets {
     /** Is refused like a search by the time of saving. What else was trimmed may have had any timestamp. */
     private CompletableFuture<Point> atTimestamp(long millis, Point first, Point last) {
         return atTime(millis, first, last)
-                .thenCompose(kept -> each(
-                        (shard, set) -> leaders.call(new FindTimestamp(shard, set, first.stamp(), last.stamp(), millis))
-                                .thenApply(Stamped::stamp)))
+                .thenCompose(kept -> each((shard, set) -> leaders.call(new FindTimestamp(
+                                shard, set, first.stamp(), last.stamp(), millis, firstStampAt(millis)))
+                        .thenApply(Stamped::stamp)))
                 .thenApply(stamps -> stamps.min().orElse(Long.MAX_VALUE))
                 .thenCompose(stamp ->
                         stamp <= last.stamp() ? at(stamp - 1) : completedFuture(new Point(Offset.NONE, last.stamp())));
@@ -192,7 +199,8 @@ final class Offsets {
             throw new BraidException(ErrorCode.NOT_LEADER, "Shard " + shard.id() + " has a newer leader.", 10);
         }
         return shard.logs()
-                .firstStampReaching(request.partitions(), request.after(), request.millis())
+                .firstStampReaching(
+                        request.partitions(), request.after(), new Moment(request.millis(), request.firstStamp()))
                 .thenApply(stamp -> new Stamped(stamp.orElse(Long.MAX_VALUE)))
                 .exceptionallyCompose(Offsets::retryIfTrimmed);
     }

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import braid.model.BraidException;
 import braid.model.ChangeFormat;
 import braid.model.ErrorCode;
-import braid.model.Stamps;
 import braid.peer.NodeContext;
 import braid.protocol.KafkaProtocol.ProducerBatch;
 import braid.shard.Registers.Put;
@@ -296,7 +295,12 @@ final class Producers {
     /** A producer may have had five batches under way at each node. The first five are refused whatever any clock says. */
     private BraidException fenceWithoutAMark(String key, ProducerBatch batch, Register loss, long now) {
         int others = RECENT_BATCHES * (context.catalog().nodes() - 1);
-        return fenceBlindly(key, batch, RECENT_BATCHES, new Doubt(others, Stamps.toMillis(loss.stamp()), true), now);
+        return fenceBlindly(
+                key,
+                batch,
+                RECENT_BATCHES,
+                new Doubt(others, context.catalog().dates().millisOf(loss.stamp()), true),
+                now);
     }
 
     /** Refuses a batch that may be saved without a trace. It leaves one now, in case the refusal is lost. */

@@ -40,7 +40,8 @@ public final class TopicProtocol implements Vocabulary.Protocol {
 
     /** Asks for the stamp of the first change up to {@code through} whose timestamp is late enough, or one beyond that. */
     @Tag(229)
-    public record FindTimestamp(int shard, PartitionSet partitions, long after, long through, long millis)
+    public record FindTimestamp(
+            int shard, PartitionSet partitions, long after, long through, long millis, long firstStamp)
             implements ToShard<Stamped> {}
 
     /** Asks any replica whether it has had changes up to a stamp. */

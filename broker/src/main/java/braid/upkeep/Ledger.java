@@ -204,7 +204,7 @@ final class Ledger {
         long stamp = manifest.openWindows() > 0
                 ? manifest.openFirstStamp()
                 : shard.logs().lastStamp();
-        return context.loop().wallMicros() / 1000 - Stamps.toMillis(stamp) > spanMillis
+        return context.stampMillis() - Stamps.toMillis(stamp) > spanMillis
                 || (watchedStart == manifest.openStart()
                         && (context.loop().nowMicros() - watchedSinceMicros) / 1000 > spanMillis);
     }

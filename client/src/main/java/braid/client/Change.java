@@ -2,7 +2,6 @@ package braid.client;
 
 import braid.model.Cursor;
 import braid.model.Header;
-import braid.model.Stamps;
 import braid.wire.Bytes;
 import java.time.Instant;
 import java.util.List;
@@ -16,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param cursor resumes right after this change
  * @param hasKey false for a Kafka record whose key was null
  * @param timestamp the time that a Kafka producer gave the record, or null
+ * @param time when it was saved, by the nodes' clocks
  */
 public record Change(
         String table,
@@ -27,15 +27,11 @@ public record Change(
         List<Header> headers,
         Cursor cursor,
         boolean hasKey,
-        @Nullable Instant timestamp) {
+        @Nullable Instant timestamp,
+        Instant time) {
 
     public boolean isDelete() {
         return value == null;
-    }
-
-    /** Returns when the change was saved, by the nodes' clocks. */
-    public Instant time() {
-        return Stamps.toInstant(stamp);
     }
 
     public String keyText() {

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.protocol.WriteProtocol.Ack;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -48,10 +49,11 @@ final class Outcomes {
     void save(List<PendingWrites> writes, Ack ack) {
         buffer.release(writes);
         int next = 0;
+        Instant savedAt = ack.savedAt();
         for (PendingWrites some : writes) {
             some.generation().unsettled--;
             for (PendingWrites.Result result : some.results) {
-                result.complete(new Saved(result.partition, ack.sequences()[next++], ack.stamp()));
+                result.complete(new Saved(result.partition, ack.sequences()[next++], ack.stamp(), savedAt));
             }
         }
         completeFlushes();

@@ -4,6 +4,7 @@ import static braid.protocol.Arguments.require;
 
 import braid.model.BraidException;
 import braid.model.Cursor;
+import braid.model.Dates;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import java.time.Duration;
@@ -36,6 +37,11 @@ public final class Reader implements Source {
     @Override
     public Feed feed() {
         return intake.scan.feed();
+    }
+
+    /** Returns how stamps translate into times, as of the last batch. */
+    public Dates dates() {
+        return intake.scan.dates();
     }
 
     /** Returns the cursor at which each stream began. */

@@ -2,6 +2,7 @@ package braid.client;
 
 import braid.model.ChangeFormat;
 import braid.model.Cursor;
+import braid.model.Dates;
 import braid.model.Feed;
 import braid.model.Lineage;
 import braid.model.Page;
@@ -16,6 +17,7 @@ public final class Scan {
     private final PageReader changes;
     private final Feed feed;
     private final boolean firstLayout;
+    private volatile Dates dates = Dates.NONE;
     private Table table;
     private int stream;
     private Lineage lineage = Lineage.NONE;
@@ -29,7 +31,17 @@ public final class Scan {
 
     /** Returns another scan of the same reader, with this buffer. */
     Scan with(PageReader buffer) {
-        return new Scan(feed, firstLayout, buffer);
+        Scan other = new Scan(feed, firstLayout, buffer);
+        other.dates = dates;
+        return other;
+    }
+
+    Dates dates() {
+        return dates;
+    }
+
+    void setDates(Dates latest) {
+        dates = latest;
     }
 
     Cursor cursorAt(int ofStream, Position position, Lineage ofHistory) {
@@ -78,6 +90,11 @@ public final class Scan {
         return changes.stamp();
     }
 
+    /** Returns when the change was saved, in milliseconds since 1970. */
+    public long millis() {
+        return dates.millisOf(stamp());
+    }
+
     /** Returns a cursor that resumes right after this change. */
     public Cursor cursor() {
         return cursorAt(stream, changes.position(), lineage);
@@ -95,7 +112,8 @@ public final class Scan {
                 bytes.headers(),
                 cursor(),
                 bytes.hasKey(),
-                bytes.hasTimestamp() ? Instant.ofEpochMilli(bytes.timestamp()) : null);
+                bytes.hasTimestamp() ? Instant.ofEpochMilli(bytes.timestamp()) : null,
+                Instant.ofEpochMilli(millis()));
     }
 
     Feed feed() {

@@ -133,7 +133,7 @@ final class SeekPlanner {
         List<Integer> partitions = streamsAmong(feed, feed.layouts().get(0).streams());
         if (cursors.isEmpty()) {
             return Futures.all(partitions.stream()
-                    .map(partition -> offsetIn(feed, partition).thenApply(found -> offset(feed, partition, found)))
+                    .map(partition -> offsetIn(described, partition).thenApply(found -> offset(feed, partition, found)))
                     .toList());
         }
         for (Cursor cursor : cursors) {
@@ -150,14 +150,15 @@ final class SeekPlanner {
                 .toList());
     }
 
-    private CompletableFuture<Long> offsetIn(Feed feed, int partition) {
+    private CompletableFuture<Long> offsetIn(Described described, int partition) {
+        Feed feed = described.feed();
         if (start == null) {
             return find(feed, partition, Goal.EARLIEST, 0)
                     .thenCombine(find(feed, partition, Goal.LATEST, offset), this::checkedOffset);
         }
         CompletableFuture<Offset> found = start.isEdge()
                 ? find(feed, partition, start.isEarliest() ? Goal.EARLIEST : Goal.LATEST, 0)
-                : client.call(FindOffset.after(feed.id(), partition, start.position()));
+                : client.call(FindOffset.after(feed.id(), partition, start.position(described)));
         return found.thenApply(SeekPlanner::offsetAt);
     }
 

@@ -21,7 +21,7 @@ final class SharedFeeds {
     @SuppressWarnings("unchecked") // The reply keeps its type.
     <R> R shareIn(R reply) {
         return reply instanceof Described it
-                ? (R) new Described(share(it.feed()), it.recoveries(), it.atRest())
+                ? (R) new Described(share(it.feed()), it.recoveries(), it.atRest(), it.dates(), it.nowMillis())
                 : reply;
     }
 

@@ -26,8 +26,15 @@ public final class Start {
     final List<Cursor> cursors;
     private final @Nullable Edge edge;
     private final long stamp;
+    /** Whether the stamp stands for a time, which the cluster may give another stamp. */
+    private final boolean isTime;
 
     private Start(List<Cursor> cursors, @Nullable Edge edge, long stamp) {
+        this(cursors, edge, stamp, false);
+    }
+
+    private Start(List<Cursor> cursors, @Nullable Edge edge, long stamp, boolean isTime) {
+        this.isTime = isTime;
         this.cursors = cursors;
         this.edge = edge;
         this.stamp = stamp;
@@ -46,7 +53,7 @@ public final class Start {
     /** Starts with the changes saved at this time or later, by the nodes' clocks. */
     public static Start at(Instant time) {
         Instant clamped = time.isBefore(Instant.EPOCH) ? Instant.EPOCH : time.isAfter(LAST_TIME) ? LAST_TIME : time;
-        return afterStamp(Stamps.ofMillis(clamped.toEpochMilli()) - 1);
+        return new Start(List.of(), null, Stamps.ofMillis(clamped.toEpochMilli()), true);
     }
 
     /** Starts with the changes whose stamps are above this one. */
@@ -68,7 +75,7 @@ public final class Start {
 
     /** Says where the streams start that have no cursor. Without this, such a stream is an error. */
     public Start orElse(Start other) {
-        return new Start(cursors, other.edge, other.stamp);
+        return new Start(cursors, other.edge, other.stamp, other.isTime);
     }
 
     boolean isEarliest() {
@@ -85,8 +92,12 @@ public final class Start {
     }
 
     /** Returns the position of a start by time. */
-    Position position() {
-        return Position.passed(stamp);
+    Position position(Described described) {
+        return Position.passed(stampIn(described));
+    }
+
+    private long stampIn(Described described) {
+        return isTime ? Math.max(Stamps.NONE, described.firstStampAt(Stamps.toMillis(stamp)) - 1) : stamp;
     }
 
     Start forAllStreams() {
@@ -102,7 +113,7 @@ public final class Start {
         require(
                 stamp != NO_STAMP,
                 "A stream has no cursor to start after. Pass one for each, or say where the others start.");
-        return CompletableFuture.completedFuture(new Located(stamp, described.recoveries()));
+        return CompletableFuture.completedFuture(new Located(stampIn(described), described.recoveries()));
     }
 
     /**

@@ -3,6 +3,7 @@ package braid.client;
 import braid.link.Link;
 import braid.model.BraidException;
 import braid.model.Cursor;
+import braid.model.Dates;
 import braid.model.ErrorCode;
 import braid.model.Lineage;
 import braid.model.Page;
@@ -94,7 +95,8 @@ final class Subscription {
         }
     }
 
-    void onPage(Page page) {
+    void onPage(Page page, Dates dates) {
+        intake.scan.setDates(dates);
         credit -= page.weight();
         intake.obstacles.remove(this);
         if (position.isBefore(page.from())) {

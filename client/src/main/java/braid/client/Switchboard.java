@@ -28,7 +28,7 @@ final class Switchboard {
         nodes.dispatcher.on(Deliver.class, (link, deliver) -> {
             Subscription subscription = byId.get(deliver.id());
             if (subscription != null) {
-                subscription.onPage(deliver.page());
+                subscription.onPage(deliver.page(), deliver.dates());
             }
         });
         nodes.dispatcher.on(Ended.class, (link, ended) -> {

@@ -12,6 +12,7 @@ import braid.link.LinkProtocol.Failure;
 import braid.model.BraidException;
 import braid.model.ChangeFormat;
 import braid.model.Cursor;
+import braid.model.Dates;
 import braid.model.ErrorCode;
 import braid.model.HandOff;
 import braid.model.Lineage;
@@ -65,7 +66,7 @@ class ReaderTest {
         void send(Page page) {
             position = page.to();
             credit -= page.weight();
-            link.send(new Deliver(request.id(), page));
+            link.send(new Deliver(request.id(), page, Dates.NONE));
         }
 
         void end(ErrorCode code) {

@@ -7,6 +7,7 @@ import braid.link.Futures;
 import braid.link.Link;
 import braid.link.LinkProtocol.Hello;
 import braid.link.Links;
+import braid.model.Dates;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Table;
@@ -49,8 +50,8 @@ final class ScriptedCluster {
         SimHost host = world.host(node);
         Dispatcher dispatcher = new Dispatcher();
         dispatcher.serve(Describe.class, (Link link, Describe describe) -> switch (describe.name()) {
-            case "orders" -> completedFuture(new Described(ORDERS, 0, true));
-            case "changes" -> completedFuture(new Described(CHANGES, 0, true));
+            case "orders" -> completedFuture(new Described(ORDERS, 0, true, Dates.NONE, 0));
+            case "changes" -> completedFuture(new Described(CHANGES, 0, true, Dates.NONE, 0));
             default -> Futures.<Described>refused(ErrorCode.NOT_FOUND, "No such table.");
         });
 

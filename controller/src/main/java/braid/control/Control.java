@@ -46,7 +46,9 @@ public final class Control {
         new SettingsEditor(context, catalog, editor, surveyor).start();
         new Definitions(context, catalog, editor).start(shards);
         new Mover(context, catalog, editor).start();
-        new StampSync(context).start(editor);
+        StampSync stampSync = new StampSync(context);
+        stampSync.start(editor);
+        new Redater(context, editor, stampSync).start(shards);
         new Pruner(context, catalog, editor).start();
         new Purger(catalog, editor).start();
         new Duties(catalog, editor, surveyor).start(shards);

@@ -50,7 +50,7 @@ final class LoadMeter {
         this.feed = feed;
         this.slots = new Slots(feed);
         this.partitionsByShard = feed.partitionsOf(View.WHOLE_FEED, feed.layout());
-        this.since = Stamps.ofMillis(context.loop().wallMicros() / 1000 - windowSeconds * 1000L);
+        this.since = Stamps.ofMillis(context.stampMillis() - windowSeconds * 1000L);
     }
 
     /** Returns grains that cover all slots in order, weighed by their changes. */

@@ -77,7 +77,7 @@ final class BatchedCounts {
     /** Then the shard must be asked, since its refusal is how an expired group is found. */
     private boolean mayBeTrimmed(Count count) {
         Long kept = sighting.keptMillis(count.shard());
-        return kept == null || context.loop().wallMicros() / 1000 - Stamps.toMillis(count.stamp()) >= kept;
+        return kept == null || context.stampMillis() - Stamps.toMillis(count.stamp()) >= kept;
     }
 
     private void remember(Count count, Counted counted) {

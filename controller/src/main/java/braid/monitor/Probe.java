@@ -191,7 +191,7 @@ final class Probe {
     }
 
     private long nowIn(Shard shard) {
-        return Math.max(wallMillis(), Stamps.toMillis(shard.closedStamp()));
+        return Math.max(context.stampMillis(), Stamps.toMillis(shard.closedStamp()));
     }
 
     private long wallMillis() {

@@ -180,7 +180,7 @@ final class Reporter {
     private List<Finding> examine(ClusterStatus cluster, Sighting seen, List<GroupProgress> measured) {
         List<Finding> findings = new ArrayList<>(ClusterDoctor.examine(cluster, seen, context.catalog()));
         Set<Finding> ofAbandoned = new HashSet<>();
-        long nowMillis = context.loop().wallMicros() / 1000;
+        long nowMillis = context.stampMillis();
         for (GroupProgress group : measured) {
             List<Finding> found = GroupDoctor.examine(group, nowMillis);
             findings.addAll(found);

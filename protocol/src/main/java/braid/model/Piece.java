@@ -251,14 +251,14 @@ public record Piece(
     }
 
     /** Returns whether a change of some partitions has a time at or after this one. It expands the piece. */
-    public boolean reaches(PartitionSet partitions, long millis) {
+    public boolean reaches(PartitionSet partitions, Moment moment) {
         List<Run> runs = new ArrayList<>();
         collect(run -> partitions.contains(run.partition()), runs);
         ChangeFormat change = new ChangeFormat();
         for (Run run : runs) {
             for (ByteReader in = run.changes().reader(); in.hasRemaining(); ) {
                 change.read(in);
-                if ((change.hasTimestamp() ? change.timestamp() : Stamps.toMillis(stamp)) >= millis) {
+                if (change.hasTimestamp() ? change.timestamp() >= moment.millis() : stamp >= moment.firstStamp()) {
                     return true;
                 }
             }

@@ -2,6 +2,7 @@ package braid.protocol;
 
 import braid.link.LinkProtocol.Failure;
 import braid.link.Request;
+import braid.model.Dates;
 import braid.model.Feed;
 import braid.model.Lineage;
 import braid.model.Page;
@@ -12,6 +13,7 @@ import braid.wire.ByteReader;
 import braid.wire.ByteWriter;
 import braid.wire.Fields;
 import braid.wire.Message;
+import braid.wire.Records;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;
 import java.util.List;
@@ -44,7 +46,12 @@ public final class ReadProtocol implements Vocabulary.Protocol {
      *     begin after all that the shards had closed before the request.
      */
     @Tag(31)
-    public record Described(Feed feed, int recoveries, boolean atRest) implements Message {}
+    public record Described(Feed feed, int recoveries, boolean atRest, Dates dates, long nowMillis) implements Message {
+        /** Returns the first stamp of a time. */
+        public long firstStampAt(long millis) {
+            return dates.firstStampAt(millis, nowMillis);
+        }
+    }
 
     /** Asks where these streams (see {@link View#stream()}) are best read from a zone, or with none from anywhere. Any node can serve any of them. */
     @Tag(32)
@@ -111,17 +118,21 @@ public final class ReadProtocol implements Vocabulary.Protocol {
     }
 
     @Tag(37)
-    public record Deliver(int id, Page page) implements Message {
+    public record Deliver(int id, Page page, Dates dates) implements Message {
         static final Fields<Deliver> FIELDS = new Fields<>() {
             @Override
             public void write(ByteWriter out, Deliver deliver) {
                 out.writeSigned(deliver.id);
                 Page.FIELDS.write(out, deliver.page);
+                Records.writeList(out, Dates.Shift.class, deliver.dates.shifts());
             }
 
             @Override
             public Deliver read(ByteReader in) {
-                return new Deliver((int) in.readSigned(), Page.FIELDS.read(in));
+                return new Deliver(
+                        (int) in.readSigned(),
+                        Page.FIELDS.read(in),
+                        new Dates(Records.readList(in, Dates.Shift.class)));
             }
         };
 

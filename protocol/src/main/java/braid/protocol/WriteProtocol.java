@@ -5,6 +5,7 @@ import braid.link.LinkProtocol.Time;
 import braid.link.Request;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.model.Stamps;
 import braid.wire.ByteReader;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
@@ -14,6 +15,7 @@ import braid.wire.Message;
 import braid.wire.Records;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;
+import java.time.Instant;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -224,6 +226,7 @@ public final class WriteProtocol implements Vocabulary.Protocol {
      * @param sequences each change's sequence number in its partition; the same again if the batch is repeated
      * @param failure if set and retryable, the batch may or may not be saved, and the session must be sent again
      * @param time the leader's, if the batch got as far as that
+     * @param leadMillis by how much the stamp is ahead of its time; see {@link braid.model.Dates}
      */
     public record Ack(
             int shard,
@@ -232,7 +235,8 @@ public final class WriteProtocol implements Vocabulary.Protocol {
             long stamp,
             long[] sequences,
             @Nullable Failure failure,
-            @Nullable LeaderTime time) {
+            @Nullable LeaderTime time,
+            long leadMillis) {
         static final Fields<Ack> FIELDS = new Fields<>() {
             @Override
             public void write(ByteWriter out, Ack ack) {
@@ -243,6 +247,7 @@ public final class WriteProtocol implements Vocabulary.Protocol {
                 out.writeLongs(ack.sequences);
                 Records.writeNullable(out, Failure.class, ack.failure);
                 Records.writeNullable(out, LeaderTime.class, ack.time);
+                out.writeSigned(ack.leadMillis);
             }
 
             @Override
@@ -254,16 +259,28 @@ public final class WriteProtocol implements Vocabulary.Protocol {
                         in.readSigned(),
                         in.readLongs(),
                         Records.readNullable(in, Failure.class),
-                        Records.readNullable(in, LeaderTime.class));
+                        Records.readNullable(in, LeaderTime.class),
+                        in.readSigned());
             }
         };
 
         public Ack(int shard, long session, long number, long stamp, long[] sequences, @Nullable Failure failure) {
-            this(shard, session, number, stamp, sequences, failure, null);
+            this(shard, session, number, stamp, sequences, failure, null, 0);
         }
 
         public Ack at(LeaderTime now) {
-            return new Ack(shard, session, number, stamp, sequences, failure, now);
+            return new Ack(shard, session, number, stamp, sequences, failure, now, leadMillis);
+        }
+
+        public Ack leading(long millis) {
+            return millis == leadMillis
+                    ? this
+                    : new Ack(shard, session, number, stamp, sequences, failure, time, millis);
+        }
+
+        /** Returns when the batch was saved. */
+        public Instant savedAt() {
+            return Instant.ofEpochMilli(Stamps.toMillis(stamp) - leadMillis);
         }
 
         public static Ack refusing(Batch batch, BraidException why) {

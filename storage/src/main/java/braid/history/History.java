@@ -4,6 +4,7 @@ import braid.history.WindowEncoder.Logged;
 import braid.journal.Place;
 import braid.link.Futures;
 import braid.model.ErrorCode;
+import braid.model.Moment;
 import braid.model.PartitionSet;
 import braid.model.Piece;
 import braid.model.Position;
@@ -181,15 +182,15 @@ public final class History {
 
     /** Returns the stamp of the first retained change between two stamps whose time is at or after this one. */
     public CompletableFuture<OptionalLong> firstStampReaching(
-            PartitionSet partitions, long after, long through, long millis) {
-        long from = inventory.skipEarlier(after, millis);
+            PartitionSet partitions, long after, long through, Moment moment) {
+        long from = inventory.skipEarlier(after, moment.millis());
         if (from >= through) {
             return CompletableFuture.completedFuture(OptionalLong.empty());
         }
-        return ask((reader, view) -> reader.search(view, partitions, from, millis))
+        return ask((reader, view) -> reader.search(view, partitions, from, moment))
                 .thenCompose(search -> search.found()
                         ? CompletableFuture.completedFuture(OptionalLong.of(search.stamp()))
-                        : firstStampReaching(partitions, search.stamp(), through, millis));
+                        : firstStampReaching(partitions, search.stamp(), through, moment));
     }
 
     /** Returns the clock on which the files' endings are noted. */

@@ -3,6 +3,7 @@ package braid.history;
 import braid.host.Disk;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.model.Moment;
 import braid.model.PartitionIds;
 import braid.model.PartitionSet;
 import braid.model.Piece;
@@ -137,7 +138,7 @@ final class HistoryReader {
     }
 
     /** Looks for a change whose time is at or after this one, as far as the end of a file or of a window that may have one. */
-    Search search(HistoryView historyView, PartitionSet partitions, long after, long millis) {
+    Search search(HistoryView historyView, PartitionSet partitions, long after, Moment moment) {
         if (after < historyView.trimmedThrough() && after < historyView.firstStart()) {
             return new Search(historyView.firstStart(), false);
         }
@@ -145,14 +146,14 @@ final class HistoryReader {
         Summary summary = route.windows;
         for (int index = summary.windowAfter(after); index < summary.ends().length; index++) {
             Window window = (route.ready >>> index & 1) == 0 ? null : window(historyView, summary, index);
-            if (window != null && window.directory().mayReach(partitions, Position.endOf(after), millis)) {
+            if (window != null && window.directory().mayReach(partitions, Position.endOf(after), moment.millis())) {
                 return use(
                                 historyView,
                                 summary.start(),
                                 file -> window.read(file, partitions, Position.endOf(after), visits))
                         .pieces()
                         .stream()
-                        .filter(piece -> piece.reaches(partitions, millis))
+                        .filter(piece -> piece.reaches(partitions, moment))
                         .findFirst()
                         .map(piece -> new Search(piece.stamp(), true))
                         .orElse(new Search(summary.ends()[index], false));

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import braid.history.History;
 import braid.history.Journaled;
 import braid.history.Manifest;
+import braid.model.Moment;
 import braid.model.PartitionIds;
 import braid.model.PartitionSet;
 import braid.model.Piece;
@@ -106,13 +107,13 @@ public final class PartitionLogs {
      * Returns the stamp of these partitions' first retained change after a stamp whose {@linkplain Piece#highestTime time} is
      * at or after this one. It reads only windows in which the table has such a time.
      */
-    public CompletableFuture<OptionalLong> firstStampReaching(PartitionSet partitions, long after, long millis) {
+    public CompletableFuture<OptionalLong> firstStampReaching(PartitionSet partitions, long after, Moment moment) {
         long sealed = history.durable().through();
         OptionalLong inMemory = live.piecesAfter(Math.max(after, sealed)).stream()
-                .filter(piece -> piece.highestTime() >= millis && piece.reaches(partitions, millis))
+                .filter(piece -> piece.highestTime() >= moment.millis() && piece.reaches(partitions, moment))
                 .mapToLong(Piece::stamp)
                 .findFirst();
-        return history.firstStampReaching(partitions, after, sealed, millis)
+        return history.firstStampReaching(partitions, after, sealed, moment)
                 .thenApply(stored -> stored.isPresent() ? stored : inMemory);
     }
 

@@ -3,6 +3,7 @@ package braid.partition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.model.ChangeFormat;
+import braid.model.Moment;
 import braid.model.PartitionIds;
 import braid.model.PartitionSet;
 import braid.model.Piece;
@@ -75,7 +76,8 @@ class TimesTest {
     }
 
     private OptionalLong search(PartitionSet partitions, long after, long millis) {
-        return shard.world.await(shard.logs.firstStampReaching(partitions, after, millis));
+        return shard.world.await(
+                shard.logs.firstStampReaching(partitions, after, new Moment(millis, Stamps.ofMillis(millis))));
     }
 
     private void writeWindows(int count) {

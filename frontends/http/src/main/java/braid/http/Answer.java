@@ -2,9 +2,11 @@ package braid.http;
 
 import braid.json.Json;
 import braid.model.BraidException;
+import braid.model.Dates;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** The three forms in which changes are sent: what goes around and between their {@link Excerpts}. */
 abstract sealed class Answer {
@@ -15,6 +17,7 @@ abstract sealed class Answer {
     final Query query;
     private final List<Text> unsent = new ArrayList<>();
     private int unsentBytes;
+    private Supplier<Dates> dates = () -> Dates.NONE;
     private long changes;
 
     private Answer(Exchange exchange, Query query) {
@@ -46,6 +49,15 @@ abstract sealed class Answer {
     abstract void end(Place place, boolean finished) throws IOException;
 
     abstract void fail(BraidException refusal) throws IOException;
+
+    /** Says where the times of places come from. */
+    final void dateBy(Supplier<Dates> source) {
+        dates = source;
+    }
+
+    final Dates dates() {
+        return dates.get();
+    }
 
     final long changes() {
         return changes;
@@ -91,7 +103,7 @@ abstract sealed class Answer {
 
         @Override
         void end(Place place, boolean finished) throws IOException {
-            endWith(place.view(finished));
+            endWith(place.view(finished, dates()));
         }
 
         /** Sends the page, with the fields of a record after its changes. */
@@ -127,7 +139,7 @@ abstract sealed class Answer {
         @Override
         void progress(Place place) throws IOException {
             if (query.progress()) {
-                add(Text.of(Json.write(Place.at(place.cursor()).view(false)) + "\n"));
+                add(Text.of(Json.write(Place.at(place.cursor()).view(false, dates())) + "\n"));
             }
             send(false);
         }
@@ -135,7 +147,7 @@ abstract sealed class Answer {
         @Override
         void end(Place place, boolean finished) throws IOException {
             if (query.progress() || place.handOff() != null) {
-                add(Text.of(Json.write(place.view(finished)) + "\n"));
+                add(Text.of(Json.write(place.view(finished, dates())) + "\n"));
             }
             send(true);
         }
@@ -160,13 +172,13 @@ abstract sealed class Answer {
         /** A bare id would do for a browser, but npm's eventsource forgets an id that has no data. */
         @Override
         void progress(Place place) throws IOException {
-            addEvent("progress", Place.at(place.cursor()).view(false));
+            addEvent("progress", Place.at(place.cursor()).view(false, dates()));
             send(false);
         }
 
         @Override
         void end(Place place, boolean finished) throws IOException {
-            addEvent(place.handOff() == null ? "end" : "hand_off", place.view(finished));
+            addEvent(place.handOff() == null ? "end" : "hand_off", place.view(finished, dates()));
             send(true);
         }
 

@@ -77,7 +77,7 @@ final class BodyWrite {
         assurance.onPartSaved(ack.shard());
         for (int i = 0; i < ofPart.size(); i++) {
             int line = ofPart.get(i);
-            saved[line] = new Saved(partitions[line], ack.sequences()[i], ack.stamp());
+            saved[line] = new Saved(partitions[line], ack.sequences()[i], ack.stamp(), ack.savedAt());
         }
     }
 }

@@ -1,7 +1,6 @@
 package braid.http;
 
 import braid.host.Loop;
-import braid.model.Stamps;
 
 /**
  * Decides when a page that has changes, and room for more, is sent: once it has all that could be read at the time of its
@@ -36,8 +35,7 @@ final class PageEnd {
     }
 
     /** Hears of each batch, from the first that has a change. */
-    void onBatch(long completeStamp) {
-        long completeMillis = Stamps.toMillis(completeStamp);
+    void onBatch(long completeMillis) {
         long lagMillis = loop.wallMicros() / 1000 - completeMillis;
         deadline = Math.min(deadline, loop.nowMicros() + HOLD_MICROS);
         // Stamps from the future say as little about the end of the stream as those from long ago.

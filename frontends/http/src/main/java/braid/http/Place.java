@@ -4,8 +4,10 @@ import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_NULL;
 
 import braid.json.ChangeWriter;
 import braid.model.Cursor;
+import braid.model.Dates;
 import braid.model.HandOff;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -37,8 +39,9 @@ record Place(
         return new Place(cursor, null, null);
     }
 
-    View view(boolean finished) {
-        String time = ChangeWriter.time(cursor.position().completeStamp());
+    View view(boolean finished, Dates dates) {
+        String time = ChangeWriter.time(
+                Instant.ofEpochMilli(dates.millisOf(cursor.position().completeStamp())));
         return new View(cursor.toString(), time, finished, handOff == null ? null : viewOf(handOff));
     }
 

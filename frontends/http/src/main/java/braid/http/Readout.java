@@ -73,6 +73,7 @@ final class Readout {
         this.query = query;
         this.answer = Answer.in(query, exchange);
         this.reader = reader;
+        answer.dateBy(reader::dates);
         this.group = group;
         this.held =
                 site.context.newShare(() -> exchange.attempt(this::onEvicted)).chargedTo(exchange.channel());
@@ -182,10 +183,11 @@ final class Readout {
             }
             end(batch == null && reader.isFinished() && !isAtHandOff());
         } else if (pageEnd != null && !query.untilNow() && answer.changes() > 0) {
-            pageEnd.onBatch(places.values().stream()
-                    .mapToLong(place -> place.cursor().position().completeStamp())
-                    .min()
-                    .orElseThrow());
+            pageEnd.onBatch(reader.dates()
+                    .millisOf(places.values().stream()
+                            .mapToLong(place -> place.cursor().position().completeStamp())
+                            .min()
+                            .orElseThrow()));
         }
         return true;
     }

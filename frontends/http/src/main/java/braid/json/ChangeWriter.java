@@ -17,6 +17,7 @@ import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharsetDecoder;
 import java.nio.charset.CoderResult;
+import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
@@ -78,7 +79,7 @@ public final class ChangeWriter {
         writeBytes(KEY, "key_base64", bytes.hasKey() ? bytes.key() : null);
         writeBytes(VALUE, "value_base64", value);
         writeHeaders(bytes.headers());
-        field(TIME).writeString(timeOf(change.stamp()));
+        field(TIME).writeString(timeOf(change));
         if (bytes.hasTimestamp()) {
             json.writeNumberField("timestamp", bytes.timestamp());
         }
@@ -88,7 +89,11 @@ public final class ChangeWriter {
 
     /** Returns a stamp's time in RFC 3339, with milliseconds. */
     public static String time(long stamp) {
-        return RFC_3339.format(Stamps.toInstant(stamp));
+        return time(Stamps.toInstant(stamp));
+    }
+
+    public static String time(Instant time) {
+        return RFC_3339.format(time);
     }
 
     /** Returns whether bytes are well-formed UTF-8. */
@@ -209,10 +214,10 @@ public final class ChangeWriter {
     }
 
     /** Does the same as {@link #time}, once for a run of changes in one millisecond. */
-    public SerializableString timeOf(long stamp) {
-        if (Stamps.toMillis(stamp) != millis) {
-            millis = Stamps.toMillis(stamp);
-            time = new SerializedString(time(stamp));
+    public SerializableString timeOf(Scan change) {
+        if (change.millis() != millis) {
+            millis = change.millis();
+            time = new SerializedString(time(Instant.ofEpochMilli(millis)));
         }
         return time;
     }

@@ -3,7 +3,6 @@ package braid.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.host.Loop;
-import braid.model.Stamps;
 import braid.testing.World;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -70,7 +69,7 @@ final class PageEndTest {
 
     private void batchAfter(int millis, long ageMillis) {
         assertThat(isSentAfter(millis)).isFalse();
-        end.onBatch(Stamps.ofMillis(loop.wallMicros() / 1000 - ageMillis));
+        end.onBatch(loop.wallMicros() / 1000 - ageMillis);
     }
 
     private boolean isSentAfter(int millis) {

@@ -4,7 +4,6 @@ import static org.apache.kafka.common.record.internal.DefaultRecordBatch.RECORD_
 
 import braid.client.Scan;
 import braid.model.ChangeFormat;
-import braid.model.Stamps;
 import braid.wire.ByteReader;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
@@ -40,7 +39,7 @@ final class Encoder {
 
     /** Returns the time that a record's producer gave it, or for any other change the time when it was saved. */
     static long timestampOf(Scan scan) {
-        return scan.bytes().hasTimestamp() ? scan.bytes().timestamp() : Stamps.toMillis(scan.stamp());
+        return scan.bytes().hasTimestamp() ? scan.bytes().timestamp() : scan.millis();
     }
 
     void add(Scan scan) {

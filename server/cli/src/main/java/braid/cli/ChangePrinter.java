@@ -63,7 +63,7 @@ final class ChangePrinter {
 
     private void appendLine(Scan change) {
         Bytes value = change.bytes().value();
-        append(writer.timeOf(change.stamp()).getValue() + "  " + change.table().name());
+        append(writer.timeOf(change).getValue() + "  " + change.table().name());
         append(value == null ? "  delete  " : "  put  ");
         if (change.bytes().hasKey()) {
             show(change.bytes().key());

@@ -10,6 +10,7 @@ import braid.client.Change;
 import braid.config.NodeConfig;
 import braid.config.NodeConfig.Policy;
 import braid.config.NodeConfig.Tuning;
+import braid.model.Dates;
 import braid.model.Feed;
 import braid.model.Layout;
 import braid.model.PartitionIds;
@@ -26,10 +27,12 @@ import braid.testing.World;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -79,6 +82,7 @@ final class SimCluster {
     private final Map<Integer, Feed> feeds = new TreeMap<>();
     private final Map<Integer, Long> prunedThrough = new TreeMap<>();
     private final List<Long> sentAtMillis = new ArrayList<>();
+    private final Set<Dates> datings = new HashSet<>(Set.of(Dates.NONE));
     private int clients;
 
     /** Starts the nodes, which form a cluster as time passes. */
@@ -201,6 +205,11 @@ final class SimCluster {
         return (int) sentAtMillis.stream().takeWhile(sent -> sent <= oldThrough).count();
     }
 
+    /** Returns every way in which a node has translated stamps into times. There is one until all clocks go back. */
+    Set<Dates> datings() {
+        return datings;
+    }
+
     /** Returns the nodes that have not been drained or destroyed. */
     List<SimNode> members() {
         return nodes.stream().filter(node -> !node.leaving).toList();
@@ -314,6 +323,7 @@ final class SimCluster {
                 .forEach(this::learn);
         look.run();
         catalog.onChange(look);
+        catalog.onChange(() -> datings.add(catalog.dates()));
     }
 
     /** Some node's copy has each layout before it is dropped, so none is missed here. */

@@ -10,7 +10,6 @@ import braid.model.ErrorCode;
 import braid.model.Header;
 import braid.model.PartitionIds;
 import braid.model.Position;
-import braid.model.Stamps;
 import braid.simulation.check.Write;
 import braid.testing.SimHost;
 import braid.wire.Bytes;
@@ -164,7 +163,10 @@ final class SimHttp {
                 && change.required("op").asText().equals(value.isNull() ? "delete" : "put")
                 && change.required("partition").asInt() == PartitionIds.partition(position.partition())
                 && change.required("sequence").asLong() == position.sequence()
-                && Instant.parse(change.required("time").asText()).toEpochMilli() == Stamps.toMillis(position.stamp());
+                && cluster.datings().stream()
+                        .anyMatch(dates -> dates.millisOf(position.stamp())
+                                == Instant.parse(change.required("time").asText())
+                                        .toEpochMilli());
         check(agrees, "A change disagrees with its cursor", change);
         return write;
     }

@@ -3,6 +3,7 @@ package braid.simulation;
 import static braid.model.Invariants.check;
 
 import braid.model.Cursor;
+import braid.model.Dates;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.HandOff;
@@ -16,6 +17,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /** Follows one view over HTTP, with one request after another, each in any form and from the last cursor. */
 final class SimHttpReader implements SimHttp.Listener {
@@ -48,9 +50,6 @@ final class SimHttpReader implements SimHttp.Listener {
         this.reading = cluster.history.read(http.host.name(), view);
         if (cursor != null) {
             reading.resumes(cursor);
-        } else if (isTime) {
-            reading.startsAfter(
-                    Position.passed(Stamps.ofMillis(Instant.parse(from).toEpochMilli()) - 1));
         }
         ask();
     }
@@ -77,6 +76,20 @@ final class SimHttpReader implements SimHttp.Listener {
                 reading.startsAtEarliest(cluster.trimmableWrites());
             } else if (from.equals("latest")) {
                 reading.startsAtLatest();
+            } else if (from.contains(":")) {
+                Position position = Cursor.parse(start).position();
+                long millis = Instant.parse(from).toEpochMilli();
+                check(
+                        cluster.datings().stream()
+                                .anyMatch(dates -> Stream.concat(
+                                                Stream.of(0L),
+                                                dates.shifts().stream().map(Dates.Shift::leadMillis))
+                                        .anyMatch(lead ->
+                                                position.equals(Position.passed(Stamps.ofMillis(millis + lead) - 1)))),
+                        "A start by time is at another time",
+                        this,
+                        position);
+                reading.startsAfter(position);
             }
             onCursor(Cursor.parse(start));
         }

@@ -5,7 +5,6 @@ import static braid.model.Invariants.check;
 import braid.client.BraidClient;
 import braid.link.Futures;
 import braid.model.ErrorCode;
-import braid.model.Stamps;
 import braid.model.Table;
 import braid.simulation.check.Loss;
 import braid.simulation.check.Write;
@@ -76,7 +75,8 @@ final class SimWriter {
                 .max()
                 .orElseThrow();
         check(
-                Stamps.toMillis(write.position().stamp()) <= latest + STAMP_LEAD_MILLIS,
+                cluster.datings().stream()
+                        .anyMatch(dates -> dates.millisOf(write.position().stamp()) <= latest + STAMP_LEAD_MILLIS),
                 "A stamp is ahead of every clock",
                 write);
     }

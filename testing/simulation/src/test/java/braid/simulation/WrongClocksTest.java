@@ -2,14 +2,25 @@ package braid.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import braid.model.Stamps;
+import braid.client.Batch;
+import braid.client.Change;
+import braid.client.ReadOptions;
+import braid.client.Reader;
+import braid.client.Start;
+import braid.protocol.KafkaProtocol.FindOffset;
+import braid.protocol.KafkaProtocol.Goal;
+import braid.protocol.KafkaProtocol.Offset;
+import braid.simulation.check.Write;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Stamps never fall, so a time from the future must not get into one. */
+/** Stamps never fall. So a time from the future must not get into one, and if it does, dates must part from stamps. */
 class WrongClocksTest extends Story {
     private static final Duration YEAR = Duration.ofDays(365);
 
@@ -61,8 +72,85 @@ class WrongClocksTest extends Story {
         assertDatedAhead(YEAR);
     }
 
+    @ParameterizedTest
+    @CsvSource({"1,false", "1,true", "3,false", "3,true"})
+    void datesAndStartsByTimeFollowAllClocksBack(int nodes, boolean restarting) {
+        start(nodes, 2, 20, 1);
+        Reader following = world.await(cluster.operator.openReader(ReadOptions.feed("changes")));
+        for (int leaps = 0; leaps < 2; leaps++) {
+            setAllClocks(YEAR, restarting);
+            pass(3);
+            assertDatedAhead(YEAR);
+            setAllClocks(Duration.ZERO, restarting);
+            assertDatedAhead(Duration.ZERO);
+        }
+        pass(5);
+        save(keyIn(1));
+        pass(5);
+        Instant between = now();
+        pass(1);
+        Write last = save(keyIn(0));
+
+        List<Change> since =
+                read(ReadOptions.feed("changes").from(Start.at(between)).untilNow());
+
+        assertThat(since)
+                .extracting(Change::stamp)
+                .containsExactly(last.position().stamp());
+        assertThat(since.get(0).time()).isBetween(between, now().plusSeconds(1));
+        List<Change> followed = new ArrayList<>();
+        await(() -> {
+            Batch batch = following.poll();
+            followed.addAll(batch == null ? List.of() : batch.changes());
+            return followed.stream()
+                    .anyMatch(change -> change.stamp() == last.position().stamp());
+        });
+        assertThat(followed.get(followed.size() - 1).time())
+                .isEqualTo(since.get(0).time());
+        Offset found = world.await(
+                cluster.operator.call(new FindOffset(changes.id(), 0, Goal.TIMESTAMP, between.toEpochMilli())));
+        assertThat(found.changes()).isEqualTo(5);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 30 * 365})
+    void aStartByTimeSkipsNothingForClocksThatWereBehindForAWhile(int days) {
+        start(1, 2, 20, 1);
+        pass(5);
+        Instant before = now();
+        pass(1);
+        List<Write> writes = new ArrayList<>(List.of(save(keyIn(0))));
+        for (Duration offset : List.of(Duration.ofDays(-days), Duration.ZERO)) {
+            setAllClocks(offset, true);
+            writes.add(save(keyIn(0)));
+            pass(2);
+
+            assertThat(read(ReadOptions.feed("changes").from(Start.at(before)).untilNow()))
+                    .hasSameSizeAs(writes);
+        }
+        assertDatedAhead(Duration.ZERO);
+    }
+
+    private void setAllClocks(Duration offset, boolean restarting) {
+        cluster.nodes.forEach(node -> node.setClockOffset(offset));
+        if (restarting) {
+            cluster.nodes.forEach(node -> node.host.kill());
+            cluster.nodes.forEach(SimNode::restart);
+        }
+    }
+
+    private Instant now() {
+        return Instant.ofEpochMilli(cluster.operatorHost.loop().wallMicros() / 1000);
+    }
+
     private void assertDatedAhead(Duration offset) {
-        long saved = Stamps.toMillis(save(keyIn(0)).position().stamp());
+        long stamp = save(keyIn(0)).position().stamp();
+        long saved = read(ReadOptions.feed("changes")
+                        .from(Start.afterStamp(stamp - 1))
+                        .untilNow())
+                .get(0)
+                .time()
+                .toEpochMilli();
         long expected = cluster.operatorHost.loop().wallMicros() / 1000 + offset.toMillis();
         assertThat(saved).isBetween(expected - 1_000, expected + 1_000);
     }
