@@ -7,6 +7,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [abandoned-join](abandoned-join.md) | An interrupted join left a member that stalled its group for good |
 | [absent-voter-beside-stuck-disk](absent-voter-beside-stuck-disk.md) | A leader gave up its only useful follower |
 | [acknowledged-after-its-part-was-lost](acknowledged-after-its-part-was-lost.md) | A write was acknowledged after a recovery had given up a part of it |
+| [all-clocks-misdated-later-changes](all-clocks-misdated-later-changes.md) | After all clocks had been ahead, every later change was misdated |
 | [another-clusters-file](another-clusters-file.md) | A command failed for the settings file of another local cluster |
 | [assigned-group-skipped-quiet-partitions](assigned-group-skipped-quiet-partitions.md) | A Kafka group that used assign() skipped what came to its quiet partitions |
 | [backfill-changed-places](backfill-changed-places.md) | After a backfill, results by event time were wrong |

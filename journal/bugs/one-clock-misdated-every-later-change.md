@@ -16,10 +16,6 @@ all clocks make, changes still get the time from before it. There are two new me
 
 **Left.** A cluster of one node has no witness, and believes its clock. So does a node that starts with a clock that is ahead beside
 another such clock, and so do all if every clock leaps. Refusing those would misdate changes after a true step, such as a
-resumed machine's, and a start by time would then skip them. Stamps that are ahead already stay so.
-A node cannot tell that it was ahead from being behind now: both are a clock below its last stamp. So only the dates can follow the clock back, and
-they would have to be kept apart from stamps: a list in the catalog of how far stamps lead from which stamp on, used by every client, frontend, search and lag.
-That was designed and not built. Its open danger is a node that boots once with an old clock. Two spans of stamps then have the same dates, and a start by
-time that picks the later one skips changes. Today a start by time gives too many changes or an error, and skips none.
+resumed machine's, and a start by time would then skip them. [Dates follow such clocks back](all-clocks-misdated-later-changes.md).
 
 **Test.** `WrongClocksTest`. Tests that needed stamps from the future now set all of a shard's clocks.
