@@ -45,7 +45,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [earliest-overran-the-size](earliest-overran-the-size.md) | Starts at `earliest` let a node outgrow `retention.size` by 8 s of writes |
 | [empty-founder-second-cluster](empty-founder-second-cluster.md) | A founder on an empty disk started a second cluster |
 | [empty-lines-reserved-memory](empty-lines-reserved-memory.md) | A body of empty lines was charged as the most changes |
-| [empty-recovery-dropped-groups](empty-recovery-dropped-groups.md) | A shard that was recovered empty dropped its groups unannounced |
+| [empty-recovery-dropped-groups](empty-recovery-dropped-groups.md) | A recovery dropped groups, and their consumers skipped kept changes |
 | [failed-repair-counted-as-sound](failed-repair-counted-as-sound.md) | A repair whose sync failed counted as sound after a restart |
 | [false-end-of-partition](false-end-of-partition.md) | A Kafka consumer was told that it was at a partition's end while older records waited |
 | [fast-reader-held-to-a-slow-team](fast-reader-held-to-a-slow-team.md) | A fast reader that reached a slower team was held to its pace |

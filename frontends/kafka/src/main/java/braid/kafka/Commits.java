@@ -9,6 +9,8 @@ import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
+import braid.protocol.GroupProtocol.GetGroupTicket;
+import braid.protocol.GroupProtocol.GroupTicket;
 import braid.protocol.GroupProtocol.KafkaGroup;
 import braid.protocol.GroupProtocol.KafkaOffset;
 import braid.protocol.GroupProtocol.ReadKafkaGroup;
@@ -23,6 +25,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
@@ -280,6 +283,7 @@ final class Commits {
                             topic.partitionIndexes().stream().distinct().toList()));
         }
         List<CompletableFuture<OffsetFetchResponseTopic>> topics = new ArrayList<>();
+        Supplier<CompletableFuture<Boolean>> mayBeLost = askOnceIfLost(call);
         asked.forEach((topic, partitions) -> topics.add(answer(
                 call,
                 topic,
@@ -287,8 +291,21 @@ final class Commits {
                 stored.getOrDefault(topic, Map.of()),
                 pasts.get(topic),
                 last.dropped().mayInclude(topic),
+                mayBeLost,
                 !record.members().isEmpty())));
         return Futures.all(topics).thenApply(new OffsetFetchResponseData()::setTopics);
+    }
+
+    private static Supplier<CompletableFuture<Boolean>> askOnceIfLost(Call<OffsetFetchRequestData> call) {
+        CompletableFuture<Void> wanted = new CompletableFuture<>();
+        CompletableFuture<Boolean> answer = wanted.thenCompose(now -> call.caller()
+                        .client
+                        .call(new GetGroupTicket(call.request().groupId())))
+                .thenApply(GroupTicket::mayBeOfALostGroup);
+        return () -> {
+            wanted.complete(null);
+            return answer;
+        };
     }
 
     private static CompletableFuture<OffsetFetchResponseTopic> answer(
@@ -298,6 +315,7 @@ final class Commits {
             Map<Integer, KafkaOffset> stored,
             @Nullable Past past,
             boolean readADroppedFeed,
+            Supplier<CompletableFuture<Boolean>> mayBeLost,
             boolean hasMembers) {
         CompletableFuture<List<Long>> offsets = call.caller()
                 .currentTopic(topic)
@@ -307,7 +325,8 @@ final class Commits {
                             .forEach(partition ->
                                     call.connection().claims.onResumed(new TopicPartition(topic, partition), feed));
                     return Futures.all(partitions.stream()
-                                    .map(new StartOffsets(call.caller(), feed, stored, past, readADroppedFeed)::of)
+                                    .map(new StartOffsets(
+                                            call.caller(), feed, stored, past, readADroppedFeed, mayBeLost)::of)
                                     .toList())
                             .thenCompose(found -> {
                                 List<KafkaOffset> firsts = IntStream.range(0, found.size())

@@ -13,6 +13,7 @@ import braid.protocol.KafkaProtocol.Offset;
 import braid.protocol.Numbering;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,13 +28,15 @@ import org.jspecify.annotations.Nullable;
  * @param committed the group's offsets under the topic's name, by partition
  * @param past what the group has done so far, if it was ever given the topic
  * @param readADroppedFeed whether it may have read a dropped feed of this name, whose offsets it no longer has
+ * @param mayBeLost says whether a recovery or a restore may have lost offsets of the group, or the whole group
  */
 record StartOffsets(
         Caller caller,
         Feed feed,
         Map<Integer, KafkaOffset> committed,
         @Nullable Past past,
-        boolean readADroppedFeed) {
+        boolean readADroppedFeed,
+        Supplier<CompletableFuture<Boolean>> mayBeLost) {
     /**
      * @param sinceMillis when the group began to read the topic
      * @param hasRebalanced whether the generation is over that was first given the topic
@@ -52,8 +55,24 @@ record StartOffsets(
     /** How far the stamps of two shards may differ before an unchecked offset is doubted. */
     private static final long SKEW_MILLIS = 2_000;
 
-    /** An offset in a dropped feed of the same name means that nothing of this one has been read. */
     CompletableFuture<Start> of(int partition) {
+        return byRecord(partition)
+                .thenCompose(start -> !start.equals(Start.NONE) || !exists(partition)
+                        ? completedFuture(start)
+                        : mayBeLost
+                                .get()
+                                .thenCompose(lost -> lost
+                                        ? caller.outages.either(
+                                                feed, partition, () -> oldest(partition), Outages::refusal)
+                                        : completedFuture(start)));
+    }
+
+    private boolean exists(int partition) {
+        return partition >= 0 && partition < Topics.partitionsOf(feed);
+    }
+
+    /** An offset in a dropped feed of the same name means that nothing of this one has been read. */
+    private CompletableFuture<Start> byRecord(int partition) {
         KafkaOffset offset = committed.get(partition);
         if (offset != null && offset.identity() != feed.identity()) {
             return completedFuture(Start.ZERO);
@@ -65,7 +84,7 @@ record StartOffsets(
                     : caller.outages.either(
                             feed, partition, () -> check(offset, stored), () -> completedFuture(stored));
         }
-        if (partition < 0 || partition >= Topics.partitionsOf(feed)) {
+        if (!exists(partition)) {
             return completedFuture(Start.NONE);
         }
         if (readADroppedFeed || committed.values().stream().anyMatch(other -> other.identity() != feed.identity())) {

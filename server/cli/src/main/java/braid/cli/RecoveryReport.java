@@ -60,7 +60,8 @@ final class RecoveryReport {
             text.append("No log is left of ")
                     .append(Words.shards(empty))
                     .append(", so the groups that were kept there are lost, whichever feeds they read.")
-                    .append(" Before their consumers start again, seek the groups that 'braid group list' lacks.\n");
+                    .append(
+                            " Their consumers will start at the earliest change. Seek any that is not back within the retention.\n");
         }
         if (!applied) {
             text.append("Nothing was changed. If a missing node can come back with its disk, start it instead.")

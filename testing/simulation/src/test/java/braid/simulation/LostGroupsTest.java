@@ -76,6 +76,15 @@ final class LostGroupsTest extends Story {
     }
 
     @Test
+    void aKafkaGroupThatWasLostIsGivenTheOldestOffset() {
+        put(0, "unread");
+        assertThat(kafkaStartOf(inLostShard)).isEqualTo(-1);
+        loseAllOfShardOne();
+
+        assertThat(kafkaStartOf(inLostShard)).isZero();
+    }
+
+    @Test
     void newGroupsStartAtTheEndInOtherShardsAndOnceTheRetentionHasPassed() {
         loseAllOfShardOne();
         put(0, "older");
