@@ -68,7 +68,7 @@ have lost nothing. Counting logs would leave a new shard waiting for the operato
 | 10 of the next 30,000 | Only a learner had the best log, mostly the witness, so the voters could not win and it could not stand. | A learner may stand, and hands over if it wins. |
 | 2 of those 30,000 | A rejoining replica whose tombstone had been wiped believed an old disk with two voters. | It first hears the voters that its maker named, or a trusted replica. |
 
-One more of the 25,000 lost an entry in a shard with two voters. It passes since these fixes, and was not traced.
+One more of the 25,000 lost an entry in a shard with two voters. It was [traced later](#the-run-that-was-not-traced).
 
 With those fixes, seeds 0 to 29,999 lost nothing, and one did not heal. In seed 23032, a voter had an empty log from the
 time that it was joining, the other voter had restarted, and a former member no longer answered. The last fix above then
@@ -83,6 +83,22 @@ Two guesses were wrong:
 - Random faults seemed enough. But for 11 of the 14 rules there were then, 200 such runs still passed without the rule.
   The runs now also stage ambushes, and still miss the rules that need
   one particular late message or two lost disks. The stories cover those.
+
+## The run that was not traced
+
+The journal had not kept the seeds. At `e86e2929`, the last commit before the fixes, seeds 5,000 to 29,999 fail seven times, as often as the table and
+that one run together. So that range is very likely the 25,000. Which of its five losses had been passed over cannot be told, so all were traced.
+
+| Seeds | Story |
+| --- | --- |
+| 10057, 12164 | A leader alone has the step from three voters to two. The other two go on, one loses its disk, and it elects the first. |
+| 8162, 12057, 27211 | A returns on a disk from when A and B were the only voters. B has left since, and is made anew to join. It has a tombstone, but hears only A, and elects it. |
+| 16817, 29980 | Nothing is lost, but a shard does not heal. |
+
+So the run was a third case of a row of the table, and no new cause. The tombstone's last entry cured it, and the five pass at `b6268157`.
+
+The second story had no test of its own. Writing one for today's code showed [two ways in which it still lost entries](bugs/rejoining-replica-elected-an-old-disk.md)
+once the tombstone was gone.
 
 ## Each rule has a test that fails without it
 

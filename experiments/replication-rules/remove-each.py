@@ -39,6 +39,8 @@ RULES = [
     ("the newest log decides", "TermInquiry", "answer.last().isAfter(membersKnownAt)", "false"),
     ("a term more during a change", "TermInquiry", "settled && members.all()", "members.all()"),
     ("a learner takes a term more if two are silent", "TermInquiry", "&& waitingFor().size() <= 1", ""),
+    ("a joiner believes no log that calls it a voter", "TermInquiry", "return members.isVoter(self.node) ||", "return"),
+    ("until the catalog names it as one", "TermInquiry", "joining = null;", ""),
     ("no vote in an older ballot", "Election", "!inquiry.mayPrecede(candidate, self.term())", "true"),
     ("mark a voter absent", "Leadership", "MemberSteps.withAbsent(self.members(), voter)", "self.members()"),
     ("only after five seconds", "RollCall", "5_000_000", "1_000_000"),
@@ -71,11 +73,11 @@ def failures_without(rule):
         file.write_text(changed)
         output = subprocess.run(
             ["nice", "mvn", "-q", "-B", "-Dquick", "test", "-pl", "raft", "-am", "-Dsurefire.failIfNoSpecifiedTests=false",
-             "-Dtest=AbsentVoterTest,StuckVoterTest,OtherSurvivorTest,ReturningReplicaTest,ReplicationFuzzTest", *sys.argv[1:], "-DargLine=-XX:ActiveProcessorCount=2"],
+             "-Dtest=AbsentVoterTest,StuckVoterTest,OtherSurvivorTest,RejoiningReplicaTest,ReturningReplicaTest,ReplicationFuzzTest", *sys.argv[1:], "-DargLine=-XX:ActiveProcessorCount=2"],
             cwd=copy, capture_output=True, text=True).stdout
     if "COMPILATION ERROR" in output:
         sys.exit(f"{name}: does not compile\n{output}")
-    stories = sorted(set(re.findall(r"(?:AbsentVoter|StuckVoter|OtherSurvivor|ReturningReplica)Test\.(\w+)\S* -- Time", output)))
+    stories = sorted(set(re.findall(r"(?:AbsentVoter|StuckVoter|OtherSurvivor|RejoiningReplica|ReturningReplica)Test\.(\w+)\S* -- Time", output)))
     fuzz = re.search(r"(\d+) runs failed", output)
     return name, stories, fuzz.group(1) if fuzz else "0"
 

@@ -223,6 +223,13 @@ public final class Raft {
         self.onKnownToHaveBeenLed();
     }
 
+    /** The catalog counts this replica among the voters, whatever it was made as. */
+    public void onNamedAsVoter() {
+        if (inquiry != null) {
+            inquiry.onNamedAsVoter();
+        }
+    }
+
     /** This replica has just started from a copy of its folder. */
     public void onCopied() {
         self.becomeCopied();

@@ -7,6 +7,7 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The first thing a replica does. An earlier incarnation may have voted in terms that this disk has forgotten, so it
@@ -23,6 +24,9 @@ final class TermInquiry {
     private final Self self;
     private final TreeSet<Integer> asked = new TreeSet<>();
     private final TreeMap<Integer, Answer> answers = new TreeMap<>();
+    /** The members that its maker named, while this replica may be one that is still to join them. */
+    private @Nullable Members joining;
+
     private Members members;
     private long membersIndex;
     private LogPosition membersKnownAt;
@@ -37,6 +41,11 @@ final class TermInquiry {
         membersKnownAt = self.log.last();
         highestTerm = self.term();
         members.all().forEach(this::ask);
+        Members named = self.state().firstMembers();
+        if (self.state().blank() && !named.isVoter(self.node)) {
+            joining = named;
+            named.voters().stream().filter(each -> !asked.contains(each)).forEach(this::ask);
+        }
     }
 
     /** Asks a node, unless it has answered. */
@@ -51,6 +60,10 @@ final class TermInquiry {
         if (asked.contains(node)) {
             send(node);
         }
+    }
+
+    void onNamedAsVoter() {
+        joining = null;
     }
 
     void tick() {
@@ -130,20 +143,24 @@ final class TermInquiry {
     }
 
     List<Integer> waitingFor() {
-        List<Integer> awaited = mayBeMisled() ? self.members().voters() : members.presentOrFormer();
+        List<Integer> awaited = mayBeMisled() ? self.state().firstMembers().voters() : members.presentOrFormer();
         return awaited.stream().filter(voter -> !isHeard(voter)).toList();
     }
 
     /**
      * Any log is newer than an empty one, even an old disk's. So a replica that was made to join does not let untrusted
-     * answers overrule its maker before it has heard the voters that its maker named.
+     * answers overrule its maker before it has heard the voters that its maker named. Nor does it believe any log that
+     * calls it a voter: that may be from an earlier time as a member, as is a trusted replica's that has been cut off
+     * since, or the beginning of its own.
      */
     private boolean mayBeMisled() {
-        Members named = self.members();
-        return self.log.lastIndex() == 0
-                && !named.isVoter(self.node)
-                && !named.voters().stream().allMatch(this::isHeard)
-                && answers.values().stream().noneMatch(Answer::trusted);
+        if (joining == null
+                || joining.voters().stream().allMatch(this::isHeard)
+                || joining.hasMajority(this::vouches)) {
+            return false;
+        }
+        return members.isVoter(self.node)
+                || (self.log.lastIndex() == 0 && answers.values().stream().noneMatch(Answer::trusted));
     }
 
     private boolean isHeard(int node) {

@@ -182,6 +182,9 @@ public final class Replicas {
             startAnew(shard, 0, members);
         } else if (!neverLed) {
             replica.touch().onKnownToHaveBeenLed();
+            if (members.isVoter(surroundings.self())) {
+                replica.touch().onNamedAsVoter();
+            }
         }
     }
 
