@@ -95,7 +95,8 @@ final class Model {
         }
 
         private void elect() {
-            int lastTrial = state.entries < bounds.entries ? Math.min(state.highestTerm(), bounds.terms - 1) : 0;
+            boolean mayStand = state.entries < bounds.entries && bounds.start.hasMoreCandidates();
+            int lastTrial = mayStand ? Math.min(state.highestTerm(), bounds.terms - 1) : 0;
             for (int term = Math.max(1, node.term); term <= lastTrial; term++) {
                 for (int backers = 1; backers <= state.everyone(); backers++) {
                     if (protocol.winsTrial(state, self, term, backers)) {

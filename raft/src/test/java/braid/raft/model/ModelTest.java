@@ -16,7 +16,9 @@ class ModelTest {
         "ONE_OUT,     3, 2, 2, 1",
         "ANOTHER_OUT, 3, 2, 1, 2",
         "FORKED,      4, 2, 1, 1",
-        "REPLACED,    4, 1, 1, 1"
+        "REPLACED,    4, 1, 1, 1",
+        "LAST_JOINS,  5, 1, 1, 1",
+        "ALL_JOINED,  5, 1, 1, 1"
     })
     void nothingIsLostAndServiceReturns(Start start, int nodes, int terms, int entries, int restarts) {
         Outcome outcome = search(new Model(new Bounds(start, nodes, terms, entries, restarts, 0)));

@@ -58,7 +58,8 @@ final class Protocol {
         int awaited = config.voters() | (follows(Rule.THIRD_ANSWERS) ? config.former() : 0);
         boolean enough = covers(heard, follows(Rule.ABSENT_NOT_AWAITED) ? awaited : config.all())
                 || isQuorum(node.heardTrusted, config, Rule.BOTH_VOTE);
-        boolean termMore = has(awaited, asker) || Integer.bitCount(awaited & ~heard) > 1;
+        boolean termMore =
+                has(awaited, asker) || (Integer.bitCount(awaited & ~heard) > 1 && follows(Rule.LEARNER_TERM_MORE));
         return !enough ? UNKNOWN : termMore ? node.highestTerm + 1 : node.highestTerm;
     }
 

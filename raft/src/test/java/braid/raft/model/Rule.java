@@ -16,6 +16,8 @@ enum Rule {
     NEWEST_LOG_DECIDES,
     /** It takes a term more while that log's members are not committed, since one that they omit may be a candidate. */
     TERM_MORE_IN_A_CHANGE,
+    /** A learner takes a term more if two voters are silent: one may have made it a voter, and one may hold its vote. */
+    LEARNER_TERM_MORE,
     /** Until trusted, it does not vote in the next term for a node that did not answer, whose ballot may be older. */
     NO_VOTE_IN_AN_OLDER_BALLOT,
     /** A replica that starts does not wait for a member that is no voter. */

@@ -39,7 +39,8 @@ public final class Search {
         Bounds bounds = new Bounds(Start.valueOf(args[0]), limits[0], limits[1], limits[2], limits[3], limits[4]);
         Rule[] without = Arrays.stream(args, 6, args.length).map(Rule::valueOf).toArray(Rule[]::new);
         long began = System.nanoTime();
-        Outcome outcome = run(new Model(bounds, without), 6, Integer.getInteger("table.bits", 30));
+        Outcome outcome =
+                run(new Model(bounds, without), Integer.getInteger("threads", 6), Integer.getInteger("table.bits", 30));
         System.out.printf(
                 "%s: %,d states in %d s, %s%n",
                 String.join(" ", args),

@@ -2,6 +2,8 @@ package braid.raft.model;
 
 import braid.raft.model.Node.Phase;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 
 /** Where a search begins. A longer past gives old disks more to remember than a search could reach from the first. */
@@ -17,7 +19,13 @@ enum Start {
     /** C was absent and has been replaced by D, and knows of neither. */
     REPLACED,
     /** A alone has an entry that makes C absent. Meanwhile C has come to lead, and has replaced A by D. */
-    FORKED;
+    FORKED,
+    /** A move to new nodes has made all of them voters but the last, which is a learner. */
+    LAST_JOINS,
+    /** It has made the last one a voter too. */
+    ALL_JOINED,
+    /** Of five voters, A and D know that F is the sixth. F has voted for D, and has forgotten both on an old disk. */
+    SIXTH_FORGOT;
 
     static final Config FOUNDERS = new Config(0b111, 0, 0);
 
@@ -52,7 +60,44 @@ enum Start {
                         .plus(2, new Config(B | C | D, 0, 0));
                 yield ledBy(2, List.of(out.before, last, last, last));
             }
+            case LAST_JOINS -> ledBy(0, Collections.nCopies(nodes, moving(nodes, nodes - 1)));
+            case ALL_JOINED -> ledBy(0, Collections.nCopies(nodes, moving(nodes, nodes)));
+            case SIXTH_FORGOT -> sixthForgot();
         };
+    }
+
+    /** Six nodes have too many states for a search in which any of them may stand. */
+    boolean hasMoreCandidates() {
+        return this != SIXTH_FORGOT;
+    }
+
+    /** Returns the log of a move that made all new nodes learners, and has then promoted them one by one. */
+    private static Log moving(int nodes, int voters) {
+        int everyone = Config.only(nodes) - 1;
+        Log log = Log.empty(FOUNDERS);
+        for (int count = 3; count <= voters; count++) {
+            int promoted = Config.only(count) - 1;
+            log = log.plus(1, new Config(promoted, everyone & ~promoted, 0));
+        }
+        return log;
+    }
+
+    private static State sixthForgot() {
+        int candidate = 3;
+        int sixth = 5;
+        Protocol protocol = new Protocol(EnumSet.allOf(Rule.class));
+        State state = LAST_JOINS.state(6);
+        Log old = state.committed;
+        protocol.propose(state, 0, new Config(state.everyone(), 0, 0));
+        for (int saver : List.of(0, candidate, sixth)) {
+            protocol.save(state, saver, 1, state.appendedIn(1));
+        }
+        protocol.stand(state, candidate, 1, B | C | D | Config.only(sixth));
+        protocol.vote(state, sixth, candidate);
+        state.replace(sixth, new Node(1, old));
+        state.damaged = Config.only(sixth);
+        state.entries = 0;
+        return state;
     }
 
     /** Adds both entries of a step between two voters and three. */
