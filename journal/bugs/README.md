@@ -126,6 +126,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [recovered-catalog-deleted-sound-replicas](recovered-catalog-deleted-sound-replicas.md) | After a recovery of the catalog from an old copy, nodes deleted sound replicas |
 | [refused-commit-was-stored](refused-commit-was-stored.md) | A refused Kafka commit sent its group back to offset 0 |
 | [refused-write-saved-later](refused-write-saved-later.md) | A write that a node had refused was saved later, over newer ones |
+| [rejoining-replica-elected-an-old-disk](rejoining-replica-elected-an-old-disk.md) | A replica that joined again elected an old disk, and committed entries were lost |
 | [repeated-name-in-a-value](repeated-name-in-a-value.md) | A JSON value in which a name repeated was refused |
 | [replica-without-history](replica-without-history.md) | A replica without its history counted as a sound copy |
 | [resize-left-streams-uneven](resize-left-streams-uneven.md) | Repeated resizes left streams uneven |
