@@ -221,7 +221,7 @@ final class ReplicaDisposer {
                 && replica.shard() != Catalog.SHARD
                 && succession.hasEnded(replica.term())
                 && replica.lastIndex() > 0
-                && (succession.wasOutlivedBy(replica.lastTerm(), lastChangeIn(replica))
+                && (succession.wasOutlivedBy(replica.lastTerm(), catalog.dates().millisOf(lastChangeIn(replica)))
                         || !(succession.hasGivenUp(replica) || isOutvoted(replica, census)));
     }
 

@@ -2,7 +2,6 @@ package braid.control;
 
 import braid.catalog.Catalog;
 import braid.catalog.Kind;
-import braid.model.Stamps;
 import braid.raft.Eras;
 import braid.replication.ReplicaStatus;
 import java.util.Collections;
@@ -55,11 +54,11 @@ record Succession(List<Step> steps) {
     }
 
     /** Returns whether a change of a term is later than the recovery that ended its era, so that no operator gave it up. */
-    boolean wasOutlivedBy(long term, long stamp) {
+    boolean wasOutlivedBy(long term, long millis) {
         return steps.stream()
                 .filter(step -> Eras.of(step.term) > Eras.of(term))
                 .findFirst()
-                .filter(step -> Eras.isDated(step.term) && Stamps.toMillis(stamp) > Eras.begunByMillis(step.term))
+                .filter(step -> Eras.isDated(step.term) && millis > Eras.begunByMillis(step.term))
                 .isPresent();
     }
 

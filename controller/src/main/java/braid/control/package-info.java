@@ -15,7 +15,7 @@
  *       of use. {@code Restores} records a start from a backup.
  * </ul>
  *
- * <p>May use: protocol, catalog, config, peer, raft, replication, reshape, shard.
+ * <p>May use: protocol, catalog, config, history, partition, peer, raft, replication, reshape, shard.
  */
 @NullMarked
 package braid.control;
