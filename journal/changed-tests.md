@@ -4,7 +4,10 @@ A review by someone who wrote none of the changes judged each from its diff, and
 
 | Test | Why it changed | As strict? |
 | --- | --- | --- |
-| `CostsTest`, idle partitions | It failed once receipts were shorter: journal segments follow the size of checkpoints. | **No.** The journal is held to 240 bytes a partition, and its files are not counted. |
+| `CostsTest`, idle partitions | It failed once receipts were shorter: journal segments follow the size of checkpoints. | Not at its tiny sizes. There 0.4.0 added 18 and then 30 files, and now 6 and then 51 are added, and the journal is held to 240 bytes a partition. A second test, at the real sizes, counts all files and allows no new one. |
+| `HistoryRateTest`, a wait with another cause | It demanded that the rate stay at its floor, which was the bug. | It demands that the rate leave the floor, and a new case that it still gives way. |
+| `UpgradeTest`, `EventfulUpgradeTest`, `PutAndTailTest` | `tail` stops where a stream gains partitions, so they give `--pass-hand-offs`. | Yes |
+| The simulation's checks of times, and `WrongClocksTest` | Stamps can lead the clocks. | The same until a run records a shift. Then a time may follow any shifts that a node has known. |
 | `DirectoryTest` | Stored pieces are read whole, so it reads through the step that cuts them. That step now goes by the directory. | Yes, on its first input and with its first assertions |
 | `KafkaProducersTest`, an unanswered batch | Its seven batches named two connections, since the old input failed. | Yes, now. The review found that it was not, so the intake was mended and both inputs run. |
 | `ManagementTest` | A new group's revision starts at the shard's stamp. | Nearly. It should assert a revision above 0. |

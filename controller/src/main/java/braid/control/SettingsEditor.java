@@ -94,7 +94,7 @@ final class SettingsEditor {
     /** A shard that is down goes uncounted, since it must not keep an operator from freeing the disks of the others. */
     private CompletableFuture<OptionalLong> countOlderThan(long millis, int shard) {
         Leaders leaders = context.leaders();
-        long stamp = Stamps.ofMillis(Math.max(0, context.loop().wallMicros() / 1000 - millis));
+        long stamp = Stamps.ofMillis(Math.max(0, context.stampMillis() - millis));
         return leaders.call(new Earliest(shard, PartitionSet.ALL))
                 .thenCompose(trimmed -> trimmed.stamp() >= stamp
                         ? completedFuture(0L)

@@ -48,6 +48,20 @@ class CostsTest extends Story {
         assertThat(bytesSent).allSatisfy(bytes -> assertThat(bytes).isCloseTo(bytesSent.get(0), withinPercentage(20)));
     }
 
+    /** With tiny segments the journal has a file for every few hundred partitions, so its files are counted at the real sizes. */
+    @Test
+    void partitionsThatHaveGoneIdleCostNoFileOfTheJournalEither() {
+        start(new Plan(3, 3, Policy.DEFAULT, Tuning.DEFAULT), 100_000, 3);
+        team().fromLatest().open();
+        List<Long> files = new ArrayList<>();
+        for (int keys : List.of(10, 5_000)) {
+            save(5_000, i -> "key" + i % keys);
+            pass(15);
+            files.add(sum(node -> node.host.disk().list("").size()));
+        }
+        assertThat(files.get(1)).isEqualTo(files.get(0));
+    }
+
     @Test
     void partitionsThatHaveGoneIdleCostNoFileAndNoTimer() {
         start(3, 3, 100_000, 3);
