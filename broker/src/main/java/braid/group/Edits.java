@@ -109,14 +109,18 @@ final class Edits {
             checkKind(present, name, Kind.KAFKA);
         }
         KafkaGroup now = present == null ? KafkaGroup.NONE : present.kafka();
-        if (present != null && now.equals(value.at(value.revision() == 0 ? now.revision() : value.revision() + 1))) {
+        if (present != null
+                && now.withBusyAt(value.busyAt())
+                        .equals(value.at(value.revision() == 0 ? now.revision() : value.revision() + 1))) {
             return present; // A repeat.
         }
         if (now.revision() != value.revision()) {
             throw new BraidException(ErrorCode.FENCED, "Group '" + name + "' has changed since it was read.");
         }
+        long busyAt = value.busyAt() != 0 || value.members().isEmpty() ? value.busyAt() : stamp;
         return GroupRecord.ofKafka(
-                present == null ? owner : present.owner(), value.at((present == null ? stamp : now.revision()) + 1));
+                present == null ? owner : present.owner(),
+                value.withBusyAt(busyAt).at((present == null ? stamp : now.revision()) + 1));
     }
 
     static GroupRecord existing(@Nullable GroupRecord group, String name) {

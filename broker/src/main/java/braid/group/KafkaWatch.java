@@ -39,7 +39,8 @@ final class KafkaWatch {
         KafkaGroup kafka = group.kafka();
         return isOverdue(group)
                 ? GroupRecord.ofKafka(
-                        group.owner(), new KafkaGroup(kafka.revision() + 1, List.of(), kafka.offsets(), kafka.state()))
+                        group.owner(),
+                        new KafkaGroup(kafka.revision() + 1, List.of(), kafka.offsets(), kafka.state(), kafka.busyAt()))
                 : group;
     }
 

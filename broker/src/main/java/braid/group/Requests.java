@@ -95,7 +95,8 @@ final class Requests {
             return read(
                     coordinator,
                     permit,
-                    group -> kafkaOf(group, name).writtenAt(Stamps.toMillis(coordinator.register.revision())));
+                    group -> withDoubt(kafkaOf(group, name), shard)
+                            .writtenAt(Stamps.toMillis(coordinator.register.revision())));
         } else if (request instanceof WriteKafkaGroup write) {
             return writeKafka(coordinator, write, permit);
         }
@@ -226,6 +227,10 @@ final class Requests {
 
     private GroupStatus statusOf(Coordinator coordinator, GroupRecord group) {
         return Statuses.of(coordinator.name, group, coordinator.reports, context.catalog());
+    }
+
+    private KafkaGroup withDoubt(KafkaGroup stored, Shard shard) {
+        return context.catalog().wasRestoredAfter(stored.busyAt(), shard.id()) ? stored : stored.withBusyAt(0);
     }
 
     private static KafkaGroup kafkaOf(@Nullable GroupRecord group, String name) {

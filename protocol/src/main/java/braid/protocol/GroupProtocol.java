@@ -282,14 +282,25 @@ public final class GroupProtocol implements Vocabulary.Protocol {
      *
      * @param revision 0 if there is no such group. None comes twice, also after a drop.
      * @param state whatever else the frontend needs. Its members do not count if {@code members} is empty.
+     * @param busyAt as stored, the stamp of the last write if that had members, or else 0. A frontend reads it only if a
+     *     restore has followed, and writes it back until it has told the group.
      */
     @Tag(191)
-    public record KafkaGroup(long revision, List<KafkaMember> members, List<KafkaOffset> offsets, Bytes state)
+    public record KafkaGroup(
+            long revision, List<KafkaMember> members, List<KafkaOffset> offsets, Bytes state, long busyAt)
             implements Message {
         public static final KafkaGroup NONE = new KafkaGroup(0, List.of(), List.of(), Bytes.EMPTY);
 
+        public KafkaGroup(long revision, List<KafkaMember> members, List<KafkaOffset> offsets, Bytes state) {
+            this(revision, members, offsets, state, 0);
+        }
+
         public KafkaGroup at(long newRevision) {
-            return new KafkaGroup(newRevision, members, offsets, state);
+            return new KafkaGroup(newRevision, members, offsets, state, busyAt);
+        }
+
+        public KafkaGroup withBusyAt(long stamp) {
+            return new KafkaGroup(revision, members, offsets, state, stamp);
         }
 
         /** Dates the offsets of earlier releases by the record's last write. */
@@ -297,7 +308,7 @@ public final class GroupProtocol implements Vocabulary.Protocol {
             List<KafkaOffset> dated = offsets.stream()
                     .map(each -> each.uncheckedAt == 0 ? each.withUncheckedAt(millis) : each)
                     .toList();
-            return new KafkaGroup(revision, members, dated, state);
+            return new KafkaGroup(revision, members, dated, state, busyAt);
         }
     }
 

@@ -87,7 +87,9 @@ final class Membership {
         return Refusals.orElse(
                 line.thenCompose(drawn -> call.withGroup(
                         request.groupId(),
-                        stored -> stored.join(profile, request.protocolType(), drawn.orElse(null)),
+                        stored -> stored.takeNewsOfRestore()
+                                ? completedFuture(refuse.apply(onRestore(call)))
+                                : stored.join(profile, request.protocolType(), drawn.orElse(null)),
                         refuse)),
                 why -> {
                     if (!why.isRetryable()) {
@@ -95,6 +97,12 @@ final class Membership {
                     }
                     return refuse.apply(Refusals.ofGroup(why));
                 });
+    }
+
+    private static Errors onRestore(Call<JoinGroupRequestData> call) {
+        call.complain("is told that group '" + call.request().groupId()
+                + "' may have processed records which a restore gave up. It goes on from the backup's offsets.");
+        return Errors.TOPIC_AUTHORIZATION_FAILED;
     }
 
     static CompletableFuture<SyncGroupResponseData> sync(Call<SyncGroupRequestData> call) {

@@ -55,6 +55,7 @@ final class StoredGroup {
     private long revision;
     private List<KafkaMember> members;
     private Bytes state;
+    private long busyAt;
     private long nextWatchMicros;
     private long nextKeepMicros;
     private long tidyBytes;
@@ -82,6 +83,7 @@ final class StoredGroup {
         this.revision = stored.revision();
         this.members = stored.members();
         this.state = stored.state();
+        this.busyAt = stored.busyAt();
         stored.offsets().forEach(this::put);
         Generation last = Generation.decode(stored.state());
         this.group = new Group(loop, members.isEmpty() ? last.withoutMembers() : last, this::save);
@@ -95,7 +97,22 @@ final class StoredGroup {
         return answer;
     }
 
+    /**
+     * Returns true, once, if the group was reading when a backup was taken that has since been restored. It has then most
+     * likely processed records that are gone, and a member that joins anew forgets the position which would show that.
+     */
+    boolean takeNewsOfRestore() {
+        if (busyAt == 0) {
+            return false;
+        }
+        busyAt = 0;
+        var unused = write(); // If it fails, the group is read and told again.
+        return true;
+    }
+
+    /** A member that can commit has kept its position through any restore, and that has been checked. */
     CompletableFuture<Void> commit(List<KafkaOffset> committed) {
+        busyAt = 0;
         committed.forEach(this::put);
         return write();
     }
@@ -216,7 +233,7 @@ final class StoredGroup {
     }
 
     private KafkaGroup toRecord() {
-        return new KafkaGroup(revision, members, List.copyOf(offsets.values()), state);
+        return new KafkaGroup(revision, members, List.copyOf(offsets.values()), state, busyAt);
     }
 
     private long bytes() {

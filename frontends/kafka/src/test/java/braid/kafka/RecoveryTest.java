@@ -19,6 +19,7 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -90,6 +91,36 @@ class RecoveryTest {
     }
 
     @Test
+    void groupThatWasReadingInTheBackupIsToldOnceWhenItJoinsAnew(@TempDir Path folder) {
+        try (TestCluster cluster = new TestCluster(folder, Map.of("cluster.shards", "2"))) {
+            cluster.createTable("orders", 1);
+            cluster.write("orders", 0, 10);
+            try (var idle = memberOf(cluster, "idle")) {
+                assertThat(TestCluster.take(idle, 10)).hasSize(10);
+            }
+            try (var busy = memberOf(cluster, "busy")) {
+                assertThat(TestCluster.take(busy, 10)).hasSize(10);
+                busy.commitSync();
+                restartAll(cluster, cluster.nodes::copyDisk);
+                cluster.write("orders", 10, 20);
+                assertThat(TestCluster.take(busy, 10)).hasSize(10);
+            }
+            restartAll(cluster, cluster.nodes::restoreDisk);
+            try (var producer = cluster.producer()) {
+                var unused = producer.send(new ProducerRecord<>("orders", "k", "later"));
+            }
+
+            try (var idle = memberOf(cluster, "idle");
+                    var busy = memberOf(cluster, "busy")) {
+                assertThatThrownBy(() -> TestCluster.take(busy, 1))
+                        .hasMessageContaining(Errors.TOPIC_AUTHORIZATION_FAILED.message());
+                assertThat(TestCluster.take(busy, 1)).map(ConsumerRecord::value).containsExactly("later");
+                assertThat(TestCluster.take(idle, 1)).map(ConsumerRecord::value).containsExactly("later");
+            }
+        }
+    }
+
+    @Test
     void laterRecoveryThatGoesFurtherBackEndsTheEraBeforeIt() {
         Numbering twice = new Numbering(2, List.of(10L, 20L), List.of(0L, 0L));
         assertThat(twice.positionOf(ERA_OFFSETS + 20)).isEqualTo(20);
@@ -130,6 +161,13 @@ class RecoveryTest {
         all.forEach(whileStopped);
         all.forEach(cluster.nodes::start);
         cluster.braid.await(cluster.braid.admin().awaitReady());
+    }
+
+    private static KafkaConsumer<String, String> memberOf(TestCluster cluster, String group) {
+        var consumer =
+                cluster.consumer("group.id", group, "auto.offset.reset", "earliest", "session.timeout.ms", 10_000);
+        consumer.subscribe(List.of("orders"));
+        return consumer;
     }
 
     private static KafkaConsumer<String, String> consumerAt(TestCluster cluster, long offset) {

@@ -23,6 +23,8 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 
@@ -125,6 +127,11 @@ final class KafkaClients {
                 while (scene.isReading(name) && (scene.now() < end || !scene.writing)) {
                     consumer.poll(NativeClients.POLL).forEach(record -> record(name, record));
                 }
+            } catch (KafkaException error) {
+                // In the answer to a join, the client gives this code no class of its own.
+                boolean refused =
+                        String.valueOf(error.getMessage()).endsWith(Errors.TOPIC_AUTHORIZATION_FAILED.message());
+                throw refused ? new TopicAuthorizationException(error.getMessage()) : error;
             } finally {
                 consumer.close(CloseOptions.timeout(Scene.TIMEOUT));
             }

@@ -1,5 +1,7 @@
 package braid.audit.drive;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import braid.audit.record.Event.Spared;
 import braid.client.Admin;
 import braid.client.BraidClient;
@@ -8,10 +10,13 @@ import braid.model.Stamps;
 import braid.model.Table;
 import braid.protocol.AdminProtocol.Recovered;
 import braid.protocol.AdminProtocol.ShardStatus;
+import java.nio.file.Files;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -26,6 +31,8 @@ record Losses(Scene scene, LocalCluster cluster, Faults faults, Random random) {
     private static final int MOST_LAG_MILLIS = 3_000;
 
     private static final int TICK_SLACK_MILLIS = 100;
+
+    private static final Pattern TOKENS_FILE = Pattern.compile("accept-tokens-\\w+");
 
     long recoverFromFollower() {
         return recoverFrom(1 + random.nextInt(2), false);
@@ -98,6 +105,7 @@ record Losses(Scene scene, LocalCluster cluster, Faults faults, Random random) {
                 CUT_MILLIS + GAP_MILLIS);
         Scene.sleep(CUT_MILLIS);
         faults.kill(peers, 0);
+        acceptTokensInTime();
         long until = gap();
 
         long from = cutAt;
@@ -166,9 +174,29 @@ record Losses(Scene scene, LocalCluster cluster, Faults faults, Random random) {
         faults.kill(all, 0);
         long until = gap();
         all.forEach(cluster::restoreDisk);
+        acceptTokensInTime();
         faults.heal();
         end(true, complete, from, until, until);
         return began;
+    }
+
+    /** Accepts all tokens once they are suspended, which they may be after any loss. No run revokes one. */
+    private void acceptTokensInTime() {
+        if (scene.login.ca() == null) {
+            return;
+        }
+        scene.spawn("tokens", unused -> {
+            while (scene.faulty) {
+                for (int node : cluster.running()) {
+                    Matcher name = TOKENS_FILE.matcher(Files.readString(cluster.log(node), ISO_8859_1));
+                    if (name.find()) {
+                        Files.writeString(cluster.dataDir(node).resolve(name.group()), "*");
+                        return;
+                    }
+                }
+                Scene.sleep(200);
+            }
+        });
     }
 
     private long gap() {
