@@ -74,6 +74,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [image-made-a-group](image-made-a-group.md) | A page of another origin could make a group with an image tag |
 | [journal-without-room](journal-without-room.md) | While most journals have no room, the settings cannot be changed (open) |
 | [kafka-earliest-skips-kept-changes](kafka-earliest-skips-kept-changes.md) | Under a limit of size, Kafka's earliest passes over changes that are kept |
+| [kafka-group-unaware-of-a-restore](kafka-group-unaware-of-a-restore.md) | A Kafka consumer that joined its group anew after a restore was not told |
 | [kafkajs-keyless-retry](kafkajs-keyless-retry.md) | Idempotent kafkajs producers repeated records without a key, and then failed for good |
 | [keyless-record-changed-partition](keyless-record-changed-partition.md) | A Kafka record without a key was read in another partition than its producer chose |
 | [lag-of-new-streams](lag-of-new-streams.md) | The metrics and the doctor left out a stopped group's lag in new streams |
@@ -113,6 +114,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [one-topic-stopped-a-mirror](one-topic-stopped-a-mirror.md) | One topic stopped a whole MirrorMaker |
 | [open-files-did-not-mend-each-other](open-files-did-not-mend-each-other.md) | Replicas that were damaged in different places of the open file did not mend each other |
 | [openapi-required-stream](openapi-required-stream.md) | The OpenAPI file required a field that the default read leaves out |
+| [other-setting-lifted-the-doubt](other-setting-lifted-the-doubt.md) | After a restore, a change of another setting confirmed the backup's retention |
 | [page-for-each-hand-off](page-for-each-hand-off.md) | After a resize of a wide feed, an HTTP worker waited for seconds |
 | [peek-skipped-a-new-stream](peek-skipped-a-new-stream.md) | tail --group left out the first changes of a new stream |
 | [postgres-copy-stalled-or-died](postgres-copy-stalled-or-died.md) | The example PostgresCopy stalled behind a paused worker, and died of a long key |
