@@ -103,7 +103,8 @@ final class Offsets {
             case EARLIEST -> earliest(true);
             case LATEST -> latest();
             case RECENT -> recent();
-            case TIME -> within((first, last) -> atTime(request.given(), first, last));
+            case TIME -> within((first, last) -> from(firstStampAt(request.given()), first, last));
+            case STAMP_TIME -> within((first, last) -> from(Stamps.ofMillis(request.given()), first, last));
             case TIMESTAMP -> within((first, last) -> atTimestamp(request.given(), first, last));
             case OFFSET -> within((first, last) -> near(request.given(), first, last));
             case POSITION -> within((first, last) -> after(request.position(), first, last));
@@ -155,8 +156,8 @@ final class Offsets {
         return context.catalog().dates().firstStampAt(millis, context.loop().wallMicros() / 1000);
     }
 
-    private CompletableFuture<Point> atTime(long millis, Point first, Point last) {
-        long before = Math.max(Stamps.NONE, firstStampAt(millis) - 1);
+    private CompletableFuture<Point> from(long firstStamp, Point first, Point last) {
+        long before = Math.max(Stamps.NONE, firstStamp - 1);
         if (before < first.stamp()) {
             return Futures.refused(
                     ErrorCode.CURSOR_EXPIRED,
@@ -185,7 +186,7 @@ final class Offsets {
 
     /** Is refused like a search by the time of saving. What else was trimmed may have had any timestamp. */
     private CompletableFuture<Point> atTimestamp(long millis, Point first, Point last) {
-        return atTime(millis, first, last)
+        return from(firstStampAt(millis), first, last)
                 .thenCompose(kept -> each((shard, set) -> leaders.call(new FindTimestamp(
                                 shard, set, first.stamp(), last.stamp(), millis, firstStampAt(millis)))
                         .thenApply(Stamped::stamp)))

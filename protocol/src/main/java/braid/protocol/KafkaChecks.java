@@ -14,7 +14,7 @@ public final class KafkaChecks implements Vocabulary.Protocol {
     public record DrawLine() implements Request<Line> {}
 
     /**
-     * Writes that were acknowledged before the request are dated before this millisecond, and none that is sent after
+     * Writes that were acknowledged before the request have stamps before this millisecond, and none that is sent after
      * the reply. For a shard that did not answer within a second, that holds only as far as its clock is right.
      */
     @Tag(221)

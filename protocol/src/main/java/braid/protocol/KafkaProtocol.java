@@ -86,7 +86,9 @@ public final class KafkaProtocol implements Vocabulary.Protocol {
         /** Exactly at the given position, or at the latest if that is before it. */
         POSITION,
         /** Like {@link #TIME}, but by the timestamps that Kafka consumers see. Changes of the same stamp may come first. */
-        TIMESTAMP
+        TIMESTAMP,
+        /** Like {@link #TIME}, but for a millisecond that was taken from a stamp, which may lead the clocks. */
+        STAMP_TIME
     }
 
     /** Looks for a point in a stream of a feed's first layout. */

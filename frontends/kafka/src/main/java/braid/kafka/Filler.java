@@ -106,7 +106,7 @@ final class Filler {
             return openedFor >= end.changes()
                     ? completedFuture(true)
                     : partition
-                            .find(Goal.TIME, Stamps.toMillis(end.stamp()) - RECENT_MILLIS)
+                            .find(Goal.STAMP_TIME, Stamps.toMillis(end.stamp()) - RECENT_MILLIS)
                             .handle((recent, refusal) ->
                                     recent != null && recent.changes() != Offset.NONE && openedFor >= recent.changes());
         });

@@ -113,10 +113,10 @@ record StartOffsets(
                     if (position > end.changes() || isMisdated) {
                         return completedFuture(stored);
                     }
-                    return caller.offset(feed, partition, Goal.TIME, offset.uncheckedAt() + SKEW_MILLIS)
+                    return caller.offset(feed, partition, Goal.STAMP_TIME, offset.uncheckedAt() + SKEW_MILLIS)
                             .thenCompose(later -> later.changes() == Offset.NONE || later.changes() >= position
                                     ? completedFuture(stored)
-                                    : caller.offset(feed, partition, Goal.TIME, offset.uncheckedAt())
+                                    : caller.offset(feed, partition, Goal.STAMP_TIME, offset.uncheckedAt())
                                             .thenApply(then ->
                                                     new Start(Numbering.of(then).offsetAt(then.changes()), false)));
                 })
@@ -136,7 +136,7 @@ record StartOffsets(
         return caller.offset(feed, partition, Goal.LATEST, 0)
                 .thenCompose(end -> end.changes() == 0
                         ? completedFuture(Start.ZERO)
-                        : caller.offset(feed, partition, Goal.TIME, past.sinceMillis)
+                        : caller.offset(feed, partition, Goal.STAMP_TIME, past.sinceMillis)
                                 .thenCompose(next -> withRecords(partition, past, end, next)))
                 // Offset 0 gets the error. A group without any offset does not resume, and so never expires.
                 .exceptionallyCompose(failure -> Futures.isRefusal(failure, ErrorCode.CURSOR_EXPIRED)

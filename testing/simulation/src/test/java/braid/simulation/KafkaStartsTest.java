@@ -74,6 +74,22 @@ final class KafkaStartsTest extends Story {
     }
 
     @Test
+    void newRecordsAreKnownThoughTheStampsLeadTheClocks() {
+        start(3, SHARDS, 20, 2);
+        for (Duration offset : List.of(Duration.ofDays(365), Duration.ZERO)) {
+            cluster.nodes.forEach(node -> node.setClockOffset(offset));
+            pass(3);
+            save(keyOfStream(0));
+            pass(3);
+        }
+        connect();
+        join();
+        save(keyOfStream(1));
+
+        assertThat(starts(TOPIC)).containsExactly(NO_OFFSET, 0L);
+    }
+
+    @Test
     void groupWithoutMembersResumesInItsQuietPartitions() {
         start(3, SHARDS, 20, 2);
         connect();
