@@ -41,7 +41,7 @@ spec:
     metadata:
       labels: {app: braid}
     spec:
-      securityContext: {runAsNonRoot: true, fsGroup: 7400}
+      securityContext: {runAsNonRoot: true, fsGroup: 7400, fsGroupChangePolicy: OnRootMismatch}
       topologySpreadConstraints:
         - topologyKey: topology.kubernetes.io/zone
           maxSkew: 1

@@ -75,8 +75,10 @@ public final class CursorCheck {
             throw Lineages.unsafe(position.stamp()); // The catalog itself has gone back.
         }
         for (Catalog.Recovery recovery : all.subList(lineage.recoveries(), all.size())) {
+            // A restore of all shards changes the epoch of every stream.
+            boolean ofAll = recovery.isRestore() && !recovery.restored().contains(Catalog.Recovery.SPARED);
             if (position.stamp() > recovery.stamp()
-                    && !(recovery.isRestore() && lineage.hasEpoch())
+                    && !(ofAll && lineage.hasEpoch())
                     && mayHaveLost(feed, view, position.stamp(), lineage, recovery)) {
                 throw new BraidException(
                         ErrorCode.CURSOR_UNSAFE,

@@ -16,7 +16,8 @@ public final class LogMarks {
             List<Step> epochs,
             List<Step> starts,
             long coldStartAfter,
-            @Nullable Restore restore) {}
+            @Nullable Restore restore,
+            long coldStartUnsure) {}
 
     /** The log may have gone back to a stamp, as the term with this id found. */
     public record Restore(int id, long after) {}
@@ -28,12 +29,14 @@ public final class LogMarks {
     private final Timeline starts;
 
     private long coldStartAfter;
+    private long coldStartUnsure;
     private @Nullable Restore restore;
 
     LogMarks(@Nullable Saved saved) {
         epochs = new Timeline(saved == null ? List.of(FIRST_EPOCH) : saved.epochs);
         starts = new Timeline(saved == null ? List.of() : saved.starts);
         coldStartAfter = saved == null ? Stamps.NONE : saved.coldStartAfter;
+        coldStartUnsure = saved == null ? 0 : saved.coldStartUnsure;
         restore = saved == null ? null : saved.restore;
     }
 
@@ -57,6 +60,11 @@ public final class LogMarks {
         return coldStartAfter;
     }
 
+    /** Returns the stamp through which any history from those disks has this log. */
+    public long sharedAtColdStart() {
+        return coldStartAfter - coldStartUnsure;
+    }
+
     /** Returns the last start from copies of the folders, if there has been one. */
     public @Nullable Restore restore() {
         return restore;
@@ -66,9 +74,10 @@ public final class LogMarks {
         epochs.add(new Step(lastStamp, start.id()));
         if (start.cold()) {
             coldStartAfter = lastStamp;
+            coldStartUnsure = start.unsure();
         }
         if (start.restored()) {
-            restore = new Restore(start.id(), lastStamp);
+            restore = new Restore(start.id(), lastStamp - start.unsure());
         }
     }
 
@@ -84,6 +93,6 @@ public final class LogMarks {
     }
 
     Saved toCheckpoint() {
-        return new Saved(epochs.steps(), starts.steps(), coldStartAfter, restore);
+        return new Saved(epochs.steps(), starts.steps(), coldStartAfter, restore, coldStartUnsure);
     }
 }

@@ -76,9 +76,11 @@ public final class RecoveryProtocol implements Vocabulary.Protocol {
      * How a shard last started.
      *
      * @param coldStartAfter where its log ended when all its replicas last started from their disks
+     * @param shared how much of that log any history from those disks has
      * @param closed the stamp of an entry that it has committed for this answer
      */
     @Tag(359)
-    record LastStart(long coldStartAfter, LogMarks.@Nullable Restore restore, long closed, RecoveryNote note)
+    record LastStart(
+            long coldStartAfter, long shared, LogMarks.@Nullable Restore restore, long closed, RecoveryNote note)
             implements Message {}
 }

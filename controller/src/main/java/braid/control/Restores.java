@@ -79,6 +79,7 @@ final class Restores {
         return shard.closeForRecord()
                 .thenApply(closed -> new LastStart(
                         shard.marks().coldStartAfter(),
+                        shard.marks().sharedAtColdStart(),
                         shard.marks().restore(),
                         closed,
                         RecoveryNote.in(shard.registers())));
@@ -144,7 +145,7 @@ final class Restores {
                 stamp = restore.after();
                 termId = restore.id();
             } else if (announced && !catalog.wasRestoredAfter(start.coldStartAfter(), shard)) {
-                stamp = start.coldStartAfter();
+                stamp = start.shared();
                 draft.noteLoss();
             }
             kept.add(stamp);

@@ -179,7 +179,8 @@ final class Election {
                 self.state().blank(),
                 self.mayFound(),
                 self.state().copied(),
-                unsaved);
+                unsaved,
+                self.log.last());
     }
 
     /** Returns how many ticks to leave to the reachable voters that come before this one. */

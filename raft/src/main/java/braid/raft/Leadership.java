@@ -41,7 +41,11 @@ final class Leadership {
         this.wantedVoters = wantedVoters;
         boolean cold = votes.values().stream().noneMatch(cast -> cast.vote().trusted());
         boolean restored = self.log.lastIndex() > 0 && restsOnCopies(votes);
-        firstIndex = appendOwn(members, new TermStart(self.environment.random().nextInt() | 1, cold, restored));
+        // A forced recovery has no votes, and records a safe point of its own.
+        long unsure = (cold || restored) && !votes.isEmpty()
+                ? self.log.lastEntry().stamp() - SharedPast.lastStampOf(self, votes)
+                : 0;
+        firstIndex = appendOwn(members, new TermStart(self.environment.random().nextInt() | 1, cold, restored, unsure));
         self.ceaseToBeCopied();
         votes.forEach((node, cast) -> {
             Progress voter = follower(node);

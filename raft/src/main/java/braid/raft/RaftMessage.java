@@ -54,10 +54,17 @@ public record RaftMessage(int shard, long term, long from, long to, Body body) {
      * @param mayFound whether the voter knows of no sign that the shard has had a leader
      * @param copied as in {@link HardState}
      * @param unsaved whether the voter's disk is stuck, so that it may forget the term, and only its saved entries count
+     * @param last where its log ends
      */
     @Tag(4)
     public record Vote(
-            boolean binding, boolean trusted, boolean blank, boolean mayFound, boolean copied, boolean unsaved)
+            boolean binding,
+            boolean trusted,
+            boolean blank,
+            boolean mayFound,
+            boolean copied,
+            boolean unsaved,
+            LogPosition last)
             implements Body, Electoral {}
 
     /**

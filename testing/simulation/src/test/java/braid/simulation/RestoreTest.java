@@ -4,7 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import braid.catalog.Catalog;
+import braid.client.Batch;
 import braid.client.BraidClient;
+import braid.client.Change;
+import braid.client.ReadOptions;
+import braid.client.Reader;
+import braid.client.Start;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.protocol.AdminProtocol.ClusterStatus;
@@ -13,10 +18,13 @@ import braid.protocol.KafkaProtocol.FindOffset;
 import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.KafkaProtocol.Offset;
 import braid.protocol.Numbering;
+import braid.replication.ReplicationProtocol.PeerMessage;
 import braid.testing.SimDisk;
+import braid.testing.SimHost;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -91,6 +99,76 @@ final class RestoreTest extends Story {
         put(50);
 
         assertUnsafe(lost);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anOffsetAmongWritesThatOnlyOneDiskOfTheBackupHadIsRefused(boolean announced) {
+        start(3, 1, 20, 1);
+        long kept = put(30);
+        pass(1);
+        SimNode leader = leaderOf(0);
+        SimHost host = cluster.newHost("unanswered");
+        BraidClient unanswered = cluster.client(host);
+        world.await(unanswered.writer().put("orders", "key", "its session is open"));
+        pass(1);
+        network.intercept((from, to, envelope, forward) -> {
+            if (!(from.equals(leader.name()) && envelope.message() instanceof PeerMessage)) {
+                forward.accept(envelope, 0);
+            }
+        });
+        for (int i = 0; i < 50; i++) {
+            var unused = unanswered.writer().put("orders", "key" + i, "tail");
+        }
+        world.runFor(Duration.ofMillis(100));
+        cluster.nodes.forEach(node -> node.host.kill());
+        List<SimDisk.Image> backup =
+                cluster.nodes.stream().map(node -> node.host.disk().copy()).toList();
+        leader.host.disk().wipe();
+        network.intercept(null);
+        network.isolate(host.name());
+        cluster.nodes.forEach(SimNode::restart);
+        awaitHealth();
+        long lost = put(20);
+        assertThat(lost).isEqualTo(51);
+
+        if (announced) {
+            cluster.nodes.forEach(node -> node.host.kill());
+            cluster.nodes.forEach(node -> node.host.disk().restore(backup.get(node.id())));
+            cluster.nodes.forEach(SimNode::restart);
+            awaitHealth();
+            world.await(cluster.operator.admin().recordRestore());
+        } else {
+            restore(backup, Duration.ZERO);
+        }
+
+        assertThat(end().changes()).isEqualTo(81);
+        assertUnsafe(lost);
+        assertThat(positionOf(kept + 1)).isEqualTo(31);
+    }
+
+    @Test
+    void aStreamThatHasGivenAwayTheOnlyRestoredShardIsTold() {
+        start(6, 2, 20, 2);
+        String key = keyIn(1);
+        world.await(move(key, 0));
+        List<SimDisk.Image> backup = backUp();
+        world.await(newClient().writer().put("orders", key, "lost"));
+        world.await(move(key, 1));
+        world.await(newClient().writer().put("orders", keyIn(0), "kept"));
+        List<Change> seen = readPassing(ReadOptions.feed("changes").streams(0));
+        assertThat(seen).map(Change::valueText).containsExactly("lost", "kept");
+
+        List<SimNode> set = cluster.replicasOf(1);
+        set.forEach(node -> node.host.kill());
+        set.forEach(node -> node.host.disk().copyIn(backup.get(node.id())));
+        set.forEach(SimNode::restart);
+        awaitHealth();
+
+        Start resumed = Start.after(seen.get(1).cursor());
+        assertRefused(
+                ErrorCode.CURSOR_UNSAFE,
+                () -> readPassing(ReadOptions.feed("changes").streams(0).from(resumed)));
     }
 
     @Test
@@ -209,6 +287,23 @@ final class RestoreTest extends Story {
         cluster.nodes.forEach(node -> node.host.crash());
         cluster.nodes.forEach(SimNode::restart);
         awaitHealth();
+    }
+
+    /** Reads one stream to its present end, through its hand-offs. */
+    private List<Change> readPassing(ReadOptions options) {
+        List<Change> changes = new ArrayList<>();
+        try (Reader reader = world.await(cluster.operator.openReader(options.untilNow()))) {
+            await(() -> {
+                for (Batch batch = reader.poll(); batch != null; batch = reader.poll()) {
+                    changes.addAll(batch.changes());
+                    if (batch.handOff() != null) {
+                        reader.pass(batch.stream());
+                    }
+                }
+                return reader.isFinished();
+            });
+        }
+        return changes;
     }
 
     private void startWithFile(String name) {
