@@ -20,5 +20,6 @@ A review by someone who wrote none of the changes judged each from its diff, and
 | `LoaderTest` | It failed once `close()` reported failed writes. It aborts, as the command does. | Yes |
 | HTTP's `WritingTest` | A long pause sends clients away, so it waits for `/ready` afterwards. | Yes |
 | The audit's clock fault and uneven history | The fault took a misdated change as its proof. | Yes, on a narrower input |
+| Kafka's `RecoveryTest`, an offset among lost changes | Its recovery includes the catalog, so the jump now has a random part. It takes the jump from the end offset. | Not reviewed. It demands era 1, a multiple of 10<sup>7</sup>, and every offset as before. |
 
 Not reviewed: `NativeSecurityTest`, `OwnersTest`, `JournalTest`, Raft's test `Cluster`, and the offsets of a remade feed in Kafka's `ResumingTest` and `GroupsTest`.

@@ -1,12 +1,17 @@
 package braid.catalog;
 
+import static braid.protocol.KafkaProtocol.SHIFT_LIMIT;
+import static braid.protocol.KafkaProtocol.SHIFT_STEP;
+
 import braid.catalog.Schema.Member;
+import braid.host.Loop;
 import braid.model.BraidException;
 import braid.model.ClusterSettings;
 import braid.model.Dates;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Table;
+import braid.wire.Records;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -27,8 +32,8 @@ public interface Catalog {
      * @param restored if the cluster was restored instead, that stamp for every shard, or {@link #SPARED}
      * @param recordedAt with that, a stamp that each shard closed just before the restore was recorded
      * @param noticedIn with that, the id of the term in which each shard found that it was on copies, or 0
-     * @param shift with that, what is added to Kafka offsets from now on. It is random, since the history that was given
-     *     up may have used the same eras.
+     * @param shift what is added to Kafka offsets from now on, or 0 for the same as before. It is random once the catalog
+     *     has been restored or recovered, since a history that it knows nothing of may have used the same eras.
      * @param millis when it was recorded, or 0 if that is not known
      */
     record Recovery(
@@ -50,6 +55,16 @@ public interface Catalog {
             return new Recovery(SHARD, Collections.min(stamps), stamps, recordedAt, noticedIn, shift, 0);
         }
 
+        /** Returns a shard's recovery as a catalog records it now. */
+        public static Recovery of(int shard, long stamp, Catalog catalog, Loop loop) {
+            long shift = catalog.epoch() == 0 ? 0 : randomShift(loop);
+            return new Recovery(shard, stamp, List.of(), List.of(), List.of(), shift, loop.wallMicros() / 1000);
+        }
+
+        public static long randomShift(Loop loop) {
+            return SHIFT_STEP * loop.random().nextLong(1, SHIFT_LIMIT / SHIFT_STEP);
+        }
+
         public Recovery at(long wallMillis) {
             return new Recovery(shard, stamp, restored, recordedAt, noticedIn, shift, wallMillis);
         }
@@ -66,7 +81,7 @@ public interface Catalog {
             List<Long> shifts = new ArrayList<>(Collections.nCopies(firstEra, 0L));
             long shift = 0;
             for (Recovery recovery : recoveries) {
-                shift = recovery.isRestore() ? recovery.shift : shift;
+                shift = recovery.shift != 0 ? recovery.shift : shift;
                 shifts.add(shift);
             }
             return shifts;
@@ -147,6 +162,13 @@ public interface Catalog {
             }
         }
         return false;
+    }
+
+    /** Returns a checksum of the last of so many recoveries, since a history that the catalog has lost may have had as many. */
+    default int checksumOfRecovery(int count) {
+        return count == 0
+                ? 0
+                : Records.encode(Recovery.class, recoveries().get(count - 1)).checksum();
     }
 
     /** Returns whether a restore was recorded after a shard had closed a stamp. Unlike a count, that cannot be of a lost history. */

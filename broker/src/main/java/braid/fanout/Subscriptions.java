@@ -84,6 +84,7 @@ public final class Subscriptions {
                 .thenApply(feed -> new Described(
                         feed,
                         catalog.recoveries().size(),
+                        catalog.checksumOfRecovery(catalog.recoveries().size()),
                         current && catalog.get(Schema.PROPOSAL, feed.id()) == null,
                         catalog.dates(),
                         context.loop().wallMicros() / 1000)));

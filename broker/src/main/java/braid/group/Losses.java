@@ -62,9 +62,10 @@ final class Losses {
         boolean isMember = coordinator.sessions.has(sync.member());
         if (sync.known() instanceof JoinedAfter joined) {
             // One that is fenced joins anew, and would then count a recovery of which this node has yet to hear.
-            CompletableFuture<?> current =
-                    isMember ? completedFuture(null) : catalog.refresh().handle((fresh, down) -> down == null);
-            return current.thenRun(() -> requireNoRecovery(shard, joined))
+            CompletableFuture<Boolean> current =
+                    isMember ? completedFuture(false) : catalog.refresh().handle((fresh, down) -> down == null);
+            return current.thenAccept(fresh ->
+                            requireNoRecovery(shard, fresh && isOfLostHistory(joined) ? 0 : joined.recoveries()))
                     .thenCompose(none -> checkFirstCommit(coordinator, sync));
         }
         LogEnd known = (LogEnd) sync.known();
@@ -101,8 +102,16 @@ final class Losses {
                 : check(doubted).thenRun(() -> coordinator.sessions.onChecked(sync.member()));
     }
 
-    private void requireNoRecovery(Shard shard, JoinedAfter joined) {
-        if (catalog.wasRecoveredSince(joined.recoveries(), shard.id())) {
+    /** Returns whether a worker has counted recoveries that a current copy of the catalog does not have. */
+    private boolean isOfLostHistory(JoinedAfter joined) {
+        int count = joined.recoveries();
+        return count > 0
+                && count != JoinedAfter.UNKNOWN
+                && (count > catalog.recoveries().size() || !joined.fits(catalog.checksumOfRecovery(count)));
+    }
+
+    private void requireNoRecovery(Shard shard, int known) {
+        if (catalog.wasRecoveredSince(known, shard.id())) {
             throw new BraidException(
                     ErrorCode.CURSOR_UNSAFE,
                     "Since this worker joined, a restore or a forced recovery may have taken back its group's checkpoints,"

@@ -54,14 +54,15 @@ public final class Lineages {
      * Refuses a batch that was sent before a forced recovery of its shard, or of the shard that sent it. It may be a late copy of one that was
      * acknowledged and then lost, which would now be saved after newer writes. Only its writer can tell.
      */
-    static void requireCurrent(Batch batch, Catalog catalog) {
+    static void requireCurrent(Batch batch, EraStart eraStart, Catalog catalog) {
         boolean ofShard = Batch.isPermanent(batch.session());
         int sender = ofShard ? (int) (batch.session() - Batch.permanentSession(0)) : batch.shard();
-        // An HTTP writer keeps its count for good, and may have counted recoveries that a restore has taken back.
+        // An HTTP writer keeps its count for good, and may have counted recoveries that the catalog has lost.
         boolean countsFromBefore = batch.sparse() && !ofShard && batch.recoveries() != Integer.MAX_VALUE;
         int known = countsFromBefore ? knownTo(batch, catalog) : batch.recoveries();
         if (catalog.wasRecoveredSince(known, batch.shard())
                 || catalog.wasRecoveredSince(known, sender)
+                || (countsFromBefore && batch.since() < eraStart.stamp())
                 || (countsFromBefore && catalog.wasRestoredAfter(batch.since(), batch.shard()))) {
             throw new BraidException(
                     batch.sparse() && !ofShard ? ErrorCode.WRITER_FORGOTTEN : ErrorCode.FENCED,

@@ -10,7 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * A shard's own copy of the catalog's list of recoveries and restores, up to the last that concerns it. It is a register.
+ * A shard's own copy of the catalog's list of recoveries and restores. It is a register.
  * Kafka offsets follow from that list, and clients count it, so a recovered catalog must get back what it has lost of it.
  *
  * @param term of the leader that made the note. The recovery that began its era is in the list.
@@ -26,19 +26,9 @@ public record RecoveryNote(long term, List<Forced> records) {
                 : Records.decode(RecoveryNote.class, register.value());
     }
 
-    /** Returns how many of the catalog's records a shard's note should have. */
-    public static int lengthFor(int shard, Catalog catalog) {
-        List<Catalog.Recovery> all = catalog.recoveries();
-        int length = all.size();
-        while (length > 0 && !all.get(length - 1).concerns(shard)) {
-            length--;
-        }
-        return length;
-    }
-
     /** Returns the note that a shard's leader makes of a catalog. */
     public static RecoveryNote of(Shard shard, Catalog catalog) {
-        return new RecoveryNote(shard.replica().term(), recordsOf(catalog).subList(0, lengthFor(shard.id(), catalog)));
+        return new RecoveryNote(shard.replica().term(), recordsOf(catalog));
     }
 
     public boolean isOfEra(long otherTerm) {
@@ -47,13 +37,24 @@ public record RecoveryNote(long term, List<Forced> records) {
 
     /** Returns whether a catalog has all of these, in this order. */
     public boolean isKnownTo(Catalog catalog) {
+        return knownTo(catalog) == records.size();
+    }
+
+    /** Returns whether a catalog lacks any of these up to the last that concerns a shard. */
+    boolean holdsUp(int shard, Catalog catalog) {
+        return records.stream()
+                .skip(knownTo(catalog))
+                .anyMatch(record -> record.recovery().concerns(shard));
+    }
+
+    private int knownTo(Catalog catalog) {
         int matched = 0;
         for (Catalog.Recovery recovery : catalog.recoveries()) {
             if (matched < records.size() && records.get(matched).recovery().equals(recovery)) {
                 matched++;
             }
         }
-        return matched == records.size();
+        return matched;
     }
 
     /**

@@ -48,7 +48,8 @@ public final class Shard implements StateMachine {
             Bytes logs,
             ProducerStates.Saved sessions,
             List<Registers.Register> registers,
-            LogMarks.@Nullable Saved marks) {}
+            LogMarks.@Nullable Saved marks,
+            @Nullable EraStart eraStart) {}
 
     /** The next entry, whose changes are in the logs and whose other effects are still to come. */
     private record Prepared(@Nullable Command command, Sequencer sequencer) {}
@@ -64,6 +65,7 @@ public final class Shard implements StateMachine {
     private ProducerStates sessions = new ProducerStates(ProducerStates.Saved.NONE);
     private Registers registers = new Registers(List.of());
     private LogMarks marks = new LogMarks(null);
+    private EraStart eraStart = EraStart.NONE;
     private @Nullable Prepared prepared;
     private long closedStamp = Stamps.NONE;
     private long windowBytes;
@@ -221,6 +223,10 @@ public final class Shard implements StateMachine {
         proposer.add(proxy, batch);
     }
 
+    EraStart eraStart() {
+        return eraStart;
+    }
+
     ProducerStates sessions() {
         return sessions;
     }
@@ -333,6 +339,7 @@ public final class Shard implements StateMachine {
             sessions.forgetByCountOnly();
             holdIfUnrecorded();
         }
+        eraStart = eraStart.after(entry);
         closedStamp = entry.stamp();
         windowBytes += entry.payload().length() + ENTRY_OVERHEAD_BYTES;
     }
@@ -355,7 +362,7 @@ public final class Shard implements StateMachine {
         Catalog catalog = context.catalog();
         return id() != Catalog.SHARD
                 && ((restore != null && !catalog.hasRecorded(id(), restore.id()))
-                        || !RecoveryNote.in(registers).isKnownTo(catalog));
+                        || RecoveryNote.in(registers).holdsUp(id(), catalog));
     }
 
     private void holdIfUnrecorded() {
@@ -412,8 +419,9 @@ public final class Shard implements StateMachine {
         ProducerStates.Saved savedSessions = sessions.toCheckpoint();
         List<Registers.Register> savedRegisters = registers.under("");
         LogMarks.Saved savedMarks = marks.toCheckpoint();
+        EraStart savedEraStart = eraStart;
         Function<Manifest, Saved> toSave =
-                manifest -> new Saved(manifest.encode(), savedSessions, savedRegisters, savedMarks);
+                manifest -> new Saved(manifest.encode(), savedSessions, savedRegisters, savedMarks, savedEraStart);
         unlessReplaced(
                 sealed,
                 manifest -> unlessReplaced(
@@ -448,6 +456,7 @@ public final class Shard implements StateMachine {
         sessions = new ProducerStates(saved.sessions);
         registers = new Registers(saved.registers);
         marks = new LogMarks(saved.marks);
+        eraStart = saved.eraStart == null ? EraStart.NONE : saved.eraStart;
         held = lacksRecord();
         closedStamp = checkpoint.stamp();
         blocks.clear();

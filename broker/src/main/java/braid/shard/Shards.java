@@ -205,7 +205,7 @@ public final class Shards {
                 requireDiskSpace(shard, batch);
                 shard.requireRoom();
                 leading.dateCheck.requireDated(shard);
-                Lineages.requireCurrent(batch, context.catalog());
+                Lineages.requireCurrent(batch, shard.eraStart(), context.catalog());
                 Admission.requireSize(batch);
                 shard.write(proxy, batch);
             } catch (BraidException refusal) {

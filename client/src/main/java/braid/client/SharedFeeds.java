@@ -21,7 +21,8 @@ final class SharedFeeds {
     @SuppressWarnings("unchecked") // The reply keeps its type.
     <R> R shareIn(R reply) {
         return reply instanceof Described it
-                ? (R) new Described(share(it.feed()), it.recoveries(), it.atRest(), it.dates(), it.nowMillis())
+                ? (R) new Described(
+                        share(it.feed()), it.recoveries(), it.checksum(), it.atRest(), it.dates(), it.nowMillis())
                 : reply;
     }
 

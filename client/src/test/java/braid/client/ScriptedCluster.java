@@ -50,8 +50,8 @@ final class ScriptedCluster {
         SimHost host = world.host(node);
         Dispatcher dispatcher = new Dispatcher();
         dispatcher.serve(Describe.class, (Link link, Describe describe) -> switch (describe.name()) {
-            case "orders" -> completedFuture(new Described(ORDERS, 0, true, Dates.NONE, 0));
-            case "changes" -> completedFuture(new Described(CHANGES, 0, true, Dates.NONE, 0));
+            case "orders" -> completedFuture(new Described(ORDERS, 0, 0, true, Dates.NONE, 0));
+            case "changes" -> completedFuture(new Described(CHANGES, 0, 0, true, Dates.NONE, 0));
             default -> Futures.<Described>refused(ErrorCode.NOT_FOUND, "No such table.");
         });
 

@@ -20,8 +20,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps each shard's {@link RecoveryNote} up to date, and gives a recovered catalog the records that it has lost. A shard is
- * {@linkplain Shard#isHeld held} until then.
+ * Keeps each shard's {@link RecoveryNote} up to date, and gives a recovered catalog the records that it has lost. A shard
+ * that they concern is {@linkplain Shard#isHeld held} until then.
  */
 final class LostRecoveries {
     private static final Logger LOG = LoggerFactory.getLogger(LostRecoveries.class);
@@ -61,7 +61,7 @@ final class LostRecoveries {
         if (!note.isKnownTo(catalog)) {
             return context.leaders().callOnce(new FoundRecoveries(note)).thenCompose(recorded -> catalog.refresh());
         }
-        int length = RecoveryNote.lengthFor(shard.id(), catalog);
+        int length = catalog.recoveries().size();
         long term = shard.replica().term();
         boolean isOutdated = length > note.records().size() || (length > 0 && !note.isOfEra(term));
         return isOutdated && !Succession.of(catalog, shard.id()).lacks(term)

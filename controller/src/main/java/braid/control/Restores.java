@@ -1,8 +1,6 @@
 package braid.control;
 
 import static braid.protocol.Arguments.require;
-import static braid.protocol.KafkaProtocol.SHIFT_LIMIT;
-import static braid.protocol.KafkaProtocol.SHIFT_STEP;
 
 import braid.catalog.Catalog.Recovery;
 import braid.catalog.CatalogCopy;
@@ -113,7 +111,8 @@ final class Restores {
                 NOTE_MICROS,
                 () -> askAll().thenAccept(starts -> {
                     for (int shard = 0; shard < starts.size(); shard++) {
-                        if (starts.get(shard).note().records().size() < RecoveryNote.lengthFor(shard, catalog)) {
+                        if (starts.get(shard).note().records().size()
+                                < catalog.recoveries().size()) {
                             throw new BraidException(
                                     ErrorCode.UNAVAILABLE, "Shard " + shard + " has not heard of the restore yet.", 50);
                         }
@@ -153,7 +152,7 @@ final class Restores {
             recordedAt.add(stamp == Recovery.SPARED ? Stamps.NONE : start.closed());
         }
         if (kept.stream().anyMatch(stamp -> stamp != Recovery.SPARED)) {
-            long shift = SHIFT_STEP * context.loop().random().nextLong(1, SHIFT_LIMIT / SHIFT_STEP);
+            long shift = Recovery.randomShift(context.loop());
             Recovery restore = Recovery.ofAll(kept, recordedAt, noticedIn, shift)
                     .at(context.loop().wallMicros() / 1000);
             LOG.warn("Recording a restore, which keeps all up to {}", Stamps.toInstant(restore.stamp()));

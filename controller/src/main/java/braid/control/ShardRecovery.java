@@ -167,8 +167,7 @@ final class ShardRecovery {
                 draft.put(
                         new Forced(
                                 0,
-                                new Catalog.Recovery(shard, step.stamp())
-                                        .at(context.loop().wallMicros() / 1000),
+                                Catalog.Recovery.of(shard, step.stamp(), catalog, context.loop()),
                                 step.survivor(),
                                 step.missing(),
                                 0),

@@ -103,7 +103,7 @@ final class HiddenFeedsTest {
         BraidClient stranger = readerOf("orders");
         assertThat(isForbidden(stranger.groups().show("billing"))).isTrue();
         assertThat(isForbidden(stranger.call(
-                        new Sync("billing", member.id(), Purpose.LEAVE, 0, 0, List.of(), new JoinedAfter(0)))))
+                        new Sync("billing", member.id(), Purpose.LEAVE, 0, 0, List.of(), new JoinedAfter(0, 0)))))
                 .isTrue();
         assertThat(world.await(reader.groups().show("billing")).group().workers())
                 .containsExactly("worker");

@@ -208,6 +208,24 @@ class LostFactsTest {
     }
 
     @Test
+    void aShardGivesBackTheLostRecordsOfOthersWhichItsClientsHaveCounted() {
+        missFromNow();
+        cluster.kill(3, 4);
+        cluster.runFor(4_000);
+        cluster.await(admin.recoverAll());
+        cluster.runFor(1_000);
+        List<Catalog.Recovery> lost = cluster.copy(1).recoveries();
+        cluster.kill(1, 2, 5);
+
+        recoverOnNodeZero();
+        IntStream.of(1, 2).forEach(cluster::start);
+        cluster.runFor(15_000);
+
+        assertThat(lost).isNotEmpty();
+        assertThat(cluster.copy(0).recoveries()).containsSubsequence(lost);
+    }
+
+    @Test
     void aLostRemovalOfANodeCanBeRepeated() {
         missFromNow();
         cluster.await(admin.remove(5));

@@ -121,9 +121,16 @@ public final class GroupProtocol implements Vocabulary.Protocol {
     @Tag(196)
     public record LogEnd(long stamp, int epoch) implements Known {}
 
-    /** How many recoveries there had been when a worker joined that keeps no cursors. */
+    /** How many recoveries there had been when a worker joined that keeps no cursors, and some bits of the last one's checksum. */
     @Tag(197)
-    public record JoinedAfter(int recoveries) implements Known {}
+    public record JoinedAfter(int recoveries, int checksum) implements Known {
+        public static final int UNKNOWN = Integer.MAX_VALUE;
+        public static final int CHECKSUM_BITS = 12;
+
+        public boolean fits(int wholeChecksum) {
+            return checksum == (wholeChecksum & ((1 << CHECKSUM_BITS) - 1));
+        }
+    }
 
     /**
      * One stream that a worker knows it was granted.

@@ -42,11 +42,13 @@ public final class ReadProtocol implements Vocabulary.Protocol {
     /**
      * A feed, and how many forced recoveries the cluster has had.
      *
+     * @param checksum of the last of those
      * @param atRest the catalog's leader has confirmed the feed, and no move was under way. So any other layout will
      *     begin after all that the shards had closed before the request.
      */
     @Tag(31)
-    public record Described(Feed feed, int recoveries, boolean atRest, Dates dates, long nowMillis) implements Message {
+    public record Described(Feed feed, int recoveries, int checksum, boolean atRest, Dates dates, long nowMillis)
+            implements Message {
         /** Returns the first stamp of a time. */
         public long firstStampAt(long millis) {
             return dates.firstStampAt(millis, nowMillis);

@@ -118,8 +118,7 @@ final class ReadRoutes {
         }
         Groups groups = exchange.groups();
         exchange.reply(CREATED, exchange.client().call(new Describe(feed)).thenCompose(described -> {
-            Worker worker =
-                    new Worker(exchange, exchange.name(), Worker.newId(site.loop.random(), described.recoveries()));
+            Worker worker = new Worker(exchange, exchange.name(), Worker.newId(site.loop.random(), described));
             Supplier<CompletableFuture<Map<String, String>>> join =
                     () -> worker.join(described.feed(), name, (int) session.toMillis());
             return join.get()

@@ -18,6 +18,7 @@ import braid.protocol.GroupProtocol.Report;
 import braid.protocol.GroupProtocol.Sync;
 import braid.protocol.GroupProtocol.Synced;
 import braid.protocol.GroupProtocol.Tenure;
+import braid.protocol.ReadProtocol.Described;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.HexFormat;
@@ -47,8 +48,10 @@ final class Worker {
     /** How long the group's checkpoints serve all of a page's streams that wait. Old ones can only make a stream wait longer. */
     private static final long REUSE_MICROS = 100_000;
 
-    /** The bits of a negative id that count recoveries. Other ids do not say. */
-    private static final long RECOVERIES = 0xFFFF;
+    /** The lowest bits of a negative id count recoveries, and the next are of the last one's checksum. Other ids do not say. */
+    private static final int COUNT_BITS = 16;
+
+    private static final long KNOWN = (1L << (COUNT_BITS + JoinedAfter.CHECKSUM_BITS)) - 1;
 
     /** What a page has after its changes. */
     private record PageEnding(Commit commit, boolean finished) {}
@@ -69,8 +72,15 @@ final class Worker {
     }
 
     /** Returns a new id. It is all that a worker keeps, so it carries the cluster's count of recoveries. */
-    static long newId(RandomGenerator random, int recoveries) {
-        return ((random.nextLong() | Long.MIN_VALUE) & ~RECOVERIES) | recoveries;
+    static long newId(RandomGenerator random, Described described) {
+        long known = ((long) described.checksum() << COUNT_BITS) | described.recoveries();
+        return ((random.nextLong() | Long.MIN_VALUE) & ~KNOWN) | (known & KNOWN);
+    }
+
+    private JoinedAfter joinedAfter() {
+        return id < 0
+                ? new JoinedAfter((int) (id & ((1 << COUNT_BITS) - 1)), (int) ((id & KNOWN) >> COUNT_BITS))
+                : new JoinedAfter(JoinedAfter.UNKNOWN, 0);
     }
 
     static long parseId(String text) {
@@ -184,15 +194,7 @@ final class Worker {
 
     /** It names no revision, since a worker asks before each page. */
     private CompletableFuture<Synced> sync(Purpose purpose, List<Report> reports) {
-        return exchange.client()
-                .call(new Sync(
-                        group,
-                        id,
-                        purpose,
-                        0,
-                        0,
-                        reports,
-                        new JoinedAfter(id < 0 ? (int) (id & RECOVERIES) : Integer.MAX_VALUE)));
+        return exchange.client().call(new Sync(group, id, purpose, 0, 0, reports, joinedAfter()));
     }
 
     private static Map<Integer, Long> epochs(Synced synced) {

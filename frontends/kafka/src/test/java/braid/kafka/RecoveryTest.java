@@ -46,15 +46,19 @@ class RecoveryTest {
 
             assertThatThrownBy(() -> TestCluster.take(running, 1)).isInstanceOf(TopicAuthorizationException.class);
             try (var stale = consumerAt(cluster, 11);
-                    var safe = consumerAt(cluster, 5);
-                    var resumed = consumerAt(cluster, ERA_OFFSETS + 35)) {
+                    var safe = consumerAt(cluster, 5)) {
+                long jump = safe.endOffsets(List.of(PARTITION)).get(PARTITION) - 40;
+                assertThat(jump / ERA_OFFSETS).isEqualTo(1);
+                assertThat(jump % SHIFT_STEP).isZero();
                 assertThat(TestCluster.take(safe, 35))
                         .map(ConsumerRecord::offset)
                         .isEqualTo(LongStream.range(5, 40)
-                                .mapToObj(position -> position < 10 ? position : ERA_OFFSETS + position)
+                                .mapToObj(position -> position < 10 ? position : jump + position)
                                 .toList());
-                assertThat(safe.endOffsets(List.of(PARTITION))).containsEntry(PARTITION, ERA_OFFSETS + 40);
-                assertThat(TestCluster.take(resumed, 5).get(0).offset()).isEqualTo(ERA_OFFSETS + 35);
+                assertThat(safe.endOffsets(List.of(PARTITION))).containsEntry(PARTITION, jump + 40);
+                try (var resumed = consumerAt(cluster, jump + 35)) {
+                    assertThat(TestCluster.take(resumed, 5).get(0).offset()).isEqualTo(jump + 35);
+                }
                 assertThatThrownBy(() -> TestCluster.take(stale, 1)).isInstanceOf(TopicAuthorizationException.class);
             }
         }

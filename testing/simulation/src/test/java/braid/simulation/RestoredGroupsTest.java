@@ -147,7 +147,7 @@ final class RestoredGroupsTest extends Story {
 
         rollBack(backup);
         pass(10);
-        Sync sync = new Sync(GROUP, 2, Purpose.COMMIT, 0, 0, List.of(), new JoinedAfter(0));
+        Sync sync = new Sync(GROUP, 2, Purpose.COMMIT, 0, 0, List.of(), new JoinedAfter(0, 0));
         assertThat(world.await(client.call(sync)).grants().get(0).epoch()).isGreaterThan(lost);
     }
 
@@ -164,7 +164,7 @@ final class RestoredGroupsTest extends Story {
     }
 
     private void leave(long id) {
-        world.await(client.call(new Sync(GROUP, id, Purpose.LEAVE, 0, 0, List.of(), new JoinedAfter(0))));
+        world.await(client.call(new Sync(GROUP, id, Purpose.LEAVE, 0, 0, List.of(), new JoinedAfter(0, 0))));
     }
 
     private GroupWorker join() {

@@ -1,0 +1,126 @@
+package braid.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.client.BraidClient;
+import braid.model.ErrorCode;
+import braid.protocol.KafkaProtocol.FindOffset;
+import braid.protocol.KafkaProtocol.Goal;
+import braid.protocol.KafkaProtocol.Offset;
+import braid.protocol.Numbering;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * The cluster is recovered from node 2, loses that too, and is recovered from node 0, which has missed all that. Both
+ * histories have equally many recoveries, and clients come with what they got in the first.
+ */
+final class RepeatedCountsTest extends Story {
+    private SimHttp http;
+
+    @BeforeEach
+    void recoverFromNodeTwo() {
+        start(3, 2, 20, 1);
+        put(10);
+        http = new SimHttp(cluster, "http");
+        call("POST /v1/groups/team/workers", "{\"feed\":\"changes\"}");
+        node(0).host.crash();
+        node(1).host.crash();
+        recoverAll();
+    }
+
+    @Test
+    void anOffsetOfTheLostHistoryIsRefused() {
+        put(20);
+        Offset lost = end();
+        long offset = Numbering.of(lost).offsetAt(lost.changes());
+
+        recoverFromNodeZero();
+        put(50);
+
+        Offset end = end();
+        assertThat(end.recoveries()).isEqualTo(lost.recoveries());
+        long position = world.await(CompletableFuture.completedFuture(end)
+                .thenApply(it -> Numbering.of(it).positionOf(offset))
+                .exceptionally(unsafe -> Long.MAX_VALUE));
+        assertThat(position).isGreaterThan(end.changes());
+    }
+
+    @Test
+    void anHttpWriterOfTheLostHistoryIsToldAndANewOneWrites() {
+        String writer = newWriter();
+        assertThat(SimHttp.errorIn(write(writer, 1))).isNull();
+
+        recoverFromNodeZero();
+
+        assertThat(SimHttp.errorIn(write(writer, 2))).isEqualTo(ErrorCode.WRITER_FORGOTTEN);
+        assertThat(SimHttp.errorIn(write(newWriter(), 1))).isNull();
+    }
+
+    @Test
+    void anHttpWorkerOfTheLostHistoryIsToldAndANewOneReads() {
+        String worker = newWorker();
+        put(20);
+        assertThat(SimHttp.errorIn(read(worker))).isNull();
+
+        recoverFromNodeZero();
+
+        assertThat(SimHttp.errorIn(read(worker))).isEqualTo(ErrorCode.CURSOR_UNSAFE);
+        assertThat(SimHttp.errorIn(read(newWorker()))).isNull();
+    }
+
+    private void recoverFromNodeZero() {
+        node(2).host.crash();
+        node(0).restart();
+        recoverAll();
+    }
+
+    private void recoverAll() {
+        pass(4);
+        try (BraidClient client = cluster.client(cluster.newHost("operator"))) {
+            world.await(client.admin().recoverAll());
+        }
+    }
+
+    private String newWriter() {
+        return call("POST /v1/tables/orders/writers", "").required("writer").asText();
+    }
+
+    private JsonNode write(String writer, int number) {
+        return call(
+                "POST /v1/tables/orders/changes?writer=" + writer + "&number=" + number,
+                "{\"key\":\"key\",\"value\":\"value\"}");
+    }
+
+    private String newWorker() {
+        return call("POST /v1/groups/team/workers", "{\"feed\":\"changes\"}")
+                .required("worker")
+                .asText();
+    }
+
+    private JsonNode read(String worker) {
+        return call("GET /v1/feeds/changes/changes?wait=1s&group=team&worker=" + worker, "");
+    }
+
+    private JsonNode call(String request, String body) {
+        CompletableFuture<JsonNode> answer = new CompletableFuture<>();
+        http.call(request, body, answer::complete);
+        return world.await(answer);
+    }
+
+    private void put(int count) {
+        try (BraidClient client = cluster.client(cluster.newHost("application"))) {
+            IntStream.range(0, count)
+                    .mapToObj(i -> client.writer().put("orders", "key" + i, "value"))
+                    .toList()
+                    .forEach(world::await);
+        }
+    }
+
+    private Offset end() {
+        return world.await(cluster.operator.call(new FindOffset(changes.id(), 0, Goal.LATEST, 0)));
+    }
+}
