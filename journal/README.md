@@ -86,6 +86,7 @@ the current ones are in [docs/](../README.md#documentation). Options that were b
 | [seeking](seeking.md) | Why a seek of one stream can be refused |
 | [orchestrators](orchestrators.md) | Readiness while a cluster forms, and clients that follow moving nodes |
 | [runs-of-030](runs-of-030.md) | The commits and earlier runs behind the figures |
+| [costs-of-050](costs-of-050.md) | What the fixes cost, and which time bounds hold |
 | [changed-tests](changed-tests.md) | Tests that changed with the fixes, and whether each is as strict |
 | [bugs/](bugs/README.md) | One file for each bug |
 | [runs/](runs) | Reports of runs on many machines |

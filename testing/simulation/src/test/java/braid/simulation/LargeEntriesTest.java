@@ -9,7 +9,9 @@ import braid.client.Reader;
 import braid.client.Start;
 import braid.config.NodeConfig.Policy;
 import braid.simulation.SimCluster.Plan;
+import braid.simulation.check.Write;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -24,12 +26,15 @@ class LargeEntriesTest extends Story {
     @Test
     void mergersOfManyFeedsShareOneBudgetAndAllGetTheirTurn() {
         start(new Plan(1, SHARDS, Policy.DEFAULT, tuning(1 << 20, 4, 64 << 10, 16 << 20)), 240, 1);
-        List<String> keys =
-                IntStream.range(0, VALUES).mapToObj(i -> keyIn(i % SHARDS)).toList();
-        for (String key : keys) {
-            writer.write(orders, key, world.noise(700_000));
+        List<Write> writes = new ArrayList<>();
+        for (int i = 0; i < VALUES; i++) {
+            writes.add(writer.write(orders, keyIn(i % SHARDS), world.noise(700_000)));
             world.runUntil(writer::isDone);
         }
+        List<String> keys = writes.stream()
+                .sorted(Comparator.comparing(Write::position))
+                .map(write -> write.key().text())
+                .toList();
         BraidClient client = cluster.client(cluster.newHost("teams"));
         IntStream.range(0, TEAMS).forEach(team -> cluster.createFeed("team" + team, List.of("orders"), List.of(), 1));
         AtomicLong most = new AtomicLong();

@@ -177,7 +177,10 @@ class DebeziumTest extends Peers {
 
         connect.kill();
         Files.deleteIfExists(folder.resolve("connect.offsets"));
-        await("the slot's release", () -> postgres.query("select 1 from pg_replication_slots where active").isEmpty());
+        await(
+                "the slot's release",
+                () -> postgres.query("select 1 from pg_replication_slots where active")
+                        .isEmpty());
         postgres.query("select pg_drop_replication_slot('debezium')");
         braid.await(braid.groups().seek("shop.db", Start.latest()));
         Program again = startCopying();

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -26,7 +27,6 @@ import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.apache.kafka.clients.admin.NewTopic;
 
 /** MirrorMaker 2 between Braid and a real Kafka broker. By default it runs a worker on the source too, for heartbeats. */
 class MirrorMakerTest extends Peers {
@@ -98,8 +98,11 @@ class MirrorMakerTest extends Peers {
         String kafka = startKafka("message.max.bytes = 2097152");
         try (Admin admin = Admin.create(Map.of("bootstrap.servers", kafka));
                 var producer = new KafkaProducer<>(
-                        Map.<String, Object>of("bootstrap.servers", kafka), new StringSerializer(), new StringSerializer())) {
-            admin.createTopics(List.of(new NewTopic("audit", 1, (short) 1).configs(Map.of("retention.ms", "604800000"))))
+                        Map.<String, Object>of("bootstrap.servers", kafka),
+                        new StringSerializer(),
+                        new StringSerializer())) {
+            admin.createTopics(
+                            List.of(new NewTopic("audit", 1, (short) 1).configs(Map.of("retention.ms", "604800000"))))
                     .all()
                     .get();
             producer.send(new ProducerRecord<>("audit", "key", "value")).get();
@@ -121,8 +124,11 @@ class MirrorMakerTest extends Peers {
 
     /** Only the manual's lines differ from the defaults, and the replication factors, since the broker is alone. */
     private Program startMirror(String kafka, String flow, String... lines) throws IOException {
-        String manual = Files.readString(MANUAL).split("### MirrorMaker 2", -1)[1].split("```(properties)?", -1)[1];
-        Path settings = Files.writeString(folder.resolve("mm2.properties"), """
+        String manual =
+                Files.readString(MANUAL).split("### MirrorMaker 2", -1)[1].split("```(properties)?", -1)[1];
+        Path settings = Files.writeString(
+                folder.resolve("mm2.properties"),
+                """
                 clusters = braid, kafka
                 braid.bootstrap.servers = %s
                 kafka.bootstrap.servers = %s
@@ -202,8 +208,9 @@ class MirrorMakerTest extends Peers {
     private String startKafka(String... lines) throws IOException, InterruptedException {
         String broker = "127.0.0.1:" + freePort();
         String controller = "127.0.0.1:" + freePort();
-        Path settings =
-                Files.writeString(folder.resolve("kafka.properties"), """
+        Path settings = Files.writeString(
+                folder.resolve("kafka.properties"),
+                """
                 node.id = 0
                 process.roles = broker,controller
                 listeners = PLAINTEXT://%s,CONTROLLER://%s

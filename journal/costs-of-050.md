@@ -1,0 +1,29 @@
+# What the fixes of 0.5.0 cost, and the time bounds
+
+All runs are from an otherwise idle virtual machine with 32 cores, which held every node and client. Every delivery was checked, and none was lost, repeated or out of order.
+
+## Tidewell
+
+`./braid bench workloads/NAME.json --set warmup_s=25 --set measure_s=15`, the two builds in turn, three runs each.
+
+| Build | Wait p99 on 48 nodes, ms | Server cores | Wait p99 on 3, ms | Server cores |
+| --- | --- | --- | --- | --- |
+| 0.4.0 (8d99a7f) | 37.6, 35.8, 35.3 | 6.71, 6.05, 5.87 | 25.7, 24.6, 23.7 | 2.91, 2.85, 2.74 |
+| With the first fixes (ad55e218) | 37.4, 36.6, 36.1 | 6.59, 6.23, 6.12 | 25.5, 24.1, 25.1 | 2.92, 2.80, 2.78 |
+
+The differences lie within 0.4.0's own range. Each [bug's file](bugs/README.md) has what its fix costs in round trips and availability.
+
+## Bounds that had been broken
+
+Three runs of fb7e67f4. The host kept the virtual cores waiting for 80, 44 and 9 s in all, in this order, and the waits follow that.
+
+| Case | Workload | Bound | Longest wait, ms | Kept |
+| --- | --- | --- | --- | --- |
+| A zone is cut off, on 48 nodes | `faults/zone` | 3 s | 1,327, 864, 688 | Yes |
+| A restart at 1,000,000 writes a second | `faults/restart-under-load` | 3 s | 1,638, 545, 200 | Yes |
+| A cold start | `speed/cold-start` | 1 s | 885, 963, 557 | Yes |
+| 3,000,000 writes a second on three nodes | `capacity`, 10 s at the top | 1 s | 1,991, 145, 114 | In two runs |
+| Sixty teams of HTTP workers, at a tenth of the rate | `tidewell-3-nodes`, `--http workers` | 1 s | 1,073, 1,114, 1,114 | No. The p99 was 137 to 148 ms. |
+| Sixty Kafka teams that start at once | `tidewell-3-nodes`, no warm-up, `--braid-door read` | 1 s | 25,297, 19,005, 1,663 | No |
+
+The causes of the last three rows were not looked for. The cases with 576 shards and with 912 machines were not run.
