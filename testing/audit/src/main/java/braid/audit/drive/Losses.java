@@ -1,7 +1,5 @@
 package braid.audit.drive;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import braid.audit.record.Event.Spared;
 import braid.client.Admin;
 import braid.client.BraidClient;
@@ -10,13 +8,10 @@ import braid.model.Stamps;
 import braid.model.Table;
 import braid.protocol.AdminProtocol.Recovered;
 import braid.protocol.AdminProtocol.ShardStatus;
-import java.nio.file.Files;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -31,8 +26,6 @@ record Losses(Scene scene, LocalCluster cluster, Faults faults, Random random) {
     private static final int MOST_LAG_MILLIS = 3_000;
 
     private static final int TICK_SLACK_MILLIS = 100;
-
-    private static final Pattern TOKENS_FILE = Pattern.compile("accept-tokens-\\w+");
 
     long recoverFromFollower() {
         return recoverFrom(1 + random.nextInt(2), false);
@@ -186,14 +179,7 @@ record Losses(Scene scene, LocalCluster cluster, Faults faults, Random random) {
             return;
         }
         scene.spawn("tokens", unused -> {
-            while (scene.faulty) {
-                for (int node : cluster.running()) {
-                    Matcher name = TOKENS_FILE.matcher(Files.readString(cluster.log(node), ISO_8859_1));
-                    if (name.find()) {
-                        Files.writeString(cluster.dataDir(node).resolve(name.group()), "*");
-                        return;
-                    }
-                }
+            while (scene.faulty && !SuspendedTokens.acceptIn(cluster)) {
                 Scene.sleep(200);
             }
         });

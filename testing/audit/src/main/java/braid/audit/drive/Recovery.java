@@ -45,6 +45,8 @@ record Recovery(Recorder recorder, LocalCluster cluster) {
             for (ShardStatus shard : client.await(admin.status()).shards()) {
                 client.await(admin.recover(shard.shard()));
             }
+            boolean suspended = Scene.await(Probe.TIMEOUT, () -> SuspendedTokens.acceptIn(cluster));
+            expect("whether tokens are suspended", "true", String.valueOf(suspended));
             client.await(client.writer().put(TABLE, "alone", ""));
             List.of(emptied, stale).forEach(cluster::start);
             cluster.awaitReady();
