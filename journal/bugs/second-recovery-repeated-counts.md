@@ -13,7 +13,8 @@ the first history then named a record of the second, an HTTP writer went on unaw
 
 **Cost.** Offsets after such a recovery are no longer 10<sup>15</sup> plus the position. A checkpoint has one field more, and two messages have. A worker's id has 35 random bits.
 
-**Left.** A writer is missed if the lost history's clock was ahead by more than the time between the two, and one worker in 4,096. An idempotent Kafka producer's id has only the count;
+**Left.** A writer is missed if the lost history's clock was ahead by more than the time between the two (`KnownIssuesTest.anHttpWriterIsToldOfALostHistoryWhoseClockWasAhead`).
+The checksum in its id and in every batch would close that; it was not tried. One worker in 4,096 is missed too. An idempotent Kafka producer's id has only the count;
 what it is told in this case was not tested.
 
 **Tests.** `RepeatedCountsTest`, and `LostFactsTest.aShardGivesBackTheLostRecordsOfOthersWhichItsClientsHaveCounted`.
