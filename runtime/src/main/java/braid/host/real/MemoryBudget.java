@@ -50,6 +50,9 @@ public final class MemoryBudget {
     /** Shares below this are closed last however long they wait, as the request of a long read does. */
     private static final int FREE_BYTES = 4 << 10;
 
+    /** A share that grows by this many times its size at once was nearly empty, as a kept-alive connection is. */
+    private static final int NEGLIGIBLE_PART = 16;
+
     private static final long WARNINGS_APART_NANOS = Duration.ofSeconds(10).toNanos();
 
     /** Another node is closed only if it holds this many times more, or for this many times longer, than any client. */
@@ -132,7 +135,7 @@ public final class MemoryBudget {
             if (!listed) {
                 listed = shares.add(this);
             }
-            if (bytes <= FREE_BYTES || more < 0) {
+            if (bytes <= Math.max(FREE_BYTES, more / NEGLIGIBLE_PART) || more < 0) {
                 onProgress();
             }
             bytes += more;

@@ -7,6 +7,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class MemoryBudgetTest {
     private static final long MIB = 1 << 20;
@@ -40,6 +42,19 @@ final class MemoryBudgetTest {
         trickling.add(1);
         holding("new", 20);
         assertThat(evicted).containsExactly("trickling");
+    }
+
+    /** A kept-alive HTTP connection holds room for two heads, which a token and some cookies make large. */
+    @ParameterizedTest
+    @ValueSource(ints = {500, 10_000})
+    void theTimeThatAConnectionWasIdleDoesNotCountForItsNextBody(int idleBytes) {
+        MemoryBudget.Share keptAlive = holding("kept alive", 0);
+        keptAlive.set(idleBytes);
+        pass(20);
+        holding("stalled", 90);
+        pass(1);
+        keptAlive.add(16 * MIB);
+        assertThat(evicted).containsExactly("stalled");
     }
 
     @Test
