@@ -56,6 +56,25 @@ class SecondClusterTest {
     }
 
     @Test
+    void foundersThatHoldNothingAreStillCalledOnEmptyDisks() {
+        TestCluster cluster = TestCluster.of(6);
+        long id = cluster.status().cluster();
+        for (int node = 0; node < 3; node++) {
+            int founder = node;
+            cluster.await(cluster.admin.drain(founder));
+            cluster.awaitStatus(now -> now.healthy()
+                    && now.shards().stream().noneMatch(shard -> shard.replicas().contains(founder)));
+        }
+        IntStream.range(0, 3).forEach(cluster::wipe);
+        cluster.runFor(600_000);
+
+        IntStream.range(0, 3).forEach(cluster::start);
+        cluster.runFor(10_000);
+
+        assertThat(IntStream.range(0, 6)).allMatch(node -> cluster.copy(node).cluster() == id);
+    }
+
+    @Test
     void foundersThatWereGivenUpAreStillCalledOnEmptyDisks() {
         TestCluster cluster = TestCluster.of(6);
         long id = cluster.status().cluster();

@@ -67,6 +67,19 @@ class TwoHistoriesTest {
     }
 
     @Test
+    void twoOfThemHearOfItThoughOnlyTheThirdHasAChildThatIsUp() {
+        recoverWithoutTheFounders();
+        cluster.kill(4, 5);
+
+        start(0, 1, 2);
+        cluster.runFor(100);
+
+        for (int node = 0; node < 3; node++) {
+            assertThat(cluster.copy(node).epoch()).isEqualTo(cluster.copy(3).epoch());
+        }
+    }
+
+    @Test
     void orStopsIfItWasRemoved() {
         recoverWithoutTheFounders();
         IntStream.range(0, 3).forEach(node -> cluster.await(cluster.admin.remove(node)));

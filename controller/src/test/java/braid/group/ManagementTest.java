@@ -148,7 +148,9 @@ class ManagementTest {
         assertThat(rig.world.await(innocent)).isEqualTo(KafkaGroup.NONE);
 
         rig.world.await(groups.drop(neighbours.get(0)));
-        assertThat(rig.world.await(rig.client.call(oneTooMany)).at(0)).isEqualTo(oneTooMany.value());
+        KafkaGroup stored = rig.world.await(rig.client.call(oneTooMany));
+        assertThat(stored.revision()).isPositive();
+        assertThat(stored.at(0)).isEqualTo(oneTooMany.value());
     }
 
     @Test

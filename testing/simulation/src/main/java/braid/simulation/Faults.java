@@ -348,8 +348,10 @@ final class Faults {
         unlucky.host.crash();
         if (backup == null) {
             unlucky.host.disk().wipe();
-        } else {
+        } else if (count % 2 == 0) {
             unlucky.host.disk().copyIn(backup);
+        } else {
+            unlucky.host.disk().restore(backup); // As a snapshot would, so the node cannot tell.
         }
     }
 

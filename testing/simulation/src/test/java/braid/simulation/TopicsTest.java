@@ -140,10 +140,11 @@ class TopicsTest {
         world.await(produce(0, batch(1, KEYS, 1)));
 
         assertThat(latest.changes()).isEqualTo(KEYS);
-        assertThat(read(ReadOptions.feed("one").streams(0).firstLayout()))
-                .map(Change::valueText)
-                .hasSize(2 * KEYS)
-                .isSorted();
+        List<Change> changes = read(ReadOptions.feed("one").streams(0).firstLayout());
+        assertThat(changes).map(Change::valueText).hasSize(2 * KEYS).isSorted();
+        assertThat(Duration.between(changes.get(0).time(), changes.get(KEYS - 1).time()))
+                .as("how far the first batch's shards were apart")
+                .isGreaterThan(Duration.ofMinutes(59));
     }
 
     @Test
