@@ -70,8 +70,7 @@ public final class Director {
         Hosts hosts = new Hosts(folder);
         try (LocalCluster cluster = LocalCluster.up(folder.resolve("cluster"), planOf(scenario, setup, hosts));
                 Recorder recorder = new Recorder(record)) {
-            Scene scene =
-                    sceneOf(recorder, setup.seed ^ scenario.name().hashCode(), Login.to(cluster), cluster.servers());
+            Scene scene = sceneOf(recorder, scenario.seedFrom(setup.seed), Login.to(cluster), cluster.servers());
             scene.allowClockError(Duration.ZERO);
             Director director = new Director(setup, cluster, hosts, scene);
             try {
@@ -109,7 +108,7 @@ public final class Director {
                 new HashMap<>(Map.of("testing.fault.switch", "true", "cluster.shards", Integer.toString(setup.shards)));
         if (scenario == Scenario.RETENTION) {
             settings.put("retention", RETENTION.toSeconds() + "s");
-        } else if (scenario == Scenario.HEAVY) {
+        } else if (scenario == Scenario.HEAVY || scenario == Scenario.BROAD) {
             settings.put("retention", HEAVY_RETENTION.toSeconds() + "s");
         }
         // On three nodes each has all the load, so the least is written in all.
@@ -148,7 +147,9 @@ public final class Director {
             case CUTS -> cut();
             case ABSENT -> cause(random -> new Absences(scene, cluster, faults(random), random).causeAll());
             case SLOW -> cause(random -> new Slowdowns(scene, cluster, faults(random), random).causeAll());
-            case HEAVY -> keepSegments();
+            case HEAVY ->
+                flood(run::startHeavyFlood, random -> new KeptSegments(scene, cluster, faults(random)).causeAll());
+            case BROAD -> flood(run::startBroadFlood, random -> causeAroundRetention(faults(random)));
             case RETENTION -> trim();
             case RECOVERY -> lose(Losses::recoverFromFollower);
             case DEPOSED -> lose(Losses::recoverFromDeposedLeader);
@@ -166,15 +167,23 @@ public final class Director {
         run.finish(0);
     }
 
-    private void keepSegments() throws IOException, InterruptedException {
+    private void flood(Runnable startFlood, Scene.Task faults) throws IOException, InterruptedException {
         defineWithRetention(HEAVY_RETENTION);
         run.startStockClients(Role.EXACT);
         run.startLibraryClients(Role.FOLLOWER);
         run.startHttpTeams();
-        run.startHeavyFlood();
+        startFlood.run();
         Scene.sleep(Run.HEALTHY_MILLIS);
-        run.perform("faults", random -> new KeptSegments(scene, cluster, faults(random)).causeAll());
+        run.perform("faults", faults);
         run.finish(BRIEFLY_MILLIS);
+    }
+
+    /** Below the rate at which segments are kept, no file shows when the first history has expired. */
+    private void causeAroundRetention(Faults faults) throws IOException {
+        long expiry = scene.now() + HEAVY_RETENTION.toMillis();
+        faults.causeEach(KeptSegments.BEFORE_TRIMMING);
+        Scene.sleep(expiry - scene.now());
+        faults.causeEach(KeptSegments.WHILE_TRIMMING);
     }
 
     private void defineWithRetention(Duration retention) throws IOException, InterruptedException {

@@ -28,6 +28,11 @@ final class Flood {
     private static final int HEAVY_RANDOM_BYTES = 48_000;
 
     private static final int HEAVY_WRITES_A_SECOND = 1_300;
+
+    /** With three replicas, gives each node 12 MB a second that no codec can shrink. */
+    private static final int BROAD_RANDOM_BYTES = 4_000;
+
+    private static final int BROAD_WRITES_A_NODE = 1_000;
     private static final int TRAILING_MILLIS = 15_000;
     private static final Duration PATIENCE = Duration.ofSeconds(60);
 
@@ -65,18 +70,26 @@ final class Flood {
         return flood;
     }
 
-    /** Writes enough for the journal to keep its segments. Retention leaves nothing for late readers, so one trails. */
+    /** Writes enough for the journal to keep its segments. */
     static Flood heavy(Scene scene, String table) {
-        Flood flood = new Flood(scene, table, HEAVY_RANDOM_BYTES);
-        flood.start(paced(scene, HEAVY_WRITES_A_SECOND), 0);
+        return trailed(scene, table, HEAVY_RANDOM_BYTES, HEAVY_WRITES_A_SECOND);
+    }
+
+    /** Writes smaller values, and more of them. */
+    static Flood broad(Scene scene, String table) {
+        return trailed(scene, table, BROAD_RANDOM_BYTES, BROAD_WRITES_A_NODE * scene.nodes.size());
+    }
+
+    /** Retention leaves nothing for late readers, so one trails. */
+    private static Flood trailed(Scene scene, String table, int randomBytes, int perSecond) {
+        Flood flood = new Flood(scene, table, randomBytes);
+        flood.start(paced(scene, perSecond), 0);
         long due = scene.now() + TRAILING_MILLIS;
         flood.spawnReader(
                 "trailing",
                 (tally, more, random) -> new NativeClients(scene).tally(ReadOptions.feed(table), tally, () -> {
                     Scene.await(
-                            PATIENCE,
-                            () -> !scene.writing
-                                    || scene.now() >= due + tally.changes() * 1_000 / HEAVY_WRITES_A_SECOND);
+                            PATIENCE, () -> !scene.writing || scene.now() >= due + tally.changes() * 1_000 / perSecond);
                     return more.getAsBoolean();
                 }));
         return flood;

@@ -9,15 +9,18 @@ import java.util.stream.Stream;
 
 /** Faults while history lies in the journal's segments. The files' names show that it does, and that they are deleted. */
 record KeptSegments(Scene scene, LocalCluster cluster, Faults faults) {
+    static final List<Kind> BEFORE_TRIMMING = List.of(Kind.KILL, Kind.KILL_ALL);
+    static final List<Kind> WHILE_TRIMMING = List.of(Kind.EMPTY_DISK, Kind.EMPTY_LEADER, Kind.KILL_ALL, Kind.FLIP_BITS);
+
     void causeAll() throws IOException {
         awaitSegments();
         List<File> first = cluster.running().stream().flatMap(this::segmentsOf).toList();
-        faults.causeEach(List.of(Kind.KILL, Kind.KILL_ALL));
+        faults.causeEach(BEFORE_TRIMMING);
         if (!Scene.await(Run.PATIENCE, () -> first.stream().noneMatch(File::exists))) {
             scene.trouble("faults", "kept segments outlast retention, of " + first);
         }
         scene.step("retention has deleted " + first.size() + " kept segments");
-        for (Kind kind : List.of(Kind.EMPTY_DISK, Kind.EMPTY_LEADER, Kind.KILL_ALL, Kind.FLIP_BITS)) {
+        for (Kind kind : WHILE_TRIMMING) {
             awaitSegments();
             faults.causeEach(List.of(kind));
         }

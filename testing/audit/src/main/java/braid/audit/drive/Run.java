@@ -137,6 +137,10 @@ final class Run {
         floods.add(Flood.heavy(scene, scene.feed + "-heavy"));
     }
 
+    void startBroadFlood() {
+        floods.add(Flood.broad(scene, scene.feed + "-broad"));
+    }
+
     /** Their checks allow for no loss, and the last release has neither kind. */
     void startHttpTeams() {
         HttpWorkers.start(scene, http);

@@ -12,6 +12,8 @@ public enum Scenario {
     ABSENT,
     /** Faults while the journal's segments are kept as history, and trimmed. */
     HEAVY,
+    /** The same faults and retention on more nodes, with smaller values and a reader of HTTP pages too. */
+    BROAD,
     /** Slow links and disks. */
     SLOW,
     /** Faults while history is being trimmed. */
@@ -30,6 +32,11 @@ public enum Scenario {
     UPGRADE,
     /** Single requests whose answers are known beforehand, on small clusters. */
     PROBES;
+
+    /** Gives each scenario its own faults. Two forms of one scenario get the same. */
+    long seedFrom(long seed) {
+        return seed ^ (this == BROAD ? HEAVY : this).name().hashCode();
+    }
 
     @Override
     public String toString() {
