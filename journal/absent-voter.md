@@ -38,10 +38,11 @@ every step of a rolling restart. [It came later](bugs/restart-soon-after-a-death
 - A leader may add or drop a learner, promote one, remove a voter, or mark any voter absent, with or without cause.
 - In every state: no committed entry is replaced, no later leader lacks one, and no term has two leaders.
 - From every state, with no more faults, a new entry commits: with all nodes up, and with only the two present voters once an absence is committed.
-- Left out: tombstones, replicas made anew, blank voters, checkpoints, forced recovery and five voters. The fuzz runs have all but forced recovery.
+- Left out: tombstones, replicas made anew, blank voters, checkpoints and forced recovery. The fuzz runs have all but the last.
+  Five and six voters are searched only within small bounds.
   States are remembered by 63 bits, so a run of 200 million has about one chance in 500 of skipping one.
 
-None of these searches broke a promise. Each took from 1 to 7 minutes on 6 threads of a shared machine. The marked ones ran before the last
+None of these searches broke a promise. Each took up to 7 minutes on 6 to 14 threads of a shared machine. The marked ones ran before the last
 correction of the model, which is described below.
 
 | Start, nodes, terms, entries, restarts | States | Note |
@@ -53,13 +54,16 @@ correction of the model, which is described below.
 | `ONE_OUT 3 3 3 2` | 72,285,196 | |
 | `ALL_IN 3 3 3 2` | 85,081,983 | |
 | `ONE_OUT 3 2 2 4` | 37,833,049 | |
-| `ALL_IN 3 2 3 3` | 106,768,158 | Not repeated since |
+| `ALL_IN 3 2 3 3` | 114,579,743 | |
 | `ALL_IN 3 4 4 1` | 148,604,380 | Not repeated since |
-| `ONE_OUT 3 4 4 1` | 93,871,442 | Not repeated since |
-| `ANOTHER_OUT 3 3 3 2` | 115,472,889 | Not repeated since |
+| `ONE_OUT 3 4 4 1` | 93,104,995 | |
+| `ANOTHER_OUT 3 3 3 2` | 114,680,836 | |
 | `FOUR_VOTERS 4 3 3 1` | 318,347,273 | Not repeated since |
-| `ONE_OUT 4 2 3 1` | 94,973,719 | Not repeated since |
-| `FOUR_VOTERS 4 2 2 2` | 166,662,110 | Not repeated since |
+| `ONE_OUT 4 2 3 1` | 92,029,475 | |
+| `FOUR_VOTERS 4 2 2 2` | 175,977,392 | |
+| `LAST_JOINS 5 2 1 1` | 2,351,112 | With two entries it was stopped unfinished. |
+| `ALL_JOINED 5 2 1 1` | 4,166,697 | 34,888,645 with one stuck disk |
+| `SIXTH_FORGOT 6 2 2 0` | 5,823,030 | It starts after the restart, and nobody else stands. |
 
 ### What it found
 
@@ -76,7 +80,7 @@ faults were already in the released rules.
 Two reports were the model's own fault. A voter that held the entry of its own removal blocked every election, but a leader never sends it that entry.
 And after 110 million states, a learner on an old disk missed its own promotion, because the model's leader answered with its saved log. A real one
 answers with all that it has appended. That story does work with five voters, where both the leader and the candidate can be silent, so a learner
-now takes a term more if two voters are. This comes from reasoning; the model has four nodes.
+now takes a term more if two voters are. It takes six nodes, so the model starts in the midst of that story.
 
 ### Each rule is needed
 
@@ -88,6 +92,7 @@ now takes a term more if two voters are. This comes from reasoning; the model ha
 | Both of two vote | `ONE_OUT 3 3 3 1` | Two leaders in a term | `aVoterThatIsBackCountsInNoElectionUntilBothOthersKnow` |
 | The second entry waits for the first to commit | `ALL_IN 3 2 3 1` | A leader lacks a committed entry | All four above |
 | A term more during a change | `FOUR_VOTERS 4 2 2 1` | The same | `aCandidateThatIsBeingRemovedCannotWin…` |
+| A learner's term more | `SIXTH_FORGOT 6 2 2 0` | The same | `aLearnerTakesATermMoreIfBoth…` |
 | No vote in an older ballot | `ONE_OUT 3 2 2 3` | The same | `aReplicaThatStartsCastsNoVoteInABallotThatMayBeOlder` |
 | The newest log decides | `ANOTHER_OUT 3 1 0 1` | Service does not return | `anOldDiskThatRemembersAnAbsenceWaitsForTheVoterThatIsBack` |
 | An absent voter is not awaited | `ONE_OUT 3 1 0 1` | The same | `withOneNodeDeadTheOtherTwoRestartInTurn` |

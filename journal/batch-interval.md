@@ -97,3 +97,6 @@ connections, and steadier syncs. [One leader node](one-leader.md) does not give 
 
 **Found on the way.** A test of cut-off nodes failed after this change. With other random draws it failed 4 times in 30 before it, too: a reader whose only link
 was lost waited 0.9 s for its next relay, not 0.3. With that fixed it is 1 in 45, whose cause I did not look for.
+
+That test is `OneSilenceTest`, to judge by the fix, and its seed is fixed. On the code of 0.5.0 it passed all of 180 runs, with seeds 0 to 59 and each of its three
+places. At 1 in 45 that has a chance of 2%. The earlier failure was not traced.

@@ -1,25 +1,64 @@
-# Tests that were changed along with the fixes of 0.5.0
+# Tests and promises that were changed
 
-A review by someone who wrote none of the changes judged each from its diff, and ran nothing.
+Every test, checker or promise that was changed after it failed, or whose input or assertions changed with the fixes of 0.5.0. Changes that only follow a new
+signature are left out. The reviewer, a model that wrote none of these changes, judged each from its diff and from today's code. Unless a row says so, it did not run
+the earlier form. What it put back is marked **Restored**, and has had no second review.
 
-| Test | Why it changed | As strict? |
-| --- | --- | --- |
-| `CostsTest`, idle partitions | It failed once receipts were shorter: journal segments follow the size of checkpoints. | Not at its tiny sizes. There 0.4.0 added 18 and then 30 files, and now 6 and then 51 are added, and the journal is held to 240 bytes a partition. A second test, at the real sizes, counts all files and allows no new one. |
-| `HistoryRateTest`, a wait with another cause | It demanded that the rate stay at its floor, which was the bug. | It demands that the rate leave the floor, and a new case that it still gives way. |
-| `UpgradeTest`, `EventfulUpgradeTest`, `PutAndTailTest` | `tail` stops where a stream gains partitions, so they give `--pass-hand-offs`. | Yes |
-| The simulation's checks of times, and `WrongClocksTest` | Stamps can lead the clocks. | The same until a run records a shift. Then a time may follow any shifts that a node has known. |
-| `DirectoryTest` | Stored pieces are read whole, so it reads through the step that cuts them. That step now goes by the directory. | Yes, on its first input and with its first assertions |
-| `KafkaProducersTest`, an unanswered batch | Its seven batches named two connections, since the old input failed. | Yes, now. The review found that it was not, so the intake was mended and both inputs run. |
-| `ManagementTest` | A new group's revision starts at the shard's stamp. | Nearly. It should assert a revision above 0. |
-| `TopicsTest` | One fast clock no longer reaches a stamp, so all of a shard's are set. | Cannot tell. Nothing asserts that the stamps differ. |
-| `FencesTest` | It waits for a saved copy of the catalog before a restart. | In its assertions. It would hide a node that saves late. |
-| `MoveStampTest`, `UnevenTrimsTest`, `MovesTest`, `LostHistoryTest` | One fast clock no longer reaches a stamp. | Yes |
-| `EarliestTest`, `PruningTest` | Wall clocks no longer age history. | Yes |
-| `NodesTest` | After a recovery of the catalog, a new table waits for every shard. | Yes |
-| `ReturningReplicaTest`, `AbsentVoterTest` | A replaced process's messages are dropped. | Yes, and for one helper probably |
-| `LoaderTest` | It failed once `close()` reported failed writes. It aborts, as the command does. | Yes |
-| HTTP's `WritingTest` | A long pause sends clients away, so it waits for `/ready` afterwards. | Yes |
-| The audit's clock fault and uneven history | The fault took a misdated change as its proof. | Yes, on a narrower input |
-| Kafka's `RecoveryTest`, an offset among lost changes | Its recovery includes the catalog, so the jump now has a random part. It takes the jump from the end offset. | Not reviewed. It demands era 1, a multiple of 10<sup>7</sup>, and every offset as before. |
-
-Not reviewed: `NativeSecurityTest`, `OwnersTest`, `JournalTest`, Raft's test `Cluster`, and the offsets of a remade feed in Kafka's `ResumingTest` and `GroupsTest`.
+| Test or promise | The change | Was the earlier form wrong? | As strict now? |
+| --- | --- | --- | --- |
+| **Up to 0.4.0** | | | |
+| The audit's `heavy` | Half the nodes, larger values, and no reader of pages. | No | **Restored** as `broad`, which [still fails](bugs/readers-of-a-flood-expired.md). |
+| A reader of lost changes gets no newer ones | Newer changes of other shards were allowed. | Only for the time before the command, when nothing is lost yet | Yes in the promise and the simulation, since [the fix](bugs/newer-changes-before-the-error.md). **No in the audit,** which allows changes of sound partitions until writes have stopped failing. |
+| No lost write is acknowledged once its disks are gone | Kafka and HTTP were excused until the last recovery command. | In part. A reply may be slow, and was true when given. | Yes for HTTP, since [the fix](bugs/acknowledged-after-its-part-was-lost.md). Kafka is excused until the first command for a data shard returns. |
+| The simulation, beside a dead node's successor | It lost no disk at that time. | No | Yes. [Fixed](bugs/successor-lost-its-disk.md), and the excuse is gone. |
+| The simulation, for the last founder | It did not empty that disk. | No | Yes. Fixed, and the excuse is gone. |
+| Kafka's `earliest` misses nothing | A partition may begin after any shard's last trim. | No | **No.** The promise has its words back, and a known issue's test holds Kafka to it. The audit still excuses it. |
+| The audit's unbroken run from `earliest` | Changes past retention may be missing, but not inside a partition. | Yes. Shards are trimmed apart. | Yes, for all that is promised |
+| A lost Kafka write is never saved again | Allowed after a restore, for one that was sent before the backup. | Yes. The backup holds it, so it was not lost. | Nearly. The audit cannot see whether the backup held it. Its order is checked. |
+| A wrong clock loses nothing | Narrowed to one clock. | No | Yes. Fixed, and the simulation moves any clock, or most together. |
+| A simulated plain producer | It no longer waits for its other batches after a refusal. | Yes. It waited for ever by itself. | Yes |
+| Simulated HTTP clients (twice) | They avoid a machine that is off, and do not prefer one that has left. | Yes. No cluster can answer there. | Yes. They still return to a silent node. |
+| A refused first HTTP page | The checker is told its start. | Yes | Yes |
+| Writes succeed 1.5 s after a recovery | The loss is over once none has failed for 1.5 s. | Yes. No such time was promised. | **No.** Failures may go on for as long as the audit's patience. Needless ones are a known issue. |
+| No new change for a reader that is astray | Sound shards may go on. | Yes, until the recovery | See the second row. |
+| A cursor resumes if its change is in the backup | It must have been given before the backup. | Yes | Yes |
+| No reads once every change is delivered | It waits for groups that are at hand-offs. | Yes | Yes |
+| A start years ahead, during a recovery | It may fail. | Yes. The checker placed it after the loss, by changes that were still to come. | Yes, for every other start |
+| The audit's 1-second check | Kafka's client is loaded first. | Yes. It timed the audit's own start. | Yes |
+| The simulation's rules for losses (three times) | It waits for a reader of lost changes, bears a removed stream, and traces a cursor by its view. | Yes | Yes. The wait makes it stricter. |
+| `CostsTest`, a restart under sixty teams | Totals within 10% became no history read, and under a fifth once teams can connect. | Yes. It compared the journal's sizes. | Yes, for what teams can cause |
+| `ReaderLimitsTest` | A larger heap, as the limit on subscriptions fell. | The limit was: it could not be served. | Yes. The documented limit is lower. |
+| `TickTest` | ±2 pages became ±3%. | Yes. Pages merge. | Looser, but one step of the tick is 14%. |
+| The simulated disaster (three times) | It recovers whatever has stopped, and no longer throws. | Yes. The rig itself failed. | Yes |
+| `FencesTest`'s first reader, librdkafka's half line and notices, consumers' connections, values that compress | Repairs of the rigs. | Yes | Yes |
+| A cursor survives the trim of a partition that has left its stream | The demand was dropped. | No | Yes for a change of known position, since [the fix](bugs/cursor-expired-with-nothing-missed.md). Dropped layouts are a known issue. |
+| The checker of retention, and the expiry probes | By the time of sending, and a table for each. | Yes | Yes. `SimCluster` now allows nothing for clocks. |
+| **For 0.5.0** | | | |
+| `TwoHistoriesTest.twoOfThemHearOfIt…` | An unrelated commit deleted it. | No | **Restored,** and it passes. |
+| The simulation's old disk | It was always a copy of files, which a node now notices. | No | **Restored:** about half are rollbacks again. 400 runs pass. |
+| `SecondClusterTest` | Drained founders became lost ones. | No | **Restored** beside the other, and it passes. |
+| `ManagementTest` | A new group's revision starts at the shard's stamp. | Outdated | **Restored:** it must be above 0. |
+| `TopicsTest` | All of a shard's clocks are set. | Outdated | **Restored:** it asserts that the shards were an hour apart. |
+| `CostsTest`, idle partitions | The journal's files are not counted. It failed once receipts were shorter. | In part. Segments of a fixed size measure bytes. | **No.** The journal is held to 240 bytes a partition instead. |
+| The simulated restore | One of stopped nodes is always noticed, and so is half of the others. | Outdated | Stricter where it is noticed. **An unnoticed one of stopped nodes no longer occurs.** |
+| The simulated disaster, under wrong clocks | A node that stops to keep given-up changes is told to go on. | Outdated. That stop is new. | Yes with right clocks. **With a wrong one, a needless stop is excused.** |
+| The simulation's checks of times | Any dating that a node has used will do. | Outdated | Yes until all clocks go back, and looser then. `WrongClocksTest` is exact. |
+| `LateWritesTest`, a dead writer | Its successor waits 0.5 s, and the batch is held where the test sees it. | Yes. [Only a bound is possible](bugs/dead-writers-batch-saved-later.md), and it passed without the fix. | Yes, for the promised bound |
+| `TwoHistoriesTest`, a set that was cut off, and its known issue | The operator is cut off too. | Outdated. That recovery is now refused. | Yes |
+| `RecoverAllTest`, a leader that goes on appending | Detours are dropped. | Outdated. They would heal its premise. | Yes |
+| `LargeEntriesTest` | It expects the order of positions, not of writes. | Yes. None is promised across shards. | Yes |
+| `HistoryRateTest` | The rate must leave its floor. | Yes. It demanded the bug. | Yes. A new case has the upper bound. |
+| `KafkaFullDisksTest` | The disks fill under the batch. | Outdated | Yes. The earlier input is a case of its own. |
+| `KafkaProducersTest`, an unanswered batch | Its batches named two connections. | No | Yes. The intake was mended, and both inputs run. |
+| Kafka's `RecoveryTest` (twice), `PartitionReading`, the audit's `CursorCheck` | A jump of offsets has a random part. | Outdated | Yes. The tests demand the era, the step and every offset. The checkers take any multiple of 10<sup>7</sup>. |
+| Kafka's `ResumingTest` and `GroupsTest` | A remade feed's offsets begin at 10<sup>15</sup>. | Outdated | Yes |
+| `FencesTest` | It waits for a saved copy of the catalog. | Yes. It relied on the save's timing. | In its assertions. It would hide a node that saves late. |
+| `MoveStampTest`, `UnevenTrimsTest`, `MovesTest`, `LostHistoryTest`, `EarliestTest`, `PruningTest`, `WrongClocksTest` | One fast clock no longer reaches a stamp, and no clock ages history. | Outdated | Yes |
+| The audit's clock fault and uneven history | The fault took a misdated change as its proof. | Outdated | Yes. A misdated change now fails it. The probe has a narrower input. |
+| `NodesTest` (twice) | A new table waits for every shard, and a recovery's time is ignored. | Outdated | Yes |
+| `ReturningReplicaTest`, `AbsentVoterTest`, Raft's `Cluster` | Messages come by the present process, or by a detour. One sieve passes empty entries. | Outdated | Yes |
+| `DirectoryTest`, `JournalTest`, `OwnersTest`, `MonitorTest`, `LoaderTest`, `NettyNetworkTest`, HTTP's `WritingTest` | They follow a new step, version, rule or message. | Outdated | Yes |
+| `NativeSecurityTest` | A refusal no longer names a hidden feed, and its made-up node has another id. | Yes. It demanded the leak. | Yes |
+| `RequestsTest`, quiet lines | It asks in HTTP/1.1, since 1.0 now gets chunks too. | Outdated | Yes. `SiteTest` and `ProxyTest` ask in 1.0. |
+| `UpgradeTest`, `EventfulUpgradeTest` | `tail` gets `--pass-hand-offs`. | Outdated | Yes |
+| `HttpSecurityTest`, `WideTopicTest`, `PlacesTest`, `RaisedRetentionTest`, `DebeziumTest`, `MirrorMakerTest`, `SimKafkaMember`, and `SimCluster`'s health | More inputs or assertions. `PlacesTest` sends fewer requests, since it passed without its fix. | No | Yes, or stricter |

@@ -61,6 +61,7 @@ Connections and subscriptions do not drain, so turns do not apply to them.
 
 A kept-alive HTTP connection always holds a few hundred bytes, so the budget took it to have been waiting since its last request. Its
 next large body was then the first to be closed. That fits the test that had failed now and then with a closed connection.
+Which test it was is not recorded. [A large head still had that effect](bugs/idle-time-counted-as-a-stall.md).
 
 ## The limit on subscriptions
 
