@@ -71,6 +71,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [history-paced-below-the-writes](history-paced-below-the-writes.md) | History was paced below the write rate, until a reader expired |
 | [history-read-expands-a-window](history-read-expands-a-window.md) | One read of history ended a majority of the nodes |
 | [http-worker-starved-streams](http-worker-starved-streams.md) | An HTTP worker that was behind got one stream at a time |
+| [idle-time-counted-as-a-stall](idle-time-counted-as-a-stall.md) | A kept-alive connection's idle time counted as a stall |
 | [image-made-a-group](image-made-a-group.md) | A page of another origin could make a group with an image tag |
 | [journal-without-room](journal-without-room.md) | While most journals have no room, the settings cannot be changed (open) |
 | [kafka-earliest-skips-kept-changes](kafka-earliest-skips-kept-changes.md) | Under a limit of size, Kafka's earliest passes over changes that are kept |
@@ -124,6 +125,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [quiet-producer-not-told](quiet-producer-not-told.md) | A Kafka producer that was quiet for 15 minutes was not told of a loss, and its late retry was saved twice |
 | [raised-files-came-too-late](raised-files-came-too-late.md) | Every file asked for a longer retention, and the first nodes to start trimmed by the old one |
 | [readers-copy-the-feed](readers-copy-the-feed.md) | Idle HTTP readers of an often reshaped feed ended the node |
+| [readers-of-a-flood-expired](readers-of-a-flood-expired.md) | Readers of a flood fell behind until they expired |
 | [rebuild-outlasted-the-retention](rebuild-outlasted-the-retention.md) | Under heavy writes, a rebuild took longer than the retention |
 | [rebuild-stayed-with-a-full-node](rebuild-stayed-with-a-full-node.md) | A rebuild stayed with a successor that it had filled |
 | [recovered-catalog-deleted-sound-replicas](recovered-catalog-deleted-sound-replicas.md) | After a recovery of the catalog from an old copy, nodes deleted sound replicas |

@@ -1,0 +1,22 @@
+# Readers of a flood fell behind until they expired
+
+**Found by** the audit's first `heavy`, which was then [reshaped](../audit.md#five-more-scenarios-and-the-run-after-them). **Open.**
+
+**How it shows.** That form is back as `broad`: six nodes, 6,000 values of 5 KB a second, and a retention of 40 s. At that rate the journal no longer keeps segments, so
+it waits one retention where it waited for their deletion. It failed in every run, all on 28 cores that others shared. No write was lost, no answer was wrong, and each reader was told.
+
+| Seed | The machine's load | Expired | Healthy waits |
+| --- | --- | --- | --- |
+| 2492, 2493 | 80 to 160 | All but Kafka's, as at first | Over 1 s |
+| 2493 | About 50 | The reader of HTTP pages | Under 0.2 s |
+| 2492, 2493 | About 55 | That one, and the one that trails by 15 s | Under 0.4 s |
+
+**Cause.** Not shown. On the starved machine the readers lost ground before any fault, and their threads mostly waited. A reader of the whole feed got about a
+quarter of what Kafka's got from four streams, which fits the window of 512 KiB that each stream has on each hop. The reader of pages waits for each page of at most 4 MiB and then
+pauses 30 ms. It never reached the rate of the writes. The trailing reader expired within seconds of its place, so a shared read may hold it to that pace.
+
+**Tried.** With windows eight times as large only the reader of pages expired. But the load had fallen, and the next run did the same without them, so they were not kept.
+
+**What these runs cannot show** is whether it fails on an idle machine.
+
+**Test.** `testing/audit/run --scenarios broad --seed 2492`, and 2493. Only the expiry of the reader of pages counts as expected.
