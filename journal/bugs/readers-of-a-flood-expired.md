@@ -8,12 +8,13 @@ it waits one retention where it waited for their deletion. It failed in every ru
 | Seed | The machine's load | Expired | Healthy waits |
 | --- | --- | --- | --- |
 | 2492, 2493 | 80 to 160 | All but Kafka's, as at first | Over 1 s |
-| 2493 | About 50 | The reader of HTTP pages | Under 0.2 s |
+| 2493, twice, with a thread that logged progress | About 50 | The reader of HTTP pages | Under 0.4 s |
 | 2492, 2493 | About 55 | That one, and the one that trails by 15 s | Under 0.4 s |
 
 **Cause.** Not shown. On the starved machine the readers lost ground before any fault, and their threads mostly waited. A reader of the whole feed got about a
 quarter of what Kafka's got from four streams, which fits the window of 512 KiB that each stream has on each hop. The reader of pages waits for each page of at most 4 MiB and then
-pauses 30 ms. It never reached the rate of the writes. The trailing reader expired within seconds of its place, so a shared read may hold it to that pace.
+pauses 30 ms. It never reached the rate of the writes. Where the trailing reader expired too, it was within 5 s of the same place, and over 45 s behind. When it kept clear of that
+reader it read at twice the rate of the writes. So a shared read may still [hold it to the slower pace](fast-reader-held-to-a-slow-team.md).
 
 **Tried.** With windows eight times as large only the reader of pages expired. But the load had fallen, and the next run did the same without them, so they were not kept.
 
