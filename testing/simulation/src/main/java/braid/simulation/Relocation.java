@@ -7,6 +7,7 @@ import braid.testing.World;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /**
  * Starts a cut-off node again on another machine, while its old process runs on. Later that process meets one of its
@@ -44,6 +45,7 @@ final class Relocation {
             return;
         }
         SimHost old = moved.host;
+        long oldProcess = moved.node().shards().replicas().incarnation();
         network.isolate(old.name());
         traffic.schedule(30, 500_000);
         world.runFor(random.nextLong(pick(1_000_000, 8_000_000)));
@@ -62,6 +64,11 @@ final class Relocation {
             cluster.await("its peer to catch up", faults::isWhole, cluster::toString);
         }
 
+        // If the node's replicas were rebuilt elsewhere, the peer may never have met its new process. It then admits
+        // the old one, and rightly refuses the new one as a twin.
+        boolean eitherMayStop = !shareAShard(moved, peer)
+                && !(peer.isRunning() && peer.node().shards().replicas().isReplaced(moved.id(), oldProcess));
+        moved.mayBeRefused(eitherMayStop);
         log.accept(old.name() + " meets " + peer.name() + ", which is cut from the others");
         for (SimNode other : cluster.nodes) {
             if (other != peer) {
@@ -75,7 +82,20 @@ final class Relocation {
         world.runFor(CUT_MICROS);
         network.heal();
         moved.resolveTo(moved.host, peer);
-        cluster.await("the old process to stop", () -> !old.isUp(), cluster::toString);
+        if (eitherMayStop) {
+            cluster.await("either process to stop", () -> !old.isUp() || !moved.host.isUp(), cluster::toString);
+            log.accept(old.name() + " is switched off, and " + moved.name() + " starts again");
+            old.crash();
+            moved.mayBeRefused(false);
+            moved.restart();
+        } else {
+            cluster.await("the old process to stop", () -> !old.isUp(), cluster::toString);
+        }
+    }
+
+    private boolean shareAShard(SimNode one, SimNode other) {
+        return IntStream.range(Catalog.SHARD, cluster.plan.shards())
+                .anyMatch(shard -> cluster.votersOf(shard).containsAll(List.of(one, other)));
     }
 
     private long pick(long one, long other) {

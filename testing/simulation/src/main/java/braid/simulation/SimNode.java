@@ -81,21 +81,29 @@ final class SimNode {
 
     /** Starts the node on another machine, on a disk or an empty one. The old process is left to run until it is refused. */
     void moveTo(SimHost spare, boolean sameAddress, SimDisk.@Nullable Image disk) {
-        SimHost old = host;
-        old.onFailure(cause -> {
-            if (!Futures.isRefusal(cause, ErrorCode.CONFLICT) && !isInjected(cause)) {
-                world.fail(old.name(), cause);
-            }
-        });
+        mayBeRefused(true);
         setClockOffset(Duration.ZERO);
         host = spare;
-        host.onFailure(this::onFailure);
+        mayBeRefused(false);
         host.crash();
         if (disk != null) {
             host.disk().restore(disk);
         }
         config = sameAddress ? config : at(spare.name());
         restart();
+    }
+
+    /** Says whether the process on the present machine may stop because another runs as this node. */
+    void mayBeRefused(boolean may) {
+        SimHost machine = host;
+        machine.onFailure(
+                !may
+                        ? this::onFailure
+                        : cause -> {
+                            if (!Futures.isRefusal(cause, ErrorCode.CONFLICT) && !isInjected(cause)) {
+                                world.fail(machine.name(), cause);
+                            }
+                        });
     }
 
     /** Makes this node's address lead one other node to a machine, as a name server's stale answer does. */
