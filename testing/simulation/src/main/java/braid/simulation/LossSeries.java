@@ -133,7 +133,7 @@ final class LossSeries {
     private void loseNodes() {
         List<SimNode> shuffled = shuffled(cluster.nodes);
         List<SimNode> lost = random.nextInt(3) == 0 && shuffled.size() > 3
-                ? cluster.votersOf(random.nextInt(-1, cluster.plan.shards()))
+                ? awaitVotersOf(random.nextInt(-1, cluster.plan.shards()))
                 : shuffled.subList(0, random.nextInt(2, shuffled.size()));
         lost.forEach(node -> node.host.crash());
         recover();
@@ -153,6 +153,12 @@ final class LossSeries {
         write(newClient());
         awaitHealth();
         verify();
+    }
+
+    /** A sound shard has no leader for a moment while its leadership is handed over. */
+    private List<SimNode> awaitVotersOf(int shard) {
+        cluster.await("a leader", () -> cluster.leaderOf(shard).isPresent(), cluster::toString);
+        return cluster.votersOf(shard);
     }
 
     private void recover() {
