@@ -61,6 +61,18 @@ class UnevenTrimsTest extends Story {
     }
 
     @Test
+    void aWholeFeedsCursorFromTheFirstLayoutResumesWithoutThatOption() {
+        floodOneShard();
+        readToEnd(reader()); // The checker learns where changes are that the next flood has trimmed.
+        flood();
+        Cursor early = readToEnd(reader().firstLayout().limit(1)).lastCursor();
+        List<Write> rest = readToEnd(reader().after(early)).changes;
+
+        List<Write> all = readToEnd(reader()).changes;
+        assertThat(rest).isEqualTo(all.subList(1, all.size()));
+    }
+
+    @Test
     void itExpiresOnceAChangeThatItWouldHaveGotIsTrimmed() {
         floodOneShard();
         Cursor early = readToEnd(reader().limit(1)).lastCursor();

@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
  * be seen by every reader that passes its position, or by none.
  */
 public final class History {
-    /** A cursor does not say whether its reader follows moves. */
-    private record Resumption(Cursor cursor, View view) {}
+    /** A cursor may be resumed by a reader that differs in whether it follows moves. Only numbered streams have any. */
+    private record Resumption(Cursor cursor, boolean followsLayouts) {}
 
     private record Pruning(int feed, long through, int trimmableWrites) {}
 
@@ -113,7 +113,7 @@ public final class History {
 
     /** Notes that a reader was given a cursor, so that whoever resumes from it inherits its past. */
     public void gave(Cursor cursor, Reading reading) {
-        origins.putIfAbsent(new Resumption(cursor, reading.view), reading.originAt(cursor));
+        origins.putIfAbsent(new Resumption(cursor, reading.view.followsLayouts()), reading.originAt(cursor));
         givenCursors.add(cursor);
     }
 
@@ -123,7 +123,7 @@ public final class History {
     }
 
     Reading.@Nullable Origin originOf(Cursor cursor, View view) {
-        return origins.get(new Resumption(cursor, view));
+        return origins.get(new Resumption(cursor, view.followsLayouts()));
     }
 
     /** Begins the record of one reader of one view. */
