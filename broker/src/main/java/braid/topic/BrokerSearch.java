@@ -84,8 +84,7 @@ final class BrokerSearch {
                 .thenCompose(answers -> answers.stream()
                         .filter(home -> !home.address().isEmpty())
                         .min(Comparator.comparingLong(Broker::quietMicros))
-                        .map(home -> completedFuture(
-                                new Broker(home.node(), home.address(), Math.max(1, home.quietMicros()))))
+                        .map(home -> completedFuture(new Broker(home.node(), home.address())))
                         .orElseGet(() -> firstOf(nodes)));
     }
 

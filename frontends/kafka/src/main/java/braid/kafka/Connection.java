@@ -172,10 +172,6 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         started.getLast().lastChecks.add(check);
     }
 
-    boolean hasPlainProducer() {
-        return plainProducer != 0;
-    }
-
     /** Keeps a client on this node for as long as the connection lasts. */
     void onPlainWrite(long client) {
         if (isOpen()) {

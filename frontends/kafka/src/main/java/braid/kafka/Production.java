@@ -9,7 +9,6 @@ import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.protocol.KafkaProtocol;
-import braid.protocol.KafkaProtocol.FindBrokers;
 import braid.protocol.KafkaProtocol.NewProducer;
 import braid.protocol.KafkaProtocol.ProducerBatch;
 import braid.server.Assurance;
@@ -49,7 +48,6 @@ final class Production {
     private final Call<ProduceRequestData> call;
     private final ProduceResponseData reply = new ProduceResponseData();
     private final List<CompletableFuture<Void>> outcomes = new ArrayList<>();
-    private boolean misdirected;
 
     private Production(Call<ProduceRequestData> call) {
         this.call = call;
@@ -153,11 +151,6 @@ final class Production {
             return Broker.pause(broker.loop, MEMORY_PAUSE_MICROS);
         }
         Decoded decoded = broker.decoder.decode(data.records(), table, data.index());
-        if (!decoded.batch().hasProducerId()
-                && call.request().acks() != 0
-                && !call.connection().hasPlainProducer()) {
-            return makeThisItsNode();
-        }
         CompletableFuture<Boolean> saved = new CompletableFuture<>();
         if (Topics.partitionsOf(table) > 1) {
             Sent sent = new Sent(sourceOf(table, decoded.batch()), data.index(), saved);
@@ -176,22 +169,6 @@ final class Production {
                     saved.complete(failure == null);
                 }));
         return null;
-    }
-
-    /**
-     * Plain producers with one host and id are told the same node. If they wrote through two, each would sooner or later be
-     * sent to the other's, and overtake its own records. So one that comes by old metadata moves before its first is saved.
-     */
-    private CompletableFuture<Void> makeThisItsNode() {
-        return call.caller().client.call(new FindBrokers(call.client())).thenAccept(brokers -> {
-            if (brokers.leader().quietMicros() > 0
-                    && brokers.leader().node() != call.broker().context.nodeId()) {
-                misdirected = true;
-                throw new BraidException(
-                        ErrorCode.NOT_LEADER, "Producers with this host and id write through another node.");
-            }
-            call.connection().onPlainWrite(call.client());
-        });
     }
 
     /** A producer without an id is known by its connection. */
@@ -231,10 +208,7 @@ final class Production {
         if (why.code() == ErrorCode.NOT_FOUND) {
             call.caller().forgetTopic(topic);
         }
-        Errors error = misdirected && why.code() == ErrorCode.NOT_LEADER
-                ? Errors.NOT_LEADER_OR_FOLLOWER
-                : Refusals.ofWriting(why);
-        answer.setErrorCode(error.code()).setErrorMessage(why.getMessage());
+        answer.setErrorCode(Refusals.ofWriting(why).code()).setErrorMessage(why.getMessage());
         if (call.request().acks() == 0) {
             call.connection().drop("a write to " + topic + " was refused: " + why.getMessage());
         } else if (!why.isRetryable() || why.code() == ErrorCode.DISK_FULL) {

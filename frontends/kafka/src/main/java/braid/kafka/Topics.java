@@ -33,7 +33,6 @@ final class Topics {
                     .setClusterId(Long.toHexString(brokers.cluster()))
                     .setControllerId(brokers.bySection().get(0).node());
             for (KafkaProtocol.Broker broker : Stream.concat(brokers.bySection().stream(), Stream.of(brokers.leader()))
-                    .map(each -> new KafkaProtocol.Broker(each.node(), each.address()))
                     .distinct()
                     .toList()) {
                 Address address = Address.parse(broker.address());

@@ -125,6 +125,15 @@ final class TailCommand extends ClientCommand {
         }
     }
 
+    /** Leaving can fail with the very exception that ended the reading, and none can suppress itself. */
+    private static void leave(BraidClient client, GroupWorker worker) {
+        try {
+            client.await(worker.leave());
+        } catch (BraidException why) {
+            throw new BraidException(why.code(), why.getMessage(), why.retryAfterMillis());
+        }
+    }
+
     @SuppressWarnings("try") // The body has no use for the resource that leaves.
     private void work(BraidClient client, String name) throws IOException {
         if (partition != null) {
@@ -143,7 +152,7 @@ final class TailCommand extends ClientCommand {
         // Ctrl-C is how a tail ends. Leaving saves its progress, and frees its streams at once.
         // As a resource, a failure to leave does not hide the failure that ended the reading.
         try (OnInterrupt interrupt = new OnInterrupt();
-                Closeable leaving = () -> client.await(worker.leave())) {
+                Closeable leaving = () -> leave(client, worker)) {
             print(
                     worker,
                     StreamFinder.OF_BATCHES,

@@ -198,18 +198,6 @@ final class LateWritesTest extends Story {
         assertThat(producer.findLeader()).isNotEqualTo(home);
     }
 
-    @Test
-    void plainProducersOfOneHostAndIdDoNotComeToWriteThroughTwoNodes() {
-        startCluster(3, 3);
-        Producer producer = new Producer(0, false);
-        assertThat(world.await(producer.put("placed"))).isTrue();
-
-        producer.address = SimNode.kafkaAddressOf(1); // As a second one would, whose metadata is from before a drain.
-
-        assertThat(world.await(producer.put("paid"))).isFalse();
-        assertThat(producer.findLeader()).isEqualTo(SimNode.kafkaAddressOf(0));
-    }
-
     @ParameterizedTest
     @EnumSource(names = {"HTTP", "KAFKA"})
     void aPlainWriteAfterARecoveryIsNotToldOfAnothersLoss(Way way) {
