@@ -52,6 +52,8 @@ Only the third lost a change for a reader, and no random run has lost, repeated 
 - A series of losses asked for a shard's leader during a hand-over, in the 2 ms without one. It now waits for one.
 - In 3 of 5,000 runs the checker called changes skipped that were trimmed before a read from `earliest` began. It lost track of a whole feed's
   cursor when only the first of two readers asked for the first layout. `UnevenTrimsTest` shows it.
+- The rig took a shard for whole once its leader had dropped a destroyed node, though no follower had that entry yet. It then cut the leader off and
+  emptied its disk, which made two lost disks among four voters, and the shard rightly waited. All voters must now have the same list of voters first.
 
 ## Can it fail?
 

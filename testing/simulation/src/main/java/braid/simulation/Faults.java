@@ -179,6 +179,7 @@ final class Faults {
     /** Returns whether every shard could lose any node: its voters have caught up, and none is absent. */
     boolean isWhole() {
         return cluster.isHealthy()
+                && IntStream.range(Catalog.SHARD, cluster.plan.shards()).allMatch(this::allVotersKnowEachOther)
                 && IntStream.range(Catalog.SHARD, cluster.plan.shards())
                         .mapToObj(shard -> cluster.leaderOf(shard)
                                 .orElseThrow()
@@ -221,6 +222,18 @@ final class Faults {
         }
         damageMayBeHidden |= kind == Kind.FLIPPED_BIT;
         return unlucky;
+    }
+
+    /** A dead node is still a voter while only the leader's log has its removal. */
+    private boolean allVotersKnowEachOther(int shard) {
+        return cluster.votersOf(shard).stream()
+                        .map(voter -> SimCluster.shardOn(voter, shard)
+                                .replica()
+                                .members()
+                                .voters())
+                        .distinct()
+                        .count()
+                == 1;
     }
 
     private boolean mayDestroy() {
