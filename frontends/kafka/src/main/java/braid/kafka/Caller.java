@@ -100,10 +100,6 @@ final class Caller implements Callers.Caller {
         });
     }
 
-    long nowMillis() {
-        return loop.wallMicros() / 1000;
-    }
-
     void forgetTopic(String name) {
         topics.remove(name);
     }

@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import braid.link.Futures;
 import braid.model.ErrorCode;
 import braid.model.Feed;
-import braid.model.Stamps;
 import braid.protocol.GroupProtocol.KafkaOffset;
 import braid.protocol.KafkaChecks.PeekHistory;
 import braid.protocol.KafkaProtocol.Goal;
@@ -109,8 +108,7 @@ record StartOffsets(
         return caller.offset(feed, partition, Goal.LATEST, offset.offset())
                 .thenCompose(end -> {
                     long position = Numbering.of(end).positionOf(offset.offset());
-                    boolean isMisdated = Stamps.toMillis(end.stamp()) > caller.nowMillis() + SKEW_MILLIS;
-                    if (position > end.changes() || isMisdated) {
+                    if (position > end.changes()) {
                         return completedFuture(stored);
                     }
                     return caller.offset(feed, partition, Goal.STAMP_TIME, offset.uncheckedAt() + SKEW_MILLIS)

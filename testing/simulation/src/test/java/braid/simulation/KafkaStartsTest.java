@@ -170,6 +170,24 @@ final class KafkaStartsTest extends Story {
         assertThat(starts(TOPIC)).containsExactly(2L, Math.min(offset, 2));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void uncheckedOffsetBeyondTheEndSkipsNothingAfterClocksWentBack(boolean allClocks) {
+        start(6, SHARDS, 20, 2);
+        connect();
+        save(4, i -> keyOfStream(i % 2));
+        join();
+        stallSecondPartition();
+        commit(TOPIC, "", 2, 4);
+        resume();
+        (allClocks ? cluster.nodes : List.of(coordinator)).forEach(node -> node.setClockOffset(Duration.ofHours(-1)));
+        pass(3);
+
+        save(5, i -> keyOfStream(1));
+
+        assertThat(starts(TOPIC)).containsExactly(2L, 2L);
+    }
+
     @Test
     void offsetThatAnEarlierReleaseStoredBeyondTheEndSkipsNothing() {
         start(3, SHARDS, 20, 2);
