@@ -2,6 +2,7 @@ package braid.model;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * How a cluster's stamps translate into times. They are the same until all its clocks go back. Stamps cannot follow, so from
@@ -48,15 +49,35 @@ public record Dates(List<Shift> shifts) {
      * may have been the mistake. So the first showing counts, unless by the present time it is still to come.
      */
     public long firstStampAt(long millis, long nowMillis) {
-        long lead = 0;
-        for (Shift shift : shifts) {
-            long from = Stamps.toMillis(shift.after) - lead;
-            long backTo = Stamps.toMillis(shift.after) - shift.leadMillis;
-            if (millis <= backTo || (millis <= from && (from <= nowMillis || millis > nowMillis + SKEW_MILLIS))) {
-                break;
-            }
-            lead = shift.leadMillis;
+        int passed = 0;
+        while (passed < shifts.size() && isAfterShift(passed, millis, nowMillis)) {
+            passed++;
         }
+        long lead = leadBefore(passed);
         return Stamps.ofMillis(Math.min(millis, Long.MAX_VALUE - lead) + lead);
+    }
+
+    /** The clocks may have gone back in several steps, of which only a later one took them below the time. */
+    private boolean isAfterShift(int index, long millis, long nowMillis) {
+        if (millis > fromMillis(index)) {
+            return true;
+        }
+        return fromMillis(index) > nowMillis
+                && millis <= nowMillis + SKEW_MILLIS
+                && IntStream.range(index, shifts.size())
+                        .anyMatch(step -> fromMillis(step) > nowMillis && backToMillis(step) < millis);
+    }
+
+    /** Returns the time that the clocks went back from. */
+    private long fromMillis(int index) {
+        return Stamps.toMillis(shifts.get(index).after) - leadBefore(index);
+    }
+
+    private long backToMillis(int index) {
+        return Stamps.toMillis(shifts.get(index).after) - shifts.get(index).leadMillis;
+    }
+
+    private long leadBefore(int index) {
+        return index == 0 ? 0 : shifts.get(index - 1).leadMillis;
     }
 }

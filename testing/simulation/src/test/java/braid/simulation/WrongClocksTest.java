@@ -131,6 +131,42 @@ class WrongClocksTest extends Story {
         assertDatedAhead(Duration.ZERO);
     }
 
+    @Test
+    void aStartByTimeFollowsClocksThatGoBackInTwoSteps() {
+        start(1, 2, 20, 1);
+        for (int hours = 2; hours >= 0; hours--) {
+            setAllClocks(Duration.ofHours(hours), false);
+            pass(3);
+            save(keyIn(0));
+        }
+        pass(2);
+        Instant between = now();
+        pass(1);
+        Write last = save(keyIn(0));
+
+        assertThat(read(ReadOptions.feed("changes").from(Start.at(between)).untilNow()))
+                .extracting(Change::stamp)
+                .containsExactly(last.position().stamp());
+    }
+
+    @Test
+    void aSecondStepBackThatWasUndoneHidesNothingFromBeforeTheFirst() {
+        start(1, 2, 20, 1);
+        pass(5);
+        Instant before = now();
+        pass(1);
+        List<Write> writes = new ArrayList<>();
+        for (int hours : List.of(0, 2, 0, -1, 0)) {
+            setAllClocks(Duration.ofHours(hours), false);
+            pass(3);
+            writes.add(save(keyIn(0)));
+        }
+        pass(3);
+
+        assertThat(read(ReadOptions.feed("changes").from(Start.at(before)).untilNow()))
+                .hasSameSizeAs(writes);
+    }
+
     private void setAllClocks(Duration offset, boolean restarting) {
         cluster.nodes.forEach(node -> node.setClockOffset(offset));
         if (restarting) {
