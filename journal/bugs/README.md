@@ -160,6 +160,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [sound-offset-of-a-new-feed-refused](sound-offset-of-a-new-feed-refused.md) | A Kafka consumer was refused a sound offset after its feed was made anew |
 | [spread-key-unnoticed](spread-key-unnoticed.md) | A Kafka partitioner that spreads a key was not always caught |
 | [stalled-node-safe-to-stop](stalled-node-safe-to-stop.md) | A needed node was called safe to stop as soon as it stalled |
+| [stamps-were-taken-for-times](stamps-were-taken-for-times.md) | Once the clocks had gone back, Kafka groups skipped records |
 | [stranger-outstayed-its-limit](stranger-outstayed-its-limit.md) | An HTTP connection without a token stayed for good if it stopped reading |
 | [strangers-took-all-places](strangers-took-all-places.md) | Connections without a token could take all places of a port |
 | [stream-needed-its-former-shards](stream-needed-its-former-shards.md) | A stream could not be opened at its end while a shard that it once had was down |
@@ -173,6 +174,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [trimmed-by-stale-settings](trimmed-by-stale-settings.md) | Nodes that were cut off from the catalog trimmed by the old retention |
 | [trimmed-values-stayed-in-the-journal](trimmed-values-stayed-in-the-journal.md) | Values that were trimmed early, or drained away, stayed in the journal for hours |
 | [twin-process](twin-process.md) | A second process with a running node's id and address caused elections without end |
+| [two-steps-back-misplaced-starts](two-steps-back-misplaced-starts.md) | After the clocks went back in two steps, a start by time gave too much |
 | [uncalled-founders-second-cluster](uncalled-founders-second-cluster.md) | Empty founders that nobody called founded a second cluster beside the first |
 | [unhealthy-long-after-a-slowdown](unhealthy-long-after-a-slowdown.md) | A cluster counted as unhealthy for minutes after a slowdown |
 | [unreadable-page-kept-a-node-down](unreadable-page-kept-a-node-down.md) | One unreadable page put a node into a crash loop |
