@@ -75,13 +75,42 @@ final class Producers {
             long unusedTimestamp,
             @Nullable Traces stored,
             int reuses,
-            @Nullable Doubt storedDoubt) {
+            @Nullable Doubt storedDoubt,
+            @Nullable Unanswered storedUnanswered) {
         Mark(long producer, int epoch, int next, long[] recent, long usedAt, int fences, Traces traces, Doubt doubt) {
-            this(producer, epoch, next, recent, usedAt, fences, NONE, 0, traces, 0, doubt.batches() > 0 ? doubt : null);
+            this(
+                    producer,
+                    epoch,
+                    next,
+                    recent,
+                    usedAt,
+                    fences,
+                    NONE,
+                    0,
+                    traces,
+                    0,
+                    doubt.batches() > 0 ? doubt : null,
+                    null);
         }
 
-        Mark withReuses(int count) {
-            return new Mark(producer, epoch, next, recent, usedAt, fences, checksums, 0, stored, count, storedDoubt);
+        Mark withReuses(int count, Unanswered unanswered) {
+            return new Mark(
+                    producer,
+                    epoch,
+                    next,
+                    recent,
+                    usedAt,
+                    fences,
+                    checksums,
+                    0,
+                    stored,
+                    count,
+                    storedDoubt,
+                    unanswered.isEmpty() ? null : unanswered);
+        }
+
+        Unanswered unanswered(long now) {
+            return storedUnanswered != null ? storedUnanswered.withoutExpired(now) : Unanswered.NONE;
         }
 
         Doubt doubt() {
@@ -147,17 +176,30 @@ final class Producers {
         }
         boolean sameEpoch = batch.epoch() == mark.epoch;
         boolean reusesNumber = sameEpoch && mark.recent.length > 0 && isBefore(batch.sequence(), mark.next);
+        Unanswered unanswered = sameEpoch ? mark.unanswered(now) : Unanswered.NONE;
         if (reusesNumber) {
             gaps.close(key);
             if (isRepeat(batch, print, mark)) {
                 return false;
             }
-            requireToldOfReuse(key, batch, checksum, mark);
+            unanswered = unanswered.with(mark.recent, now);
+            if (unanswered.overflows()) {
+                throw fence(key, batch, mark.fences, mark.doubt(), now);
+            }
+            put(key, mark.withReuses(RECENT_BATCHES, unanswered));
+            requireToldOfReuse(batch, mark);
         } else if (batch.epoch() < mark.epoch || batch.sequence() != (sameEpoch ? mark.next : 0)) {
             if (gaps.isLasting(key, batch, now)) {
                 throw batch.epoch() < mark.epoch ? fenced() : fence(key, batch, mark.fences, mark.doubt(), now);
             }
             throw outOfTurn(batch);
+        }
+        if (unanswered.includes(checksum)) {
+            // It may also be a new send of equal records, so to call it saved could lose them.
+            throw new BraidException(
+                    ErrorCode.CONFLICT,
+                    "The same records are saved under another sequence number, and the producer has reused numbers"
+                            + " since. If this is not a retry, send them with a new producer.");
         }
         if (!sameEpoch && mark.traces().mayInclude(batch, now)) {
             throw fence(key, batch, mark.fences, mark.doubt(), now);
@@ -176,7 +218,8 @@ final class Producers {
         int reuses = reusesNumber ? RECENT_BATCHES : sameEpoch ? Math.max(0, mark.reuses - 1) : 0;
         put(
                 key,
-                new Mark(batch.producer(), batch.epoch(), next, recent, now, 0, traces, Doubt.NONE).withReuses(reuses));
+                new Mark(batch.producer(), batch.epoch(), next, recent, now, 0, traces, Doubt.NONE)
+                        .withReuses(reuses, unanswered));
         return true;
     }
 
@@ -264,9 +307,8 @@ final class Producers {
      * records. The first such batch is refused, since it may be a retry that was partitioned anew. That refusal fails
      * another request, so the next few are taken, or the producer would never get in step again.
      */
-    private void requireToldOfReuse(String key, ProducerBatch batch, int checksum, Mark mark) {
-        if (mark.reuses == 0 || Arrays.stream(mark.recent).anyMatch(earlier -> (int) earlier == checksum)) {
-            put(key, mark.withReuses(RECENT_BATCHES));
+    private static void requireToldOfReuse(ProducerBatch batch, Mark mark) {
+        if (mark.reuses == 0) {
             throw new BraidException(
                     ErrorCode.CONFLICT,
                     ("The producer has used sequence number %d before, for other records. If it has sent records to"

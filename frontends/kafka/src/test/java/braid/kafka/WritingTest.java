@@ -177,6 +177,26 @@ class WritingTest extends ClusterFixture {
                 .noneMatch(record -> record.value().startsWith("refused"));
     }
 
+    /** While one kafkajs send waits to retry, others take its number. */
+    @Test
+    void retryWhoseNumberWentToOtherRecordsIsNotSavedAgain() throws Exception {
+        cluster.createTable("displaced", 1);
+        try (Wire wire = new Wire(cluster.nodes.kafkaAddress(1))) {
+            long producer = wire.newProducer();
+            assertThat(wire.produce("displaced", Wire.batch(producer, 0, 0, "unanswered")))
+                    .isEqualTo(Errors.NONE);
+            assertThat(wire.produce("displaced", Wire.batch(producer, 0, 0, "refused")))
+                    .isEqualTo(Errors.INVALID_RECORD);
+            for (int sequence = 0; sequence < 200; sequence += 20) {
+                assertThat(wire.produce("displaced", Wire.batch(producer, 0, sequence, "other")))
+                        .isEqualTo(Errors.NONE);
+                assertThat(wire.produce("displaced", Wire.batch(producer, 0, sequence + 20, "unanswered")))
+                        .isEqualTo(Errors.INVALID_RECORD);
+            }
+        }
+        assertThat(cluster.readAll("displaced")).hasSize(11 * 20);
+    }
+
     @Test
     void sequenceNumberUsedForOtherRecordsIsRefusedAndANewEpochIsTaken() throws Exception {
         cluster.createTable("reused", 1);
