@@ -17,6 +17,6 @@ number of that partition are still refused. In two runs no producer stayed stuck
 A producer that got the answer, and sends the same value again, sends the very same bytes. To save it repeats in one case, and to call it saved loses it in the other.
 Braid could refuse it in both, but would need each producer's last records across all its partitions and intakes. That was not built.
 
-**Cost.** A second failure within five batches of the first can repeat records without another error.
+**Cost.** A second failure within five batches of the first can repeat records without a key, with no further error. This fix also [repeated records with keys](kafkajs-keyed-retry.md) at first.
 
 **Test.** `WritingTest.producerThatTakesNumbersBackIsToldOnceAndGoesOn`, and the known issue `kafkajs-repeats-keyless-records`.
