@@ -123,6 +123,23 @@ public final class Shard implements StateMachine {
         return closedStamp;
     }
 
+    /** Returns the stamp of the last change in the log, applied or not: any of them may have been acknowledged. */
+    public long lastLoggedChange() {
+        return replica.unapplied().stream()
+                .filter(entry -> hasChanges(commandOf(entry)))
+                .mapToLong(Entry::stamp)
+                .max()
+                .orElseGet(logs::lastStamp);
+    }
+
+    private static @Nullable Command commandOf(Entry entry) {
+        return entry.payload().length() == 0 ? null : Records.decode(Command.class, entry.payload());
+    }
+
+    private static boolean hasChanges(@Nullable Command command) {
+        return command instanceof Block || command instanceof Append;
+    }
+
     /** Returns the highest id of a table that has ever had a change here, or 0. */
     public int lastTable() {
         return logs.lastTable();
@@ -238,7 +255,7 @@ public final class Shard implements StateMachine {
     /** Only changes are costly. Any other command takes effect in one step with its stamp. */
     @Override
     public void prepare(Entry entry) {
-        Command command = entry.payload().length() == 0 ? null : Records.decode(Command.class, entry.payload());
+        Command command = commandOf(entry);
         Sequencer sequencer = new Sequencer();
         prepared = new Prepared(command, sequencer);
         if (command instanceof Block block) {
@@ -255,7 +272,7 @@ public final class Shard implements StateMachine {
         Command command = requireNonNull(prepared).command;
         Sequencer sequencer = prepared.sequencer;
         prepared = null;
-        if (!(command instanceof Block || command instanceof Append)) {
+        if (!hasChanges(command)) {
             advanceTo(entry);
         }
         BraidException refusal = null;

@@ -237,7 +237,7 @@ final class ReplicaDisposer {
 
     private long lastChangeIn(ReplicaStatus replica) {
         Shard shard = shards.get(replica.shard());
-        return shard == null ? Stamps.NONE : shard.logs().lastStamp();
+        return shard == null ? Stamps.NONE : shard.lastLoggedChange();
     }
 
     /** Without a leader, most of the others will do: they may need this node's vote to elect one. */

@@ -120,6 +120,37 @@ class TwoHistoriesTest {
         assertThat(cluster.readAll("orders")).containsAll(later);
     }
 
+    /** A start does not apply the last entry of a log, since only a later one would say that it is committed. */
+    @Test
+    void theyKeepThemAtEveryStartThoughNoEntryFollows() {
+        begin(3);
+        cluster.kill(0);
+        cluster.runFor(11_000);
+        cluster.kill(1, 2);
+        cluster.start(0);
+        cluster.runFor(3_000);
+        cluster.await(cluster.connect(0).admin().recoverAll());
+        cluster.kill(0);
+        cluster.runFor(2_000);
+        start(1, 2);
+        cluster.runFor(5_000);
+        cluster.await(cluster.connect(1).writer().put("orders", "later", "v"));
+        cluster.kill(1, 2);
+        cluster.start(0);
+
+        for (int round = 0; round < 2; round++) {
+            cluster.refusals.clear();
+            for (int node : List.of(1, 2)) {
+                cluster.host(node).restart();
+                cluster.start(node);
+                cluster.runFor(8_000);
+            }
+            assertThat(cluster.refusals).containsOnlyKeys("db1", "db2");
+            assertThat(cluster.refusals.values())
+                    .allSatisfy(why -> assertThat(why).hasMessageContaining("this node's is kept"));
+        }
+    }
+
     @Test
     void aReplicaSetThatWasOnlyCutOffFollowsTheRecoveryOnceItIsHeard() {
         begin(6);

@@ -38,7 +38,7 @@ public final class RaftLog {
         savingIndex = savedIndex;
     }
 
-    long baseIndex() {
+    public long baseIndex() {
         return baseIndex;
     }
 

@@ -13,6 +13,7 @@ import braid.raft.Raft;
 import braid.raft.Role;
 import braid.raft.Tombstone;
 import braid.wire.Bytes;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -288,6 +289,11 @@ final class HostedReplica implements Replica {
     @Override
     public long unappliedBytes() {
         return raft.log().payloadBytesAfter(applied);
+    }
+
+    @Override
+    public List<Entry> unapplied() {
+        return raft.log().after(Math.max(applied, raft.log().baseIndex()), Long.MAX_VALUE);
     }
 
     @Override

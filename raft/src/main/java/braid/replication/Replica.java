@@ -2,9 +2,11 @@ package braid.replication;
 
 import braid.journal.Place;
 import braid.model.Limits;
+import braid.raft.Entry;
 import braid.raft.Members;
 import braid.raft.Raft;
 import braid.wire.Bytes;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** This node's copy of one shard's log, as its state machine sees it. Used only on the loop. */
@@ -43,6 +45,9 @@ public interface Replica {
 
     /** Returns the payload bytes in the log that are not applied yet, by which a leader pushes back. */
     long unappliedBytes();
+
+    /** Returns the entries that are not applied yet. After a start, they include the last that were committed. */
+    List<Entry> unapplied();
 
     /**
      * Appends an entry, while {@link #isLeader()}. The proposal took effect if an entry with the returned index and
