@@ -114,6 +114,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [old-offset-beyond-the-end](old-offset-beyond-the-end.md) | An offset that 0.3.0 stored beyond the end skipped records once the topic had grown |
 | [old-offsets-filled-a-group](old-offsets-filled-a-group.md) | The offsets of dropped feeds filled a Kafka group |
 | [old-process-second-majority](old-process-second-majority.md) | The old process of a moved node formed a second majority |
+| [old-survivor-erases-upgraded-cluster](old-survivor-erases-upgraded-cluster.md) | Across an upgrade, a recovery of 0.4.0 still makes nodes delete writes |
 | [one-clock-misdated-every-later-change](one-clock-misdated-every-later-change.md) | One clock that was ahead for two seconds misdated every later change |
 | [one-topic-stopped-a-mirror](one-topic-stopped-a-mirror.md) | One topic stopped a whole MirrorMaker |
 | [open-files-did-not-mend-each-other](open-files-did-not-mend-each-other.md) | Replicas that were damaged in different places of the open file did not mend each other |
@@ -140,6 +141,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [resize-left-streams-uneven](resize-left-streams-uneven.md) | Repeated resizes left streams uneven |
 | [restart-beside-bad-link](restart-beside-bad-link.md) | One bad link and one restart stopped shards |
 | [restart-beside-full-disk](restart-beside-full-disk.md) | With one full disk, an approved restart left shards without a leader |
+| [restart-deleted-writes-after-a-recovery](restart-deleted-writes-after-a-recovery.md) | A restart made given-up nodes delete the writes that they had taken after a recovery |
 | [restart-soon-after-a-death](restart-soon-after-a-death.md) | A restart just after another node's death stops their shards (open for a crash) |
 | [rested-consumer-ended-its-node](rested-consumer-ended-its-node.md) | A Kafka consumer of a wide topic that had rested ended its node |
 | [restore-after-a-recovery-told-nobody](restore-after-a-recovery-told-nobody.md) | After a recovery and then a restore, `--restored` told neither HTTP writers nor Kafka consumers |
