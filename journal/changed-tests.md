@@ -62,3 +62,5 @@ the earlier form. What it put back is marked **Restored**, and has had no second
 | `RequestsTest`, quiet lines | It asks in HTTP/1.1, since 1.0 now gets chunks too. | Outdated | Yes. `SiteTest` and `ProxyTest` ask in 1.0. |
 | `UpgradeTest`, `EventfulUpgradeTest` | `tail` gets `--pass-hand-offs`. | Outdated | Yes |
 | `HttpSecurityTest`, `WideTopicTest`, `PlacesTest`, `RaisedRetentionTest`, `DebeziumTest`, `MirrorMakerTest`, `SimKafkaMember`, and `SimCluster`'s health | More inputs or assertions. `PlacesTest` sends fewer requests, since it passed without its fix. | No | Yes, or stricter |
+
+Not reviewed yet: the four changes to the simulation in [its entry](simulation.md). That to `Relocation` is looser in one case.

@@ -10,8 +10,10 @@ All runs are from an otherwise idle virtual machine with 32 cores, which held ev
 | --- | --- | --- | --- | --- |
 | 0.4.0 (8d99a7f) | 37.6, 35.8, 35.3 | 6.71, 6.05, 5.87 | 25.7, 24.6, 23.7 | 2.91, 2.85, 2.74 |
 | With the first fixes (ad55e218) | 37.4, 36.6, 36.1 | 6.59, 6.23, 6.12 | 25.5, 24.1, 25.1 | 2.92, 2.80, 2.78 |
+| 0.4.0, on another such machine | 35.8, 37.1, 36.1 | 6.14, 6.60, 6.30 | 24.3, 23.9, 22.3 | 2.86, 2.75, 2.70 |
+| Beside that, with the later fixes (d0d817cb) | 36.4, 36.6, 37.1 | 6.37, 6.58, 6.68 | 24.1, 23.7, 25.3 | 2.82, 2.78, 2.88 |
 
-The differences lie within 0.4.0's own range. Each [bug's file](bugs/README.md) has what its fix costs in round trips and availability.
+Each median lies within 0.4.0's own range. Each [bug's file](bugs/README.md) has what its fix costs in round trips and availability.
 
 ## Bounds that had been broken
 

@@ -5,6 +5,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | Entry | Bug |
 | --- | --- |
 | [abandoned-join](abandoned-join.md) | An interrupted join left a member that stalled its group for good |
+| [absence-not-recorded-in-time](absence-not-recorded-in-time.md) | A shard waited for a dead node although the next crash came 10 s later |
 | [absent-voter-beside-stuck-disk](absent-voter-beside-stuck-disk.md) | A leader gave up its only useful follower |
 | [acknowledged-after-its-part-was-lost](acknowledged-after-its-part-was-lost.md) | A write was acknowledged after a recovery had given up a part of it |
 | [all-clocks-misdated-later-changes](all-clocks-misdated-later-changes.md) | After all clocks had been ahead, every later change was misdated |

@@ -12,4 +12,4 @@ which needs a recorded step, protects nothing.
 **Why it is open.** It was found too late to test a fix, and none was tried. One seems possible: count every replica that only such a message leaves out as a rival,
 the catalog's too. Its node would stop and keep its data, but each node that was down from a recovery until the upgrade would need `accept-recovery`.
 
-**Test.** None yet: it needs disks that 0.4.0 wrote.
+**Test.** The known issue `old-survivor-erases-upgraded-cluster`, on disks that 0.4.0 wrote. It has the two recoveries, not the single one.
