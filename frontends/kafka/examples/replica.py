@@ -1,6 +1,6 @@
 """replica.py SERVERS FILE TOPIC...: keeps the rows of Debezium's topics in an SQLite file."""
 import atexit, base64, json, sqlite3, sys
-from confluent_kafka import Consumer, KafkaException
+from confluent_kafka import Consumer, KafkaException, TopicPartition
 
 servers, file, *topics = sys.argv[1:]
 notifications = {topic.rsplit(".", 2)[0] + ".notifications" for topic in topics}
@@ -43,9 +43,11 @@ def apply(topic, key, event, headers):
         db.execute("replace into rows values (?, ?, ?, ?, ?)", (topic, key, lsn, json.dumps(event["after"]), event["ts_ms"]))
 
 
-def stop_at_migration(prefix, logged):
+def stop_at_migration(prefix, logged, message):
     topic = prefix + "." + base64.b64decode(logged["content"]).decode() if logged["prefix"] == "braid" else None
     if topic in topics:
+        # A seek moves a group only where it has an offset, and must get it past this message.
+        consumer.commit(offsets=[TopicPartition(message.topic(), message.partition(), message.offset())], asynchronous=False)
         sys.exit(f"{topic} is gone, or now has other columns or values. Take a new snapshot.")
 
 
@@ -70,7 +72,7 @@ while True:
         if message.topic() in notifications:
             prefix, notice = message.topic().removesuffix(".notifications"), json.loads(message.value())
             if "message" in notice:
-                stop_at_migration(prefix, notice["message"])
+                stop_at_migration(prefix, notice["message"], message)
             else:
                 note(prefix, notice)
         elif message.value() is not None:  # A tombstone only repeats the delete before it.
