@@ -161,6 +161,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [second-recovery-repeated-counts](second-recovery-repeated-counts.md) | A second recovery counted like a lost one, so its clients were not told |
 | [seek-to-a-lost-cursor](seek-to-a-lost-cursor.md) | `group seek` took a cursor of a lost history |
 | [slow-consumer-starved-a-partition](slow-consumer-starved-a-partition.md) | A Kafka consumer that polled seldom got nothing of some partitions for minutes |
+| [slow-stream-lost-every-page](slow-stream-lost-every-page.md) | An HTTP worker's stream that was slow to open waited for a second |
 | [sound-offset-of-a-new-feed-refused](sound-offset-of-a-new-feed-refused.md) | A Kafka consumer was refused a sound offset after its feed was made anew |
 | [spread-key-unnoticed](spread-key-unnoticed.md) | A Kafka partitioner that spreads a key was not always caught |
 | [stalled-node-safe-to-stop](stalled-node-safe-to-stop.md) | A needed node was called safe to stop as soon as it stalled |

@@ -1,11 +1,14 @@
 package braid.http;
 
 import braid.host.Loop;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.Set;
 
 /**
  * Decides when a page that has changes, and room for more, is sent: once it has all that could be read at the time of its
  * request. If it ended sooner, a reader could fall behind however fast it asked. If it ended later, it would hold back
- * changes that are late already.
+ * changes that are late already. It waits for streams that are still opening, or a slow one would lose to the others in every page.
  *
  * <p>These times only choose where one page ends and the next begins.
  */
@@ -24,17 +27,26 @@ final class PageEnd {
     private final Loop loop;
     private final Runnable send;
     private final long askedAtMillis;
+    private final Set<Integer> opening;
     private Loop.Timer timer = () -> {};
     private long leastLagMillis = Long.MAX_VALUE;
     private long deadline = Long.MAX_VALUE;
 
-    PageEnd(Loop loop, Runnable send) {
+    PageEnd(Loop loop, Collection<Integer> streams, Runnable send) {
+        this.opening = new HashSet<>(streams);
         this.loop = loop;
         this.send = send;
         this.askedAtMillis = loop.wallMicros() / 1000;
     }
 
-    /** Hears of each batch, from the first that has a change. */
+    /** Hears of each batch. */
+    void onHeardOf(int stream) {
+        if (opening.remove(stream) && opening.isEmpty() && deadline != Long.MAX_VALUE) {
+            sendAfterAPause();
+        }
+    }
+
+    /** Hears how far all streams have come, after each batch from the first that has a change. */
     void onBatch(long completeMillis) {
         long lagMillis = loop.wallMicros() / 1000 - completeMillis;
         deadline = Math.min(deadline, loop.nowMicros() + HOLD_MICROS);
@@ -43,7 +55,7 @@ final class PageEnd {
         if (!farOff && completeMillis >= askedAtMillis - ON_THE_WAY_MILLIS) {
             sendAfter(0);
         } else if (farOff || lagMillis < leastLagMillis) {
-            sendAfter(Math.min(PAUSE_MICROS, deadline - loop.nowMicros()));
+            sendAfterAPause();
         }
         leastLagMillis = Math.min(leastLagMillis, lagMillis);
     }
@@ -51,11 +63,15 @@ final class PageEnd {
     /** Hears that one of several streams has come to a hand-off. A resize brings the others to theirs at about the same time. */
     void onArrival() {
         deadline = Math.min(deadline, loop.nowMicros() + HOLD_MICROS);
-        sendAfter(Math.min(PAUSE_MICROS, deadline - loop.nowMicros()));
+        sendAfterAPause();
     }
 
     void cancel() {
         timer.cancel();
+    }
+
+    private void sendAfterAPause() {
+        sendAfter(Math.min(opening.isEmpty() ? PAUSE_MICROS : HOLD_MICROS, deadline - loop.nowMicros()));
     }
 
     private void sendAfter(long micros) {

@@ -112,7 +112,7 @@ final class Readout {
             exchange.onEnd(
                     loop.every(HEARTBEAT_MICROS, () -> exchange.attempt(() -> ifWritable(answer::heartbeat)))::cancel);
         } else {
-            pageEnd = new PageEnd(loop, () -> exchange.attempt(() -> end(false)));
+            pageEnd = new PageEnd(loop, places.keySet(), () -> exchange.attempt(() -> end(false)));
             exchange.onEnd(pageEnd::cancel);
         }
         exchange.onRefusal(this::onRefusal);
@@ -163,6 +163,9 @@ final class Readout {
 
     /** Returns whether the answer has come any further. */
     private boolean take(Batch from) throws IOException {
+        if (pageEnd != null) {
+            pageEnd.onHeardOf(from.stream());
+        }
         Excerpts.Excerpt excerpt =
                 site.excerpts.of(from, taken, query.limit() - answer.changes(), query.format(), streams);
         if (excerpt != null) {

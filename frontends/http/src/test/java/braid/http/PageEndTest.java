@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import braid.host.Loop;
 import braid.testing.World;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** When a long poll is answered, on a simulated clock. */
@@ -12,7 +13,7 @@ final class PageEndTest {
     private final World world = new World(1);
     private final Loop loop = world.host("door").loop();
     private boolean sent;
-    private final PageEnd end = new PageEnd(loop, () -> sent = true);
+    private PageEnd end = new PageEnd(loop, List.of(0), () -> sent = true);
 
     @Test
     void aChangeThatComesWhileThePageWaitsGoesAtOnce() {
@@ -67,8 +68,30 @@ final class PageEndTest {
         assertThat(isSentAfter(10)).isTrue();
     }
 
+    @Test
+    void aStreamThatIsSlowToOpenGetsIntoThePage() {
+        end = new PageEnd(loop, List.of(0, 1), () -> sent = true);
+        batchAfter(1, 400);
+        batchAfter(20, 420);
+
+        assertThat(isSentAfter(100)).isFalse();
+        end.onHeardOf(1);
+        assertThat(isSentAfter(20)).isFalse();
+        assertThat(isSentAfter(10)).isTrue();
+    }
+
+    @Test
+    void aStreamThatNeverOpensHoldsTheOthersForAFifthOfASecondAtMost() {
+        end = new PageEnd(loop, List.of(0, 1), () -> sent = true);
+        batchAfter(1, 400);
+
+        assertThat(isSentAfter(190)).isFalse();
+        assertThat(isSentAfter(11)).isTrue();
+    }
+
     private void batchAfter(int millis, long ageMillis) {
         assertThat(isSentAfter(millis)).isFalse();
+        end.onHeardOf(0);
         end.onBatch(loop.wallMicros() / 1000 - ageMillis);
     }
 
