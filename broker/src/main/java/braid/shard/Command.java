@@ -9,6 +9,7 @@ import braid.wire.Fields;
 import braid.wire.Records;
 import braid.wire.Tag;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The payload of a log entry. */
 public sealed interface Command {
@@ -23,9 +24,17 @@ public sealed interface Command {
     @Tag(3)
     record Seal(boolean endFile) implements Command {}
 
-    /** Drops the history files that lie wholly at or below a stamp. */
+    /**
+     * Drops the history files that lie wholly at or below a stamp.
+     *
+     * @param lapse how far the shard's changes were past retention then. Older logs do not say
+     */
     @Tag(4)
-    record Trim(long throughStamp) implements Command {}
+    record Trim(long throughStamp, LogMarks.@Nullable Lapse lapse) implements Command {
+        public Trim(long throughStamp) {
+            this(throughStamp, null);
+        }
+    }
 
     /**
      * From now on, readers that start at the earliest change leave out those at or below a stamp.

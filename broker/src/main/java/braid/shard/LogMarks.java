@@ -17,10 +17,14 @@ public final class LogMarks {
             List<Step> starts,
             long coldStartAfter,
             @Nullable Restore restore,
-            long coldStartUnsure) {}
+            long coldStartUnsure,
+            @Nullable Lapse lapse) {}
 
     /** The log may have gone back to a stamp, as the term with this id found. */
     public record Restore(int id, long after) {}
+
+    /** The changes up to a stamp have been past retention. Later ones that are gone were trimmed for the size. */
+    public record Lapse(long through) {}
 
     /** For each stamp, the id of the term in which it was closed. */
     final Timeline epochs;
@@ -31,6 +35,7 @@ public final class LogMarks {
     private long coldStartAfter;
     private long coldStartUnsure;
     private @Nullable Restore restore;
+    private @Nullable Lapse lapse;
 
     LogMarks(@Nullable Saved saved) {
         epochs = new Timeline(saved == null ? List.of(FIRST_EPOCH) : saved.epochs);
@@ -38,6 +43,7 @@ public final class LogMarks {
         coldStartAfter = saved == null ? Stamps.NONE : saved.coldStartAfter;
         coldStartUnsure = saved == null ? 0 : saved.coldStartUnsure;
         restore = saved == null ? null : saved.restore;
+        lapse = saved == null ? null : saved.lapse;
     }
 
     /** Returns the stamp through which retention had given up the shard's changes, as far as readers were told by then. */
@@ -70,6 +76,11 @@ public final class LogMarks {
         return restore;
     }
 
+    /** Returns the furthest that any trim has named, or null if all were an earlier release's. */
+    public @Nullable Lapse lapse() {
+        return lapse;
+    }
+
     void onTermStart(long lastStamp, TermStart start) {
         epochs.add(new Step(lastStamp, start.id()));
         if (start.cold()) {
@@ -87,12 +98,15 @@ public final class LogMarks {
         }
     }
 
-    void onTrimmed(long through) {
-        epochs.forgetThrough(through);
-        starts.forgetThrough(through);
+    void onTrimmed(Command.Trim trim) {
+        epochs.forgetThrough(trim.throughStamp());
+        starts.forgetThrough(trim.throughStamp());
+        if (lapse == null || (trim.lapse() != null && trim.lapse().through > lapse.through)) {
+            lapse = trim.lapse();
+        }
     }
 
     Saved toCheckpoint() {
-        return new Saved(epochs.steps(), starts.steps(), coldStartAfter, restore, coldStartUnsure);
+        return new Saved(epochs.steps(), starts.steps(), coldStartAfter, restore, coldStartUnsure, lapse);
     }
 }

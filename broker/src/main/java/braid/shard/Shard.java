@@ -287,7 +287,7 @@ public final class Shard implements StateMachine {
             refusal = applyUpdate(update);
         } else if (command instanceof Trim trim) {
             logs.trim(trim.throughStamp());
-            marks.onTrimmed(trim.throughStamp());
+            marks.onTrimmed(trim);
         } else if (command instanceof MoveStart move) {
             marks.onStartMoved(entry.stamp(), move);
         }

@@ -92,17 +92,17 @@ public final class ShardProtocol implements Vocabulary.Protocol {
     @Tag(64)
     public record Stamped(long stamp) implements Message {}
 
-    /**
-     * Asks for the stamp of the last trimmed change of some partitions.
-     *
-     * @param lasting asks instead for one after which none of their changes is past retention, or will be trimmed in the next few seconds
-     */
+    /** Asks for the stamp of the last trimmed change of some partitions. */
     @Tag(65)
-    public record Earliest(int shard, PartitionSet partitions, boolean lasting) implements ToShard<Stamped> {
-        public Earliest(int shard, PartitionSet partitions) {
-            this(shard, partitions, false);
-        }
-    }
+    public record Earliest(int shard, PartitionSet partitions) implements ToShard<Stamped> {}
+
+    /** Asks for a stamp after which no change of some partitions is past retention, or will be trimmed in the next few seconds. */
+    @Tag(380)
+    public record LastingEarliest(int shard, PartitionSet partitions) implements ToShard<GivenUp> {}
+
+    /** Changes up to a stamp are given up: those up to {@code lapsed} for their age, and the others for the size. */
+    @Tag(381)
+    public record GivenUp(long through, long lapsed) implements Message {}
 
     /**
      * Asks how many changes some partitions have had up to a stamp, or up to now if that is not closed yet.

@@ -1,5 +1,6 @@
 package braid.topic;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.Catalog;
@@ -25,14 +26,19 @@ import braid.shard.ShardProtocol.Close;
 import braid.shard.ShardProtocol.Count;
 import braid.shard.ShardProtocol.Counted;
 import braid.shard.ShardProtocol.Earliest;
+import braid.shard.ShardProtocol.GivenUp;
+import braid.shard.ShardProtocol.LastingEarliest;
 import braid.shard.ShardProtocol.Stamped;
 import braid.topic.TopicProtocol.FindTimestamp;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.IntToLongFunction;
 import java.util.stream.LongStream;
 
 /**
@@ -45,7 +51,11 @@ final class Offsets {
 
     private static final long FIRST_STRIDE = Stamps.ofMillis(250);
 
-    private record Point(long changes, long stamp) {}
+    private record Point(long changes, long stamp, long stranded) {
+        Point(long changes, long stamp) {
+            this(changes, stamp, 0);
+        }
+    }
 
     private final NodeContext context;
     private final Leaders leaders;
@@ -100,7 +110,7 @@ final class Offsets {
     /** The recoveries were listed before anything is counted. A list that is out of date makes an offset unsafe. */
     private CompletableFuture<Offset> find(FindOffset request, int firstEra, List<Recovery> recoveries) {
         CompletableFuture<Point> found = switch (request.goal()) {
-            case EARLIEST -> earliest(true);
+            case EARLIEST -> lastingEarliest();
             case LATEST -> latest();
             case RECENT -> recent();
             case TIME -> within((first, last) -> from(firstStampAt(request.given()), first, last));
@@ -121,20 +131,44 @@ final class Offsets {
                         recoveries.size(),
                         kept,
                         firstEra,
-                        Recovery.shiftsOf(firstEra, own)));
+                        Recovery.shiftsOf(firstEra, own),
+                        point.stranded));
     }
 
     private CompletableFuture<Long> keptBy(Recovery recovery, List<Recovery> all) {
         long kept =
                 partitions.keySet().stream().mapToLong(recovery::keptIn).min().orElseThrow();
-        return earliest(false)
+        return earliest()
                 .thenCompose(first -> kept < first.stamp()
                         ? completedFuture(Offset.NONE)
                         : eraStarts.get(feed, stream, kept, all, () -> at(kept).thenApply(Point::changes)));
     }
 
-    private CompletableFuture<Point> earliest(boolean lasting) {
-        return atHighest((shard, set) -> leaders.call(new Earliest(shard, set, lasting)));
+    private CompletableFuture<Point> earliest() {
+        return atHighest((shard, set) -> leaders.call(new Earliest(shard, set)));
+    }
+
+    /** Also counts the changes before that point which are within retention, and which their own shards keep. */
+    private CompletableFuture<Point> lastingEarliest() {
+        Map<Integer, GivenUp> given = new TreeMap<>();
+        return each((shard, set) -> leaders.call(new LastingEarliest(shard, set))
+                        .thenApply(answer -> {
+                            given.put(shard, answer);
+                            return answer.through();
+                        }))
+                .thenCompose(stamps -> at(stamps.max().orElse(Stamps.NONE)))
+                .thenCompose(first -> {
+                    long lapsed = given.values().stream()
+                            .mapToLong(GivenUp::lapsed)
+                            .max()
+                            .orElse(Stamps.NONE);
+                    return lapsed == first.stamp
+                            ? completedFuture(first)
+                            : countAt(shard -> Math.max(
+                                            lapsed,
+                                            requireNonNull(given.get(shard)).through()))
+                                    .thenApply(gone -> new Point(first.changes, first.stamp, first.changes - gone));
+                });
     }
 
     /** Counting closes every shard at the highest stamp, so a later write sorts after it whatever its clock. */
@@ -149,7 +183,7 @@ final class Offsets {
     }
 
     private CompletableFuture<Point> within(BiFunction<Point, Point, CompletableFuture<Point>> search) {
-        return earliest(false).thenCompose(first -> latest().thenCompose(last -> search.apply(first, last)));
+        return earliest().thenCompose(first -> latest().thenCompose(last -> search.apply(first, last)));
     }
 
     private long firstStampAt(long millis) {
@@ -234,8 +268,12 @@ final class Offsets {
     }
 
     private CompletableFuture<Point> at(long stamp) {
-        return each((shard, set) -> count(new Count(shard, set, stamp)))
-                .thenApply(counts -> new Point(counts.sum(), stamp))
+        return countAt(shard -> stamp).thenApply(changes -> new Point(changes, stamp));
+    }
+
+    private CompletableFuture<Long> countAt(IntToLongFunction stampOfShard) {
+        return each((shard, set) -> count(new Count(shard, set, stampOfShard.applyAsLong(shard))))
+                .thenApply(LongStream::sum)
                 .exceptionallyCompose(Offsets::retryIfTrimmed);
     }
 

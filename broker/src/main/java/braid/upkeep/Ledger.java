@@ -7,6 +7,7 @@ import braid.model.ClusterSettings;
 import braid.model.Stamps;
 import braid.peer.NodeContext;
 import braid.shard.Command;
+import braid.shard.LogMarks.Lapse;
 import braid.shard.Shard;
 import braid.shard.TrimNotes;
 import braid.upkeep.UpkeepProtocol.HeadStart;
@@ -29,8 +30,8 @@ final class Ledger {
 
     private record Heard(Wish wish, long atMicros) {}
 
-    /** A trim that was decided on, which waits for the promises made before that. */
-    private record Doom(long through, long atMicros) {}
+    /** A trim that was decided on, which waits for the promises made before that. Age alone would go as far as {@code lapsed}. */
+    private record Doom(long through, long lapsed, long atMicros) {}
 
     private final NodeContext context;
     private final SettingsCheck settingsCheck;
@@ -40,7 +41,7 @@ final class Ledger {
     private long watchedSinceMicros;
     private boolean sealing;
     /** Ends when the last trim that was due has its notes, or has waited long enough for them. */
-    private CompletableFuture<Doom> noting = CompletableFuture.completedFuture(new Doom(0, 0));
+    private CompletableFuture<Doom> noting = CompletableFuture.completedFuture(new Doom(0, 0, 0));
 
     /** The trim that has been proposed and is not applied yet, or 0. */
     private long trimmingThrough;
@@ -86,6 +87,18 @@ final class Ledger {
         CompletableFuture<Boolean> confirmed = settingsCheck.confirm(decidedUnder);
         context.loop().schedule(PATIENCE_MICROS, () -> confirmed.complete(false));
         return confirmed.thenApply(inForce -> Math.max(inForce ? going : 0, trimmingThrough));
+    }
+
+    /** Returns the stamp up to which changes are, or once were, past retention. */
+    long lapsedThrough(Shard shard) {
+        Lapse logged = shard.marks().lapse();
+        ClusterSettings settings = context.catalog().settings();
+        // An earlier release did not say why it trimmed.
+        long byAgeAlone = settings != null && settings.limitsSize()
+                ? 0
+                : shard.logs().history().trimmedThrough();
+        long decided = Math.max(lapsedThrough, dooms.isEmpty() ? 0 : dooms.getLast().lapsed);
+        return Math.max(decided, logged == null ? byAgeAlone : logged.through());
     }
 
     /** Makes the trims that are decided from now on wait for a head start. */
@@ -138,7 +151,7 @@ final class Ledger {
         dooms.removeIf(doom -> doom.through <= manifest.trimmedThrough());
         long through = Math.min(manifest.openStart(), wished);
         if (through > Math.max(manifest.trimmedThrough(), doomedThrough())) {
-            dooms.add(new Doom(through, promisedUntilMicros));
+            dooms.add(new Doom(through, lapsedThrough(shard), promisedUntilMicros));
         }
     }
 
@@ -178,7 +191,7 @@ final class Ledger {
                     if (trimmingThrough == 0
                             && through > shard.logs().history().latest().trimmedThrough()) {
                         trimmingThrough = through;
-                        submit(shard, new Command.Trim(through), () -> trimmingThrough = 0);
+                        submit(shard, new Command.Trim(through, new Lapse(doom.lapsed)), () -> trimmingThrough = 0);
                     }
                     if (pendingThrough > 0) {
                         announce(shard, new TrimPending(shard.id(), pendingThrough));

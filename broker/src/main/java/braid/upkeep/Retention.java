@@ -11,7 +11,8 @@ import braid.peer.NodeContext;
 import braid.replication.Replica;
 import braid.shard.Command;
 import braid.shard.Shard;
-import braid.shard.ShardProtocol.Earliest;
+import braid.shard.ShardProtocol.GivenUp;
+import braid.shard.ShardProtocol.LastingEarliest;
 import braid.shard.ShardProtocol.Stamped;
 import braid.shard.Shards;
 import braid.shard.TrimNotes;
@@ -144,14 +145,17 @@ final class Retention {
         }
     }
 
-    /** A lasting answer passes over what is about to be trimmed, and delays the trim after that. None waits for ever. */
-    CompletableFuture<Stamped> earliest(Shard shard, Earliest request) {
-        return request.lasting()
-                ? ledgerOf(shard).promise(shard).thenCompose(doomed -> earliest(shard, request.partitions(), doomed))
-                : earliest(shard, request.partitions(), 0);
+    /** Passes over what is about to be trimmed, and delays the trim after that. None waits for ever. */
+    CompletableFuture<GivenUp> lastingEarliest(Shard shard, LastingEarliest request) {
+        Ledger ledger = ledgerOf(shard);
+        CompletableFuture<Long> promised = ledger.promise(shard);
+        long lapsed = ledger.lapsedThrough(shard); // It may be forgotten while the promise is confirmed.
+        return promised.thenCompose(doomed -> earliest(shard, request.partitions(), doomed))
+                .thenApply(through ->
+                        new GivenUp(through, Math.min(through, Math.max(lapsed, ledger.lapsedThrough(shard)))));
     }
 
-    private static CompletableFuture<Stamped> earliest(Shard shard, PartitionSet partitions, long doomed) {
+    private static CompletableFuture<Long> earliest(Shard shard, PartitionSet partitions, long doomed) {
         PartitionLogs logs = shard.logs();
         return logs.earliest(partitions)
                 .thenCompose(trimmed -> doomed <= trimmed
@@ -163,8 +167,7 @@ final class Retention {
                                 .exceptionallyCompose(error -> Futures.isRefusal(error, ErrorCode.CURSOR_EXPIRED)
                                         ? Futures.refused(
                                                 ErrorCode.BUSY, "History was trimmed while its start was looked for.")
-                                        : CompletableFuture.failedFuture(error)))
-                .thenApply(Stamped::new);
+                                        : CompletableFuture.failedFuture(error)));
     }
 
     /**

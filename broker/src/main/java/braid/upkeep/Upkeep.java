@@ -8,6 +8,8 @@ import braid.peer.NodeContext;
 import braid.shard.Shard;
 import braid.shard.ShardProtocol.Earliest;
 import braid.shard.ShardProtocol.FixStart;
+import braid.shard.ShardProtocol.LastingEarliest;
+import braid.shard.ShardProtocol.Stamped;
 import braid.shard.Shards;
 import braid.upkeep.UpkeepProtocol.EndedFiles;
 import braid.upkeep.UpkeepProtocol.GetEndedFiles;
@@ -47,7 +49,10 @@ public final class Upkeep implements Shards.Fetcher {
             cleaner.round();
             retention.round();
         });
-        shards.serve(Earliest.class, retention::earliest);
+        shards.serve(
+                Earliest.class,
+                (shard, request) -> shard.logs().earliest(request.partitions()).thenApply(Stamped::new));
+        shards.serve(LastingEarliest.class, retention::lastingEarliest);
         shards.serve(FixStart.class, (shard, request) -> retention.fixStart(shard));
         context.dispatcher().on(TrimPending.class, (link, pending) -> retention.onTrimPending(pending));
         context.dispatcher().on(HeadStart.class, (link, headStart) -> retention.onHeadStart(headStart));

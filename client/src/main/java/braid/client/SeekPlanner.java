@@ -159,7 +159,14 @@ final class SeekPlanner {
         CompletableFuture<Offset> found = start.isEdge()
                 ? find(feed, partition, start.isEarliest() ? Goal.EARLIEST : Goal.LATEST, 0)
                 : client.call(FindOffset.after(feed.id(), partition, start.position(described)));
-        return found.thenApply(SeekPlanner::offsetAt);
+        return found.thenApply(point -> {
+            if (point.stranded() > 0) {
+                throw new BraidException(
+                        ErrorCode.CURSOR_EXPIRED,
+                        "Stream %d cannot be read from its beginning: %s".formatted(partition, point.whyStranded()));
+            }
+            return offsetAt(point);
+        });
     }
 
     private long checkedOffset(Offset first, Offset last) {

@@ -112,11 +112,25 @@ public final class KafkaProtocol implements Vocabulary.Protocol {
      *     #NONE} if a later one has been trimmed since
      * @param firstEra how many of those eras, at the start, are of dropped feeds with this one's name
      * @param shifts for each of those eras, what is added to its offsets
+     * @param stranded for {@link Goal#EARLIEST}, how many changes before it are kept and within retention. They lie among
+     *     changes that the size limit has taken from other shards, so no offset leads to them
      */
     @Tag(214)
-    public record Offset(long changes, long stamp, int recoveries, List<Long> eras, int firstEra, List<Long> shifts)
+    public record Offset(
+            long changes, long stamp, int recoveries, List<Long> eras, int firstEra, List<Long> shifts, long stranded)
             implements Message {
         public static final long NONE = -1;
+
+        /** Returns the offset for a consumer that wants all that is kept. If it cannot have that, it is one that has expired. */
+        public long beginning() {
+            return stranded > 0 ? 0 : Numbering.of(this).offsetAt(changes);
+        }
+
+        public String whyStranded() {
+            return ("%d kept changes lie among others that retention.size has removed, and Kafka cannot read across those."
+                            + " Read them with the library or HTTP, or go without them: seek to offset %d, or to a later time.")
+                    .formatted(stranded, Numbering.of(this).offsetAt(changes));
+        }
     }
 
     /**

@@ -86,7 +86,7 @@ final class Claims {
             // This is how kafkajs resets a group. Stored as it is, consumers would take it for no offset.
             return call.caller()
                     .offset(feed, name.partition(), Goal.EARLIEST, 0)
-                    .thenApply(first -> Numbering.of(first).offsetAt(first.changes()));
+                    .thenApply(Offset::beginning);
         }
         if (offset < StartOffsets.NO_OFFSET) {
             return Futures.refused(ErrorCode.CURSOR_FOREIGN, "Offset " + offset + " is negative.");

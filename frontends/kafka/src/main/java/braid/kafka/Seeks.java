@@ -69,9 +69,16 @@ final class Seeks {
                         ? MirrorProgress.requireNoneIn(call.broker(), feed.name())
                                 .thenApply(none -> edge)
                         : completedFuture(edge))
-                .thenCompose(edge -> which == EARLIEST_TIMESTAMP && edge.changes() == 0 && edge.firstEra() > 0
-                        ? firstOffset(call, feed, stream)
-                        : completedFuture(Numbering.of(edge).offsetAt(edge.changes())))
+                .thenCompose(edge -> {
+                    if (edge.stranded() > 0) {
+                        call.complain("cannot read %s-%d from its beginning: %s"
+                                .formatted(feed.name(), stream, edge.whyStranded()));
+                        return completedFuture(edge.beginning());
+                    }
+                    return which == EARLIEST_TIMESTAMP && edge.changes() == 0 && edge.firstEra() > 0
+                            ? firstOffset(call, feed, stream)
+                            : completedFuture(Numbering.of(edge).offsetAt(edge.changes()));
+                })
                 .thenApply(new ListOffsetsPartitionResponse()::setOffset);
     }
 

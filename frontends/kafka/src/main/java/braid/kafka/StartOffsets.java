@@ -125,8 +125,7 @@ record StartOffsets(
     }
 
     private CompletableFuture<Start> oldest(int partition) {
-        return caller.offset(feed, partition, Goal.EARLIEST, 0)
-                .thenApply(first -> new Start(Numbering.of(first).offsetAt(first.changes()), false));
+        return caller.offset(feed, partition, Goal.EARLIEST, 0).thenApply(first -> new Start(first.beginning(), false));
     }
 
     /** The end is asked for first, so that a record that comes meanwhile is not taken for an older one. */

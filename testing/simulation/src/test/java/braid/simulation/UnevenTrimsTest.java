@@ -1,17 +1,21 @@
 package braid.simulation;
 
+import static org.apache.kafka.common.requests.ListOffsetsRequest.EARLIEST_TIMESTAMP;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.client.Admin;
 import braid.client.Start;
 import braid.config.NodeConfig.Policy;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
+import braid.model.Feed;
 import braid.protocol.KafkaProtocol.FindOffset;
 import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.KafkaProtocol.Offset;
 import braid.simulation.SimCluster.Plan;
 import braid.simulation.check.Write;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -35,9 +39,7 @@ class UnevenTrimsTest extends Story {
         trimAChangeFromTheFuture(1);
         save(5, i -> keyIn(0));
 
-        Offset earliest = world.await(cluster.operator.call(new FindOffset(changes.id(), 0, Goal.EARLIEST, 0)));
-
-        assertThat(earliest.changes())
+        assertThat(earliestOffset().beginning())
                 .as("only the trimmed change lies before it")
                 .isEqualTo(1);
     }
@@ -46,6 +48,59 @@ class UnevenTrimsTest extends Story {
     void aFloodInOneShardHidesNothingOfAnother() {
         List<Write> quiet = floodOneShard();
         assertThat(readToEnd(reader()).changes).containsAll(quiet);
+    }
+
+    @Test
+    void aKafkaConsumerThatCannotGetThoseChangesIsRefused() {
+        floodOneShard();
+        assertKafkaIsRefusedFromEarliest();
+    }
+
+    @Test
+    void alsoOnceTheLimitIsLiftedAndAllNodesHaveRestarted() {
+        floodOneShard();
+        keep(Policy.DEFAULT.retention(), 0);
+        cluster.nodes.forEach(node -> node.host.kill());
+        cluster.nodes.forEach(SimNode::restart);
+        awaitHealth();
+        assertKafkaIsRefusedFromEarliest();
+    }
+
+    @Test
+    void itGetsTheRestFromTheOffsetThatTheRefusalNames() {
+        floodOneShard();
+        Offset first = earliestOffset();
+        assertThat(first.stranded()).isEqualTo(20);
+        assertThat(consume(changes, 0, first.changes()))
+                .isEqualTo(readToEnd(reader()).changes.stream().skip(20).toList());
+    }
+
+    @Test
+    void aTopicWithAPartitionForEachShardIsReadWholeFromEarliest() {
+        floodOneShard();
+        Feed byShard = cluster.createFeed("by-shard", List.of("orders"), List.of(), 2);
+        List<Write> got = new ArrayList<>(consume(byShard, 0, EARLIEST_TIMESTAMP));
+        got.addAll(consume(byShard, 1, EARLIEST_TIMESTAMP));
+        assertThat(got).isEqualTo(readToEnd(reader()).changes);
+    }
+
+    @Test
+    void whatWasPastRetentionAtATrimStopsNoKafkaConsumerAfterARaise() {
+        start(new Plan(3, 2, new Policy(Duration.ofSeconds(80), 1 << 30, Policy.DEFAULT.replaceAfter()), SMALL), 20, 1);
+        save(keyIn(1));
+        pass(5);
+        Write older = save(keyIn(0));
+        save(keyIn(1));
+        for (int i = 0; i < 8; i++) {
+            pass(1);
+            save(keyIn(0));
+        }
+        pass(60);
+        await(() -> trimmedThroughIn(1) > 0);
+        keep(Duration.ofDays(1), 1 << 30);
+
+        assertThat(readToEnd(reader()).changes).startsWith(older);
+        assertThat(earliestOffset().beginning()).isEqualTo(3);
     }
 
     @Test
@@ -90,14 +145,45 @@ class UnevenTrimsTest extends Story {
         assertThat(lag).isEqualTo(readToEnd(reader()).changes.size()).isGreaterThan(20);
     }
 
+    private void assertKafkaIsRefusedFromEarliest() {
+        List<Write> got = new ArrayList<>();
+        var consumer =
+                new SimKafkaConsumer(cluster, cluster.newHost("consumer"), changes, 0, EARLIEST_TIMESTAMP, got::add);
+        await(() -> consumer.isStopped() || !got.isEmpty());
+        assertThat(got).isEmpty();
+    }
+
+    private List<Write> consume(Feed feed, int partition, long offset) {
+        List<Write> got = new ArrayList<>();
+        var consumer = new SimKafkaConsumer(cluster, cluster.newHost("consumer"), feed, partition, offset, got::add);
+        await(() -> consumer.isStopped() || consumer.reading.isCaughtUp(feed, consumer.offset()));
+        consumer.stop();
+        return got;
+    }
+
+    private Offset earliestOffset() {
+        return world.await(cluster.operator.call(new FindOffset(changes.id(), 0, Goal.EARLIEST, 0)));
+    }
+
+    private void keep(Duration retention, long bytes) {
+        Admin admin = cluster.operator.admin();
+        world.await(admin.previewSettings(retention, bytes, null).thenCompose(admin::changeSettings));
+    }
+
     private List<Write> floodOneShard() {
         start(
                 new Plan(3, 2, new Policy(Policy.DEFAULT.retention(), 40_000, Policy.DEFAULT.replaceAfter()), SMALL),
                 20,
                 1);
         List<Write> quiet = save(20, i -> keyIn(0));
-        flood();
+        while (trimmedThroughIn(1) == 0) {
+            flood();
+        }
         return quiet;
+    }
+
+    private long trimmedThroughIn(int shard) {
+        return SimCluster.shardOn(leaderOf(shard), shard).logs().history().trimmedThrough();
     }
 
     private void flood() {

@@ -17,7 +17,6 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Reads from {@code earliest} when one shard has been trimmed beyond changes that the others still keep. */
 record UnevenHistory(Recorder recorder, LocalCluster cluster) {
@@ -87,25 +86,21 @@ record UnevenHistory(Recorder recorder, LocalCluster cluster) {
         }
         for (Probe probe : Probe.everywhereIn(cluster)) {
             if (probe.frontend() == Probe.Frontend.KAFKA) {
-                expectAllFromFirstOffset(probe);
+                expectRefusalFromEarliest(probe);
             } else {
                 expectFromEarliest(probe, "with one shard trimmed by size", kept);
             }
         }
     }
 
-    /** Offsets are dense, so a Kafka partition begins after the last change that any of its shards has trimmed. */
-    private void expectAllFromFirstOffset(Probe probe) throws IOException, InterruptedException {
+    /** Offsets are dense, so a Kafka consumer cannot get the kept changes. It must be told. */
+    private void expectRefusalFromEarliest(Probe probe) throws IOException, InterruptedException {
         Login login = Login.to(cluster);
-        Mark first = probe.earliest(TABLE, login);
-        String outcome = probe.readAfter(first, login);
-        long got = Stream.of(outcome.split(",", -1))
-                .filter(change -> change.contains(":"))
-                .count();
+        String outcome = probe.readAfter(probe.earliest(TABLE, login), login);
         expect(
-                probe + " from offset " + first.offset(),
-                KEYS + 1 + LARGE_VALUES + " passed over or read",
-                outcome.startsWith("[") ? first.offset() + got + " passed over or read" : outcome);
+                probe + " with one shard trimmed by size",
+                Event.KAFKA_REFUSAL,
+                outcome.startsWith("[") ? "no error" : outcome);
     }
 
     private void expectFromEarliest(Probe probe, String when, List<String> kept)
