@@ -76,7 +76,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [image-made-a-group](image-made-a-group.md) | A page of another origin could make a group with an image tag |
 | [journal-took-what-retention-freed](journal-took-what-retention-freed.md) | On a small full disk, the journal took all that retention freed |
 | [journal-without-room](journal-without-room.md) | While most journals have no room, the settings cannot be changed (open) |
-| [kafka-earliest-skips-kept-changes](kafka-earliest-skips-kept-changes.md) | Under a limit of size, Kafka's earliest passes over changes that are kept |
+| [kafka-earliest-skips-kept-changes](kafka-earliest-skips-kept-changes.md) | Under a limit of size, Kafka's earliest passed over changes that were kept |
 | [kafka-group-unaware-of-a-restore](kafka-group-unaware-of-a-restore.md) | A Kafka consumer that joined its group anew after a restore was not told |
 | [kafkajs-keyed-retry](kafkajs-keyed-retry.md) | Idempotent kafkajs producers saved records with keys twice, and both sends succeeded |
 | [kafkajs-keyless-retry](kafkajs-keyless-retry.md) | Idempotent kafkajs producers repeated records without a key, and then failed for good |

@@ -1,22 +1,22 @@
-# Under a limit of size, Kafka's earliest passes over changes that are kept
+# Under a limit of size, Kafka's earliest passed over changes that were kept
 
-**Found by** the audit, and shown by a tester. It is **still open**.
+**Found by** the audit, and shown by a tester.
 
-**How it showed.** One key's flood got its shard trimmed. `braid tail` read 91 of 100 earlier changes of the other shards, and a Kafka consumer none.
+**How it showed.** One key's flood got its shard trimmed. `braid tail` read 91 of 100 earlier changes of the other shards, and a Kafka consumer none, with no error.
 
-**Cause.** A partition spans shards, and begins after the last removed change of any of them.
+**Cause.** A partition spans shards, and began after the last removed change of any of them.
 
 **Why those changes cannot be served.** Let offset 5 be kept, 6 removed and 7 kept. One consumer began at `earliest` after the trim, and has read 5. Another read up to 5 before the trim.
-Both now fetch offset 6, or resume from it as their group's. The first must get 7, and the second an error, since it would skip a change. Their requests are the same. To give
-the first other numbers would change a record's offset, and the only numbers below are those of other records. So serving them breaks either "never skips" or "offsets never change".
+Both now fetch offset 6. The first must get 7, and the second an error, since it would skip a change. Their requests are the same, and other numbers would change a record's offset.
 
-**What is possible instead,** and was not done:
+**Fix.** Such a partition's earliest offset is 0, which has expired, so the consumer is told. The node's log and `group seek` name the cause, and the first offset that can be read.
+The search itself is answered, since Kafka's tools need it to set any offset. Changes that were past retention do not count. Each trim records how far that was, so no clock decides it, and
+a raise of the retention causes no error. The trims of an earlier release count as by size if a limit is set.
 
-| Option | Why not |
-| --- | --- |
-| Refuse `earliest` while it would pass over a kept change | Shards are hardly ever trimmed to one stamp. So once the limit is reached, no consumer could start at the beginning, and tools could not ask for it. |
-| Trim all shards to one stamp | Kafka consumers get nothing more. Other readers lose what they get today, and one busy key empties every table. |
+Trimming all shards to one stamp was rejected. It gives Kafka consumers nothing more, and one busy key would empty every table.
 
-A consumer gets a suffix of its partition with no holes, as from Kafka under `retention.bytes`. The audit checks that much. The promise has its full wording again, and the README lists this as breaking it.
+**Cost.** Once the limit is reached, a partition of several shards can seldom be read from `earliest`. A consumer must start at a time or an offset, or use a feed with a stream for each shard.
+A trim's entry and a checkpoint have one more field.
 
-**Test.** The known issue `kafka-earliest-skips-kept-changes`.
+**Test.** `UnevenTrimsTest.aKafkaConsumerThatCannotGetThoseChangesIsRefused`, and the four after it. The audit now demands the error.
+That test's flood had been too small to cause a trim. It now goes on until there is one.
