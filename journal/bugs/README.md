@@ -115,7 +115,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [old-offset-beyond-the-end](old-offset-beyond-the-end.md) | An offset that 0.3.0 stored beyond the end skipped records once the topic had grown |
 | [old-offsets-filled-a-group](old-offsets-filled-a-group.md) | The offsets of dropped feeds filled a Kafka group |
 | [old-process-second-majority](old-process-second-majority.md) | The old process of a moved node formed a second majority |
-| [old-survivor-erases-upgraded-cluster](old-survivor-erases-upgraded-cluster.md) | Across an upgrade, a recovery of 0.4.0 still makes nodes delete writes |
+| [old-survivor-erases-upgraded-cluster](old-survivor-erases-upgraded-cluster.md) | Across an upgrade, a recovery of 0.4.0 made nodes delete writes |
 | [one-clock-misdated-every-later-change](one-clock-misdated-every-later-change.md) | One clock that was ahead for two seconds misdated every later change |
 | [one-topic-stopped-a-mirror](one-topic-stopped-a-mirror.md) | One topic stopped a whole MirrorMaker |
 | [open-files-did-not-mend-each-other](open-files-did-not-mend-each-other.md) | Replicas that were damaged in different places of the open file did not mend each other |

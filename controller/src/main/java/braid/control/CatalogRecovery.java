@@ -17,6 +17,7 @@ import braid.model.ErrorCode;
 import braid.model.Stamps;
 import braid.peer.NodeContext;
 import braid.protocol.AdminProtocol.Recovered;
+import braid.raft.Eras;
 import braid.raft.Members;
 import braid.replication.ReplicaStatus;
 import braid.replication.Replicas;
@@ -28,6 +29,7 @@ import braid.wire.Records;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,10 +92,13 @@ final class CatalogRecovery {
         long term = own.replica().term();
         Succession succession = Succession.of(catalog, Catalog.SHARD);
         boolean unrecorded = step != null
-                || succession.lacks(term)
+                || (Eras.isDated(term) && succession.lacks(term))
                 || (own.replica().members().voters().equals(alone) && !named.isEmpty() && !named.equals(alone));
+        List<Integer> missing = step == null ? List.of() : step.missing();
+        Consumer<Draft> recordEra =
+                draft -> draft.put(Succession.KIND, Catalog.SHARD, succession.then(term, 0, named, missing));
         if (!unrecorded && !catalog.edition().isAfter(editionOf(own))) {
-            return completedFuture(null);
+            return succession.lacks(term) ? editor.edit(recordEra) : completedFuture(null);
         }
         editor.raiseStamps(catalog.version() + STAMP_LEAP);
         return editor.edit(draft -> {
@@ -107,12 +112,13 @@ final class CatalogRecovery {
             if (unrecorded) {
                 Catalog.Recovery recovery =
                         new Catalog.Recovery(Catalog.SHARD, step == null ? Stamps.NONE : step.stamp());
-                List<Integer> missing = step == null ? List.of() : step.missing();
                 draft.put(
                         new Forced(0, recovery, context.self(), missing, 0),
                         catalog.recoveries().size());
                 draft.put(Holding.at(Catalog.SHARD, step == null ? alone : step.voters()));
-                draft.put(Succession.KIND, Catalog.SHARD, succession.then(term, 0, named, missing));
+            }
+            if (unrecorded || succession.lacks(term)) {
+                recordEra.accept(draft);
             }
         });
     }

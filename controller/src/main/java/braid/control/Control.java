@@ -31,6 +31,7 @@ public final class Control {
         new Refresher(context, shards, catalog, spreader, editor).start();
         greeter.start();
         founders.start();
+        new Forks(context, catalog).start();
         new Twins(context, shards.replicas(), catalog).start();
         joiner.start(reconciler::startReplicas);
         reconciler.start();

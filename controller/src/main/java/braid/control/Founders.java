@@ -46,6 +46,7 @@ final class Founders {
     private boolean called;
     private boolean founding;
     private boolean folderInDoubt;
+    private boolean mayBeLeftOut;
     private long cluster;
 
     Founders(NodeContext context, Replicas replicas, CatalogCopy catalog, Greeter greeter) {
@@ -62,6 +63,11 @@ final class Founders {
         // Such a cluster is its own majority, so nothing else would keep it from serving.
         folderInDoubt = catalog.charter().formed()
                 && !isMost(catalog.nodes() + catalog.retired().size());
+        // So is the survivor of a forced recovery, which a later one may have left out.
+        mayBeLeftOut = catalog.nodes() > 1
+                && !catalog.recoveries().isEmpty()
+                && replicas.statuses().stream()
+                        .anyMatch(replica -> replica.members().voters().equals(List.of(context.self())));
         links.checkGreetings(this::onGreeting);
         catalog.onChange(this::reviewLinksIfClusterIsNew);
         context.loop().schedule(LISTENING_MICROS, () -> {
@@ -85,6 +91,9 @@ final class Founders {
     /** Returns why this node must not serve yet, or null. */
     @Nullable
     String doubt() {
+        if (mayBeLeftOut) {
+            return "This node has just started, and is asking the founders whether the cluster has gone on without it.";
+        }
         return folderInDoubt
                 ? "This data folder is from a cluster with fewer nodes than the founders %s. Start those, or correct 'cluster.founders'."
                         .formatted(addresses)
@@ -92,7 +101,7 @@ final class Founders {
     }
 
     /** Greets a founder. Fails only for good. */
-    CompletableFuture<?> greet(int founder) {
+    CompletableFuture<Void> greet(int founder) {
         return greeter.greetFounder(founder)
                 .thenAccept(other -> onGreeted(founder, other))
                 .exceptionally(error -> {
@@ -106,9 +115,9 @@ final class Founders {
     }
 
     private void greetAll() {
-        IntStream.range(0, count()).forEach(founder -> {
-            var unused = greet(founder);
-        });
+        var unused = Futures.all(
+                        IntStream.range(0, count()).mapToObj(this::greet).toList())
+                .thenRun(() -> mayBeLeftOut = false);
         if (folderInDoubt) {
             context.loop().schedule(RETRY_MICROS, this::greetAll);
         }

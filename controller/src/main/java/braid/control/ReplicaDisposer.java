@@ -101,11 +101,18 @@ final class ReplicaDisposer {
             replicas.setAside(
                     shard,
                     isLeftOut(replica)
+                            || isOverruled(replica)
                             || (isBeingTakenOver(shard) && isBefore(replica, heard.getOrDefault(shard, 0L))));
         }
     }
 
     private void look() {
+        for (ReplicaStatus replica : replicas.statuses()) {
+            if (isOverruled(replica)) {
+                context.loop().fail(ShardFinder.conflict(requireNonNull(catalog.holding(replica.shard()))));
+                return;
+            }
+        }
         if (asking && (freeing || !replicas.isDiskFull())) {
             return;
         }
@@ -195,10 +202,29 @@ final class ReplicaDisposer {
         return isBefore(replica, presentTerm(replica.shard()));
     }
 
-    /** The catalog has no record of the eras that earlier releases began. */
+    /** Returns whether a replica's era, which an earlier release began, is above the shard's only by its number. */
+    private boolean isOverruled(ReplicaStatus replica) {
+        int shard = replica.shard();
+        if (!Eras.isCounted(replica.term()) || isBeingTakenOver(shard)) {
+            return false;
+        }
+        long present = Succession.of(catalog, shard).term();
+        return present != 0
+                && Eras.of(replica.term()) > Eras.of(present)
+                && !Succession.isLastCounted(catalog, shard, replica.term());
+    }
+
     private long presentTerm(int shard) {
+        return successionOf(shard).term();
+    }
+
+    /** An era that an earlier release began is on record only once it has had a leader, which may take this node's vote. */
+    private Succession successionOf(int shard) {
+        Succession recorded = Succession.of(catalog, shard);
         long told = heard.getOrDefault(shard, 0L);
-        return Math.max(Succession.of(catalog, shard).term(), Eras.isDated(told) ? 0 : told);
+        return recorded.steps().isEmpty() && Succession.isLastCounted(catalog, shard, told)
+                ? recorded.then(told, 0, List.of(), List.of())
+                : recorded;
     }
 
     /** An empty replica has nothing to keep, and enters an era by itself. */
@@ -213,16 +239,18 @@ final class ReplicaDisposer {
 
     /**
      * Returns whether a replica has a history that no operator chose to give up. Only clocks say that it is the older, so it
-     * yields to nothing but a shard with more voters, and not at all if it has saved changes since it was left out.
+     * yields to nothing but a shard with more voters, and not at all if it may have saved changes since it was left out.
      */
     private boolean isRival(ReplicaStatus replica, Census census) {
-        Succession succession = Succession.of(catalog, replica.shard());
-        return !consent
-                && replica.shard() != Catalog.SHARD
-                && succession.hasEnded(replica.term())
-                && replica.lastIndex() > 0
-                && (succession.wasOutlivedBy(replica.lastTerm(), catalog.dates().millisOf(lastChangeIn(replica)))
-                        || !(succession.hasGivenUp(replica) || isOutvoted(replica, census)));
+        if (consent || !isLeftOut(replica)) {
+            return false;
+        }
+        Succession succession = successionOf(replica.shard());
+        return succession.hasEndedUndated(replica.term())
+                || (replica.shard() != Catalog.SHARD
+                        && (succession.wasOutlivedBy(
+                                        replica.lastTerm(), catalog.dates().millisOf(lastChangeIn(replica)))
+                                || !(succession.hasGivenUp(replica) || isOutvoted(replica, census))));
     }
 
     /** Any log of the present era shows its voters, also in the moment between two leaders. */
@@ -261,6 +289,7 @@ final class ReplicaDisposer {
         return stray.lastIndex() == 0
                 || (leader != null
                         && leader.term() >= stray.lastTerm()
+                        && Eras.of(leader.term()) == Eras.of(stray.term())
                         && !leader.members().isVoter(context.self()));
     }
 
@@ -282,7 +311,7 @@ final class ReplicaDisposer {
                 .toList();
         return new BraidException(
                 ErrorCode.CONFLICT,
-                ("This node has a history of %s that a forced recovery did not know of, or that went on after it,"
+                ("This node has a history of %s that a forced recovery did not know of, or that may have gone on after it,"
                                 + " and the cluster now has another, on nodes %s. Both may have acknowledged writes, and this"
                                 + " node's is kept. To give it up, create an empty file named %s in the data folder and start the node. To go back to it,"
                                 + " see 'Two histories' in docs/nodes.md.")

@@ -16,6 +16,7 @@ import braid.model.Stamps;
 import braid.model.Words;
 import braid.peer.NodeContext;
 import braid.raft.Eras;
+import braid.raft.Members;
 import braid.raft.Role;
 import braid.replication.ReplicaStatus;
 import braid.shard.RecoveryNote;
@@ -28,7 +29,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Corrects a catalog that was recovered from an old copy, and so has missed a shard's move or its forced recovery. The
- * shard's leader knows better, and says so.
+ * shard's leader knows better, and says so. It also puts on record an era that an earlier release began.
  */
 final class ShardFinder {
     private static final Logger LOG = LoggerFactory.getLogger(ShardFinder.class);
@@ -115,17 +116,35 @@ final class ShardFinder {
                     ReplicaStatus own = shards.replicas().status(shard);
                     if (own == null || !isOpen(shard, found.term())) {
                         return completedFuture(null);
+                    } else if (Succession.isLastCounted(catalog, shard, found.term())
+                            && Succession.of(catalog, shard).lacks(found.term())) {
+                        return context.leaders().callOnce(found).thenRun(() -> {});
                     } else if (Ids.mayClash(catalog, own)
                             || (other != null && Eras.of(other.term()) < Eras.of(found.term()))) {
                         context.loop().fail(conflict(found.instead()));
-                    } else if (other == null) {
+                    } else if (other == null && !mayBeAbandoned(found, census)) {
                         return context.leaders().callOnce(found).thenRun(() -> {});
                     }
                     return completedFuture(null);
                 });
     }
 
-    private static BraidException conflict(Holding named) {
+    /** Returns whether an earlier release began the leader's era, and may then have recovered the shard on another node. */
+    private boolean mayBeAbandoned(Found found, Census census) {
+        Holding named = found.instead();
+        int shard = named.shard();
+        return Eras.isCounted(found.term())
+                && Succession.of(catalog, shard).lacks(found.term())
+                && Succession.lastSurvivor(catalog, shard).isPresent()
+                && !Members.of(named.replicas()).hasMajority(found.voters()::contains)
+                && named.replicas().stream().anyMatch(node -> {
+                    ReplicaStatus replica = census.replica(node, shard);
+                    return !census.isUp(node)
+                            || (replica != null && Succession.isLastCounted(catalog, shard, replica.term()));
+                });
+    }
+
+    static BraidException conflict(Holding named) {
         return new BraidException(
                 ErrorCode.CONFLICT,
                 ("This node has a history of %s from a forced recovery that the cluster has no record of, and nodes %s have"
@@ -141,9 +160,14 @@ final class ShardFinder {
                 || !found.instead().equals(catalog.holding(shard))) {
             return;
         }
+        Succession succession = Succession.of(catalog, shard);
+        if (Eras.isCounted(found.term()) && succession.lacks(found.term())) {
+            // Kafka offsets follow from the list of recoveries, so that stays as the earlier release left it.
+            draft.put(Succession.KIND, shard, succession.then(found.term(), 0, found.voters(), List.of()));
+            return;
+        }
         LOG.warn("Found shard {} on nodes {}", shard, found.voters());
         draft.put(Holding.at(shard, found.voters()));
-        Succession succession = Succession.of(catalog, shard);
         if (!succession.lacks(found.term())) {
             return;
         }

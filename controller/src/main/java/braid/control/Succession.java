@@ -2,11 +2,16 @@ package braid.control;
 
 import braid.catalog.Catalog;
 import braid.catalog.Kind;
+import braid.catalog.Schema;
+import braid.catalog.Schema.Forced;
 import braid.raft.Eras;
 import braid.replication.ReplicaStatus;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** The catalog's record of the {@link Eras} that forced recoveries of one shard have begun, oldest first. */
@@ -29,6 +34,25 @@ record Succession(List<Step> steps) {
         return Objects.requireNonNullElse(catalog.get(KIND, shard), NONE);
     }
 
+    /**
+     * Returns whether a term's era was begun by an earlier release, and is of the last recovery that the catalog has of a
+     * shard. Those releases recorded only the survivor.
+     */
+    static boolean isLastCounted(Catalog catalog, int shard, long term) {
+        return Eras.isCounted(term)
+                && lastSurvivor(catalog, shard)
+                        .filter(node -> Eras.wasBegunOn(node, term))
+                        .isPresent();
+    }
+
+    static Optional<Integer> lastSurvivor(Catalog catalog, int shard) {
+        return catalog.all(Schema.RECOVERY, "").stream()
+                .filter(each ->
+                        each.recovery().shard() == shard && !each.recovery().isRestore())
+                .max(Comparator.comparingInt(Forced::number))
+                .map(Forced::survivor);
+    }
+
     /** Returns a term of the present era, or 0 if none is recorded. */
     long term() {
         return steps.isEmpty() ? 0 : steps.get(steps.size() - 1).term;
@@ -41,7 +65,7 @@ record Succession(List<Step> steps) {
 
     /** Returns whether a term is of an era that should be here, and is not. */
     boolean lacks(long term) {
-        return Eras.isDated(term) && steps.stream().noneMatch(step -> Eras.of(step.term) == Eras.of(term));
+        return Eras.of(term) != 0 && steps.stream().noneMatch(step -> Eras.of(step.term) == Eras.of(term));
     }
 
     /** Adds a recovery, unless its era is no later than the present one. */
@@ -55,11 +79,14 @@ record Succession(List<Step> steps) {
 
     /** Returns whether a change of a term is later than the recovery that ended its era, so that no operator gave it up. */
     boolean wasOutlivedBy(long term, long millis) {
-        return steps.stream()
-                .filter(step -> Eras.of(step.term) > Eras.of(term))
-                .findFirst()
+        return endOf(term)
                 .filter(step -> Eras.isDated(step.term) && millis > Eras.begunByMillis(step.term))
                 .isPresent();
+    }
+
+    /** Returns whether an earlier release has ended a term's era. Nothing says when, so any change may be later. */
+    boolean hasEndedUndated(long term) {
+        return endOf(term).filter(step -> Eras.isCounted(step.term)).isPresent();
     }
 
     /**
@@ -69,9 +96,18 @@ record Succession(List<Step> steps) {
     boolean hasGivenUp(ReplicaStatus replica) {
         return steps.stream()
                 .filter(step -> Eras.of(step.term) > Eras.of(replica.lastTerm()))
-                .anyMatch(step -> replica.lastTerm() < step.keptTerm
-                        || (!lacks(replica.lastTerm())
-                                && !Collections.disjoint(
-                                        step.nodes, replica.members().all())));
+                .anyMatch(step ->
+                        hasGivenUp(step, replica.lastTerm(), replica.members().all()));
+    }
+
+    private boolean hasGivenUp(Step step, long lastTerm, Collection<Integer> members) {
+        boolean isCounted = Eras.isCounted(lastTerm);
+        boolean known = !lacks(lastTerm) || (isCounted && Eras.of(lastTerm) == Eras.of(step.keptTerm));
+        return (lastTerm < step.keptTerm && (known || !isCounted))
+                || (known && !Collections.disjoint(step.nodes, members));
+    }
+
+    private Optional<Step> endOf(long term) {
+        return steps.stream().filter(step -> Eras.of(step.term) > Eras.of(term)).findFirst();
     }
 }

@@ -12,7 +12,7 @@
  *       {@code Surveyor} gathers, and the {@code ShardRecovery} forces a recovery.
  *   <li>After one, the {@code Lookout} spreads it to nodes that were left out, the {@code ShardFinder},
  *       {@code LostRecoveries} and {@code LostMoves} report what the catalog has lost, and {@code Ids} keeps lost ids out
- *       of use. {@code Restores} records a start from a backup.
+ *       of use. {@code Forks} keeps apart catalogs that cannot be ordered. {@code Restores} records a start from a backup.
  * </ul>
  *
  * <p>May use: protocol, catalog, config, history, partition, peer, raft, replication, reshape, shard.

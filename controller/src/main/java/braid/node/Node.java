@@ -5,6 +5,7 @@ import braid.access.Security;
 import braid.catalog.CatalogCopy;
 import braid.config.NodeConfig;
 import braid.control.Control;
+import braid.control.Forks;
 import braid.fanout.Subscriptions;
 import braid.group.Groups;
 import braid.host.Host;
@@ -64,7 +65,9 @@ public final class Node {
                 () -> Hello.ofNode(
                         catalog.clusterOfFolder(),
                         config.id(),
-                        shards().replicas().incarnation()));
+                        shards().replicas().incarnation(),
+                        Forks.of(catalog),
+                        Forks.standingOf(catalog)));
         Peers peers = new Peers(loop, links, catalog, config.id());
         Beat beat = new Beat(loop, () -> router().readBeat(shards().all()));
         RoundMeter rounds =

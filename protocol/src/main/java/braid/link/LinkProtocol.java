@@ -5,6 +5,7 @@ import braid.model.ErrorCode;
 import braid.wire.Message;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;
+import java.util.List;
 
 /** The messages of a link itself. Tags 1 to 9. */
 public final class LinkProtocol implements Vocabulary.Protocol {
@@ -23,16 +24,27 @@ public final class LinkProtocol implements Vocabulary.Protocol {
      * @param token a client's credential, or empty
      * @param incarnation drawn at random when a node's process starts; 0 from a client
      * @param to the node that was dialled, or {@link #ANY_NODE}
+     * @param forks checksums of the recoveries that made the sender's catalog, if its epoch does not identify it
+     * @param standing with those, which of two nodes stays if their catalogs cannot be reconciled: the higher
      */
     @Tag(1)
-    public record Hello(int version, int oldestVersion, long cluster, int node, String token, long incarnation, int to)
+    public record Hello(
+            int version,
+            int oldestVersion,
+            long cluster,
+            int node,
+            String token,
+            long incarnation,
+            int to,
+            List<Integer> forks,
+            int standing)
             implements Message {
         public Hello(int version, int oldestVersion, long cluster, int node, String token) {
-            this(version, oldestVersion, cluster, node, token, 0, ANY_NODE);
+            this(version, oldestVersion, cluster, node, token, 0, ANY_NODE, List.of(), 0);
         }
 
-        public static Hello ofNode(long cluster, int node, long incarnation) {
-            return new Hello(VERSION, OLDEST_VERSION, cluster, node, "", incarnation, ANY_NODE);
+        public static Hello ofNode(long cluster, int node, long incarnation, List<Integer> forks, int standing) {
+            return new Hello(VERSION, OLDEST_VERSION, cluster, node, "", incarnation, ANY_NODE, forks, standing);
         }
 
         public static Hello of(long cluster, int node, String token) {
@@ -40,7 +52,7 @@ public final class LinkProtocol implements Vocabulary.Protocol {
         }
 
         Hello addressedTo(int receiver) {
-            return new Hello(version, oldestVersion, cluster, node, token, incarnation, receiver);
+            return new Hello(version, oldestVersion, cluster, node, token, incarnation, receiver, forks, standing);
         }
 
         /** Leaves out the token. */

@@ -10,6 +10,7 @@ import java.time.Instant;
 public final class Eras {
     private static final int TERM_BITS = 28;
     private static final int NODE_BITS = 5;
+    private static final int COUNTED_NODE_BITS = 14;
     private static final long ORIGIN_SECONDS =
             Instant.parse("2024-01-01T00:00:00Z").getEpochSecond();
 
@@ -28,6 +29,16 @@ public final class Eras {
     /** Returns whether a term's era is named by its time. The first era is not, nor is one that an earlier release began. */
     public static boolean isDated(long term) {
         return of(term) >>> NODE_BITS >= FIRST_SECOND;
+    }
+
+    /** Returns whether a term's era was begun by a release up to 0.4.0. The order of such eras says nothing of their times. */
+    public static boolean isCounted(long term) {
+        return of(term) != 0 && !isDated(term);
+    }
+
+    /** Returns whether a counted era was begun on a node. */
+    public static boolean wasBegunOn(int node, long countedTerm) {
+        return ((of(countedTerm) ^ node) & ((1 << COUNTED_NODE_BITS) - 1)) == 0;
     }
 
     /** Returns a time by which the era of a dated term had begun, going by its survivor's clock. */
