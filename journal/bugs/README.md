@@ -22,6 +22,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [close-hid-unsaved-writes](close-hid-unsaved-writes.md) | close() returned normally with writes that were not saved |
 | [commit-during-a-leave](commit-during-a-leave.md) | A commit during a leave never completed |
 | [commit-hid-why-a-worker-ended](commit-hid-why-a-worker-ended.md) | A commit said FENCED when the worker had ended for another reason |
+| [commit-to-a-lost-group](commit-to-a-lost-group.md) | A commit to a group that a restore had lost got NOT_FOUND |
 | [coordinators-clock-hid-new-records](coordinators-clock-hid-new-records.md) | A coordinator's clock that was ahead made a new Kafka group skip records |
 | [copied-file-lived-twice](copied-file-lived-twice.md) | A file that was copied while a replica was down lived for twice the retention |
 | [copy-stopped-at-kafka-records](copy-stopped-at-kafka-records.md) | `tail --json` piped into `put` stopped at some Kafka records, and dropped timestamps |
@@ -95,7 +96,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [lost-drop-stalled-a-feed](lost-drop-stalled-a-feed.md) | A feed whose drop a recovered catalog had lost could never be read |
 | [lost-move-stalled-streams](lost-move-stalled-streams.md) | Streams stalled for good after a recovered catalog had lost a move |
 | [lost-raise-of-the-retention](lost-raise-of-the-retention.md) | A restore or a recovery of the catalog undid a raise of the retention, and history was trimmed |
-| [lost-stream-not-found](lost-stream-not-found.md) | A stream that a recovered catalog has lost gets NOT_FOUND |
+| [lost-stream-not-found](lost-stream-not-found.md) | A stream that a recovered catalog had lost got NOT_FOUND |
 | [lost-tables-offsets-came-again](lost-tables-offsets-came-again.md) | A table that was made again after a recovery took the lost one's Kafka offsets |
 | [many-prefixes-stall-the-loop](many-prefixes-stall-the-loop.md) | One reader of a feed with many prefixes caused dozens of elections |
 | [many-requests-for-a-wide-group](many-requests-for-a-wide-group.md) | Many requests for a group of many streams ended the node |

@@ -8,13 +8,13 @@ the first history then named a record of the second, an HTTP writer went on unaw
 **Fix.** Every shard now notes the whole list of recoveries, so one that survives gives the catalog its count back. For when none does:
 
 - Once the catalog has been recovered, a shard's recovery adds a random shift to Kafka offsets, as a restore does.
-- A shard refuses an HTTP writer that began before the first entry of its present era (`EraStart`).
-- An HTTP worker's id has 12 bits of the checksum of the last recovery that it counted.
+- An HTTP writer's id has the checksum of the last recovery that it counted. If that is not the cluster's last, the frontend asks where it stands in the catalog's list, and refuses
+  the writer if it is not there. For the ids of 0.4.0, a shard refuses a writer that began before the first entry of its present era (`EraStart`). That alone missed one whose history's clock was ahead.
+- An HTTP worker's id has the same checksum, and the end of its group's log when it joined. Twelve bits of the checksum had missed one worker in 4,096.
 
-**Cost.** Offsets after such a recovery are no longer 10<sup>15</sup> plus the position. A checkpoint has one field more, and two messages have. A worker's id has 35 random bits.
+**Cost.** Offsets after such a recovery are no longer 10<sup>15</sup> plus the position. A checkpoint has one field more, and two messages have. A worker's id has 54 characters
+instead of 16, and after a recovery a writer's has 64. A writer from before another shard's recovery takes one more request to its own node for each write.
 
-**Left.** A writer is missed if the lost history's clock was ahead by more than the time between the two (`KnownIssuesTest.anHttpWriterIsToldOfALostHistoryWhoseClockWasAhead`).
-The checksum in its id and in every batch would close that; it was not tried. One worker in 4,096 is missed too. An idempotent Kafka producer's id has only the count;
-what it is told in this case was not tested.
+**Left.** An idempotent Kafka producer's id has only the count; what it is told in this case was not tested.
 
 **Tests.** `RepeatedCountsTest`, and `LostFactsTest.aShardGivesBackTheLostRecordsOfOthersWhichItsClientsHaveCounted`.

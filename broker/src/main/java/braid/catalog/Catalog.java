@@ -171,6 +171,15 @@ public interface Catalog {
                 : Records.encode(Recovery.class, recoveries().get(count - 1)).checksum();
     }
 
+    /** Returns how many recoveries there are up to the one with a checksum, or -1 if this copy lacks it. */
+    default int recoveriesThrough(int checksum) {
+        int count = recoveries().size();
+        while (count >= 0 && checksumOfRecovery(count) != checksum) {
+            count--;
+        }
+        return count;
+    }
+
     /** Returns whether a restore was recorded after a shard had closed a stamp. Unlike a count, that cannot be of a lost history. */
     default boolean wasRestoredAfter(long stamp, int shard) {
         for (Recovery recovery : recoveries()) {

@@ -58,6 +58,9 @@ public final class CursorCheck {
     private CompletableFuture<Void> confirm(Feed feed, Cursor cursor) {
         View view = new View(feed.id(), feed.identity(), cursor.stream(), cursor.firstLayout());
         Lineage lineage = cursor.lineage().at(cursor.position());
+        if (view.followsLayouts() && !view.existsIn(feed)) {
+            throw view.lostIn(feed);
+        }
         if (!view.existsIn(feed) || lineage.recoveries() < 0) {
             throw new BraidException(ErrorCode.CURSOR_FOREIGN, "A cursor is not from a stream of its feed.");
         }

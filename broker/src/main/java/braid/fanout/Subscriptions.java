@@ -18,6 +18,8 @@ import braid.peer.OutgoingSubscriptions;
 import braid.protocol.ReadProtocol.Deliver;
 import braid.protocol.ReadProtocol.Describe;
 import braid.protocol.ReadProtocol.Described;
+import braid.protocol.ReadProtocol.FindRecovery;
+import braid.protocol.ReadProtocol.FoundRecovery;
 import braid.protocol.ReadProtocol.Relocate;
 import braid.protocol.ReadProtocol.Subscribe;
 import java.util.List;
@@ -62,6 +64,7 @@ public final class Subscriptions {
         Catalog catalog = context.catalog();
         Dispatcher dispatcher = context.dispatcher();
         dispatcher.serve(Describe.class, (link, request) -> describe(request));
+        dispatcher.serve(FindRecovery.class, (link, request) -> findRecovery(request.checksum()));
         dispatcher.on(Subscribe.class, this::subscribe);
         dispatcher.on(
                 Deliver.class,
@@ -88,6 +91,14 @@ public final class Subscriptions {
                         current && catalog.get(Schema.PROPOSAL, feed.id()) == null,
                         catalog.dates(),
                         context.loop().wallMicros() / 1000)));
+    }
+
+    private CompletableFuture<FoundRecovery> findRecovery(int checksum) {
+        Catalog catalog = context.catalog();
+        int known = catalog.recoveriesThrough(checksum);
+        return known >= 0
+                ? CompletableFuture.completedFuture(new FoundRecovery(known))
+                : catalog.refresh().thenApply(fresh -> new FoundRecovery(catalog.recoveriesThrough(checksum)));
     }
 
     private void subscribe(Link link, Subscribe request) {
@@ -118,11 +129,11 @@ public final class Subscriptions {
             throw new BraidException(ErrorCode.CURSOR_FOREIGN, "The cursor is from another feed or another cluster.");
         }
         if (!view.existsIn(feed)) {
-            if (context.catalog().wasRecoveredSince(request.lineage().recoveries(), Catalog.SHARD)) {
-                throw new BraidException(
-                        ErrorCode.CURSOR_UNSAFE,
-                        "Feed '%s' has no stream %d since a restore or a recovery of the catalog took back a resize. Check your copy, then read all streams from an earlier time."
-                                .formatted(feed.name(), view.stream()));
+            if (view.followsLayouts()
+                    && (request.lineage().hasEpoch()
+                            || context.catalog()
+                                    .wasRecoveredSince(request.lineage().recoveries(), Catalog.SHARD))) {
+                throw view.lostIn(feed);
             }
             throw new BraidException(
                     ErrorCode.NOT_FOUND, "Feed '" + feed.name() + "' has no such stream or partition.");

@@ -10,6 +10,7 @@ import braid.model.Cursor;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Limits;
+import braid.model.View;
 import braid.protocol.GroupProtocol;
 import braid.protocol.GroupProtocol.Advance;
 import braid.protocol.GroupProtocol.Join;
@@ -84,11 +85,12 @@ final class Edits {
 
     static int seatOf(Cursor cursor, GroupRecord group, Feed feed) {
         int number = group.seatOf(cursor);
-        if (cursor.feedIdentity() != feed.identity()
-                || number < 0
-                || number >= Math.max(group.seats().size(), feed.homes().size())) {
+        if (cursor.feedIdentity() != feed.identity() || number < 0) {
             throw new BraidException(
                     ErrorCode.CURSOR_FOREIGN, "A cursor is not from what the group reads of '" + feed.name() + "'.");
+        }
+        if (number >= Math.max(group.seats().size(), feed.homes().size())) {
+            throw View.of(feed, number).lostIn(feed);
         }
         return number;
     }

@@ -9,7 +9,10 @@ import braid.model.BraidException;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
 import braid.model.Limits;
+import braid.model.Lineage;
+import braid.model.Stamps;
 import braid.peer.NodeContext;
+import braid.protocol.GroupProtocol.Advance;
 import braid.protocol.GroupProtocol.GroupTicket;
 import braid.protocol.GroupProtocol.JoinedAfter;
 import braid.protocol.GroupProtocol.LogEnd;
@@ -61,12 +64,10 @@ final class Losses {
         Shard shard = coordinator.shard;
         boolean isMember = coordinator.sessions.has(sync.member());
         if (sync.known() instanceof JoinedAfter joined) {
-            // One that is fenced joins anew, and would then count a recovery of which this node has yet to hear.
-            CompletableFuture<Boolean> current =
-                    isMember ? completedFuture(false) : catalog.refresh().handle((fresh, down) -> down == null);
-            return current.thenAccept(fresh ->
-                            requireNoRecovery(shard, fresh && isOfLostHistory(joined) ? 0 : joined.recoveries()))
-                    .thenCompose(none -> checkFirstCommit(coordinator, sync));
+            CompletableFuture<Void> sameHistory = isMember ? completedFuture(null) : checkJoin(shard, joined);
+            return sameHistory
+                    .thenRun(() -> requireNoRecovery(shard, joined.recoveries()))
+                    .thenCompose(none -> checkFirstCommit(coordinator, sync, joined));
         }
         LogEnd known = (LogEnd) sync.known();
         List<Cursor> done = sync.reports().stream()
@@ -85,37 +86,72 @@ final class Losses {
         return mayHaveGoneBack || dropsOldCursors ? check(done) : completedFuture(null);
     }
 
-    /** Under a grant from before all replicas restarted, a commit may be of a page that was read before a restore. */
-    private CompletableFuture<Void> checkFirstCommit(Coordinator coordinator, Sync sync) {
+    /** A group that is missing may have been lost, which the cursors that its consumer commits can show. */
+    CompletableFuture<Void> checkCommitWithoutGroup(Shard shard, Advance advance) {
+        return check(advance.done()).thenRun(() -> {
+            if (advance.done().stream().anyMatch(done -> catalog.wasRecoveredSince(done.recoveries(), shard.id()))) {
+                throw new BraidException(
+                        ErrorCode.CURSOR_UNSAFE,
+                        "Group '%s' is gone, and a restore or a forced recovery has followed this cursor. Check your copy, then start the group anew."
+                                .formatted(advance.group()));
+            }
+        });
+    }
+
+    /**
+     * A worker that is fenced joins anew, and so forgets in which history it was. That may be one with a recovery of which
+     * this node has yet to hear, or one that is lost.
+     */
+    private CompletableFuture<Void> checkJoin(Shard shard, JoinedAfter joined) {
+        LogEnd logEnd = joined.logEnd();
+        return catalog.refresh()
+                .handle((fresh, down) -> down == null)
+                .thenCombine(shard.close(Stamps.NONE), (fresh, closed) -> {
+                    boolean isLost = logEnd != null
+                            && (logEnd.stamp() > closed
+                                    || Lineage.conflict(shard.marks().epochAt(logEnd.stamp()), logEnd.epoch())
+                                    || (fresh && catalog.recoveriesThrough(joined.checksum()) < 0));
+                    if (isLost) {
+                        throw workerIsUnsafe();
+                    }
+                    return null;
+                });
+    }
+
+    /** If all replicas have restarted since a worker joined, its commit may be of a page that was read before a restore. */
+    private CompletableFuture<Void> checkFirstCommit(Coordinator coordinator, Sync sync, JoinedAfter joined) {
         GroupRecord group = coordinator.register.stored();
-        if (group == null || !coordinator.sessions.isUnchecked(sync.member())) {
+        Sessions sessions = coordinator.sessions;
+        if (group == null || (sessions.has(sync.member()) && !sessions.isUnchecked(sync.member()))) {
             return completedFuture(null);
         }
-        Edits.checkReports(group, sync);
+        LogEnd logEnd = joined.logEnd();
         List<Cursor> doubted = sync.reports().stream()
-                .filter(report -> report.epoch() <= coordinator.shard.marks().coldStartAfter())
+                .filter(report -> (logEnd == null ? report.epoch() : logEnd.stamp())
+                        <= coordinator.shard.marks().coldStartAfter())
                 .map(Report::done)
-                .filter(done -> done != null && !done.equals(group.checkpoint(done.stream())))
+                .filter(done -> done != null && !isCheckpoint(done, group))
                 .toList();
         return doubted.isEmpty()
                 ? completedFuture(null)
-                : check(doubted).thenRun(() -> coordinator.sessions.onChecked(sync.member()));
+                : check(doubted).thenRun(() -> sessions.onChecked(sync.member()));
     }
 
-    /** Returns whether a worker has counted recoveries that a current copy of the catalog does not have. */
-    private boolean isOfLostHistory(JoinedAfter joined) {
-        int count = joined.recoveries();
-        return count > 0
-                && count != JoinedAfter.UNKNOWN
-                && (count > catalog.recoveries().size() || !joined.fits(catalog.checksumOfRecovery(count)));
+    private static boolean isCheckpoint(Cursor cursor, GroupRecord group) {
+        int seat = group.seatOf(cursor);
+        return seat >= 0 && seat < group.seats().size() && cursor.equals(group.checkpoint(seat));
     }
 
     private void requireNoRecovery(Shard shard, int known) {
         if (catalog.wasRecoveredSince(known, shard.id())) {
-            throw new BraidException(
-                    ErrorCode.CURSOR_UNSAFE,
-                    "Since this worker joined, a restore or a forced recovery may have taken back its group's checkpoints,"
-                            + " and changes that it has processed. Check your copy, then join anew.");
+            throw workerIsUnsafe();
         }
+    }
+
+    private static BraidException workerIsUnsafe() {
+        return new BraidException(
+                ErrorCode.CURSOR_UNSAFE,
+                "Since this worker joined, a restore or a forced recovery may have taken back its group's checkpoints,"
+                        + " and changes that it has processed. Check your copy, then join anew.");
     }
 }

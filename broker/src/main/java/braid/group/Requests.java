@@ -3,6 +3,7 @@ package braid.group;
 import braid.catalog.Catalog;
 import braid.group.CoordinatorProtocol.Forward;
 import braid.group.CoordinatorProtocol.ListInShard;
+import braid.link.Futures;
 import braid.link.LinkProtocol.Done;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -71,7 +72,11 @@ final class Requests {
         }
         if (request instanceof Advance advance) {
             return feedOf(advance)
-                    .thenCompose(feed -> advance(coordinators.of(shards.led(shard.id()), name), advance, feed, permit));
+                    .thenCompose(feed -> advance(coordinators.of(shards.led(shard.id()), name), advance, feed, permit)
+                            .exceptionallyCompose(failure -> Futures.isRefusal(failure, ErrorCode.NOT_FOUND)
+                                    ? losses.checkCommitWithoutGroup(shard, advance)
+                                            .thenCompose(sound -> CompletableFuture.failedFuture(failure))
+                                    : CompletableFuture.failedFuture(failure)));
         }
         if (request instanceof SeekGroup seek) {
             // The order of keys is checked against every hand-off, so this node must know of them all.

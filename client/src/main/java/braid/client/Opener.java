@@ -138,10 +138,11 @@ final class Opener {
         if (stream < 0 || options.readsFirstLayout()) {
             throw missing(feed, stream);
         }
+        boolean hasCursor = options.start.cursors.stream().anyMatch(cursor -> cursor.stream() == stream);
         return locate(feed, List.of(stream), Edge.EARLIEST)
                 .exceptionallyCompose(error -> CompletableFuture.failedFuture(
                         Futures.cause(error) instanceof BraidException no && no.code() == ErrorCode.NOT_FOUND
-                                ? missing(feed, stream)
+                                ? hasCursor ? View.of(feed, stream).lostIn(feed) : missing(feed, stream)
                                 : error));
     }
 

@@ -41,6 +41,14 @@ public record View(int feed, long identity, int stream, boolean firstLayout) {
                 < (firstLayout ? of.layouts().get(0).streams() : of.homes().size());
     }
 
+    /** Returns the refusal for a cursor of this view, which its feed lacks. A feed keeps every stream, unless the catalog goes back. */
+    public BraidException lostIn(Feed of) {
+        return new BraidException(
+                ErrorCode.CURSOR_UNSAFE,
+                "Feed '%s' has no stream %d since a restore or a recovery of the catalog took back a resize. Check your copy, then read all streams from an earlier time."
+                        .formatted(of.name(), stream));
+    }
+
     /** Returns the shard on whose replicas this view is normally merged. */
     public int homeIn(Feed of) {
         return stream >= 0

@@ -121,14 +121,19 @@ public final class GroupProtocol implements Vocabulary.Protocol {
     @Tag(196)
     public record LogEnd(long stamp, int epoch) implements Known {}
 
-    /** How many recoveries there had been when a worker joined that keeps no cursors, and some bits of the last one's checksum. */
+    /**
+     * How things stood when a worker joined that keeps no cursors.
+     *
+     * @param checksum of the last of the recoveries
+     * @param logEnd null if it is not known
+     */
     @Tag(197)
-    public record JoinedAfter(int recoveries, int checksum) implements Known {
-        public static final int UNKNOWN = Integer.MAX_VALUE;
-        public static final int CHECKSUM_BITS = 12;
+    public record JoinedAfter(
+            int recoveries, int checksum, @Nullable LogEnd logEnd) implements Known {
+        public static final JoinedAfter UNKNOWN = new JoinedAfter(Integer.MAX_VALUE, 0);
 
-        public boolean fits(int wholeChecksum) {
-            return checksum == (wholeChecksum & ((1 << CHECKSUM_BITS) - 1));
+        public JoinedAfter(int recoveries, int checksum) {
+            this(recoveries, checksum, null);
         }
     }
 

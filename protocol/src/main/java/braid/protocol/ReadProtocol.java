@@ -55,6 +55,14 @@ public final class ReadProtocol implements Vocabulary.Protocol {
         }
     }
 
+    /** Asks, as a user of a feed, for the place of the recovery that has a {@linkplain Described#checksum checksum}. */
+    @Tag(43)
+    public record FindRecovery(int feed, int checksum) implements Request<FoundRecovery> {}
+
+    /** How many recoveries there are up to that one, or -1 if it is of a history that the catalog has lost. */
+    @Tag(44)
+    public record FoundRecovery(int recoveries) implements Message {}
+
     /** Asks where these streams (see {@link View#stream()}) are best read from a zone, or with none from anywhere. Any node can serve any of them. */
     @Tag(32)
     public record FindRelays(int feed, List<Integer> streams, String zone) implements Request<Relays> {

@@ -18,6 +18,8 @@ import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.protocol.AdminProtocol.Reshaped;
 import braid.protocol.AdminProtocol.Shape;
+import braid.protocol.ReadProtocol.Describe;
+import braid.protocol.ReadProtocol.Described;
 import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -73,13 +75,18 @@ final class AdminRoutes {
 
     /** Looks up the table that the path names. */
     static CompletableFuture<Feed> table(Exchange exchange) {
-        return exchange.client().describe(exchange.name()).thenApply(feed -> {
+        return describeTable(exchange).thenApply(Described::feed);
+    }
+
+    static CompletableFuture<Described> describeTable(Exchange exchange) {
+        return exchange.client().call(new Describe(exchange.name())).thenApply(described -> {
+            Feed feed = described.feed();
             if (!feed.isTable()) {
                 throw new BraidException(
                         ErrorCode.NOT_FOUND,
                         "'" + feed.name() + "' is not a table but a feed, which can only be read.");
             }
-            return feed;
+            return described;
         });
     }
 

@@ -17,7 +17,7 @@ record Query(
         String feed,
         String from,
         Optional<String> group,
-        Optional<Long> worker,
+        Optional<WorkerId> worker,
         Optional<Integer> stream,
         Optional<Integer> partition,
         boolean untilNow,
@@ -100,7 +100,7 @@ record Query(
                         .or(() -> exchange.parameter("from", Query::withZoneSign))
                         .orElse("earliest"),
                 exchange.parameter("group", text -> text),
-                exchange.parameter("worker", Worker::parseId),
+                exchange.parameter("worker", WorkerId::parse),
                 exchange.parameter("stream", Values.between(0, Limits.STREAMS - 1)),
                 exchange.parameter("partition", Values.between(0, Limits.PARTITIONS - 1)),
                 exchange.parameter("until_now", Values::flag).orElse(wait.isZero()),

@@ -92,13 +92,25 @@ final class ReadRoutes {
                 start -> groups.checkpoint(group, query.feed(), stream, start);
         CompletableFuture<Reader> opened = checkpoint
                 .apply(null)
-                .exceptionallyCompose(failure -> ifNew.isPresent() && Futures.isRefusal(failure, ErrorCode.NOT_FOUND)
-                        // HEAD makes nothing, and gets the start of its one stream.
-                        ? tryStart(exchange, query.readOptions(ifNew.get(), site))
-                                .thenCompose(tried -> exchange.isHead()
-                                        ? CompletableFuture.completedFuture(tried)
-                                        : checkpoint.apply(ifNew.get()))
-                        : CompletableFuture.failedFuture(failure))
+                .exceptionallyCompose(failure -> {
+                    if (!Futures.isRefusal(failure, ErrorCode.NOT_FOUND)) {
+                        return CompletableFuture.failedFuture(failure);
+                    }
+                    if (given.isPresent()) {
+                        // The group or the stream may be gone with the cursor's history, which is the better reason.
+                        return tryStart(exchange, query.readOptions(Start.after(given.get()), site))
+                                .handle((served, refusal) ->
+                                        refusal != null && Futures.isRefusal(refusal, ErrorCode.CURSOR_UNSAFE)
+                                                ? refusal
+                                                : failure)
+                                .thenCompose(CompletableFuture::failedFuture);
+                    }
+                    // HEAD makes nothing, and gets the start of its one stream.
+                    return tryStart(exchange, query.readOptions(ifNew.orElseThrow(), site))
+                            .thenCompose(tried -> exchange.isHead()
+                                    ? CompletableFuture.completedFuture(tried)
+                                    : checkpoint.apply(ifNew.orElseThrow()));
+                })
                 .thenApply(saved ->
                         given.filter(cursor -> !isBehind(cursor, saved)).orElse(saved))
                 .thenCompose(start -> exchange.client().openReader(query.readOptions(Start.after(start), site)));
@@ -118,9 +130,9 @@ final class ReadRoutes {
         }
         Groups groups = exchange.groups();
         exchange.reply(CREATED, exchange.client().call(new Describe(feed)).thenCompose(described -> {
-            Worker worker = new Worker(exchange, exchange.name(), Worker.newId(site.loop.random(), described));
+            long member = site.loop.random().nextLong(1, Long.MAX_VALUE);
             Supplier<CompletableFuture<Map<String, String>>> join =
-                    () -> worker.join(described.feed(), name, (int) session.toMillis());
+                    () -> Worker.join(exchange, member, described, name, (int) session.toMillis());
             return join.get()
                     .exceptionallyCompose(failure -> Futures.isRefusal(failure, ErrorCode.NOT_FOUND)
                             ? tryStart(exchange, ReadOptions.feed(feed).from(start))
@@ -169,7 +181,7 @@ final class ReadRoutes {
         Optional<String> worker = body.optionalText("worker");
         if (worker.isPresent()) {
             body.allow("worker", "streams");
-            exchange.reply(OK, new Worker(exchange, exchange.name(), Worker.parseId(worker.get())).commit(body));
+            exchange.reply(OK, new Worker(exchange, exchange.name(), WorkerId.parse(worker.get())).commit(body));
             return;
         }
         Cursor cursor = Cursor.parse(body.allow("feed", "cursor").text("cursor"));
@@ -183,7 +195,7 @@ final class ReadRoutes {
     }
 
     private static void leave(Exchange exchange) {
-        long id = exchange.parameter("worker", Worker::parseId)
+        WorkerId id = exchange.parameter("worker", WorkerId::parse)
                 .orElseThrow(() -> Exchange.invalid("Give the worker that leaves, as ?worker=ID."));
         exchange.reply(OK, new Worker(exchange, exchange.name(), id).leave());
     }

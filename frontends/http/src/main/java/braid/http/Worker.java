@@ -4,7 +4,6 @@ import braid.client.Start;
 import braid.model.BraidException;
 import braid.model.Cursor;
 import braid.model.ErrorCode;
-import braid.model.Feed;
 import braid.model.HandOff;
 import braid.model.Stamps;
 import braid.protocol.GroupProtocol.Choice;
@@ -21,13 +20,11 @@ import braid.protocol.GroupProtocol.Tenure;
 import braid.protocol.ReadProtocol.Described;
 import java.io.IOException;
 import java.util.Collection;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
-import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -48,11 +45,6 @@ final class Worker {
     /** How long the group's checkpoints serve all of a page's streams that wait. Old ones can only make a stream wait longer. */
     private static final long REUSE_MICROS = 100_000;
 
-    /** The lowest bits of a negative id count recoveries, and the next are of the last one's checksum. Other ids do not say. */
-    private static final int COUNT_BITS = 16;
-
-    private static final long KNOWN = (1L << (COUNT_BITS + JoinedAfter.CHECKSUM_BITS)) - 1;
-
     /** What a page has after its changes. */
     private record PageEnding(Commit commit, boolean finished) {}
 
@@ -63,38 +55,26 @@ final class Worker {
 
     private final Exchange exchange;
     private final String group;
-    private final long id;
+    private final WorkerId id;
 
-    Worker(Exchange exchange, String group, long id) {
+    Worker(Exchange exchange, String group, WorkerId id) {
         this.exchange = exchange;
         this.group = group;
         this.id = id;
     }
 
-    /** Returns a new id. It is all that a worker keeps, so it carries the cluster's count of recoveries. */
-    static long newId(RandomGenerator random, Described described) {
-        long known = ((long) described.checksum() << COUNT_BITS) | described.recoveries();
-        return ((random.nextLong() | Long.MIN_VALUE) & ~KNOWN) | (known & KNOWN);
-    }
-
-    private JoinedAfter joinedAfter() {
-        return id < 0
-                ? new JoinedAfter((int) (id & ((1 << COUNT_BITS) - 1)), (int) ((id & KNOWN) >> COUNT_BITS))
-                : new JoinedAfter(JoinedAfter.UNKNOWN, 0);
-    }
-
-    static long parseId(String text) {
-        if (!text.matches("[0-9a-f]{16}")) {
-            throw Exchange.invalid("Not a worker's id. Pass it as POST /v1/groups/{group}/workers returned it.");
-        }
-        return HexFormat.fromHexDigitsToLong(text);
-    }
-
-    CompletableFuture<Map<String, String>> join(Feed feed, Optional<String> name, int sessionMillis) {
-        Member member = new Member(id, name.orElse("http-" + this), Choice.AUTOMATIC, sessionMillis);
+    static CompletableFuture<Map<String, String>> join(
+            Exchange exchange, long number, Described described, Optional<String> name, int sessionMillis) {
+        String group = exchange.name();
+        Member member = new Member(
+                number,
+                name.orElse("http-" + new WorkerId(number, JoinedAfter.UNKNOWN)),
+                Choice.AUTOMATIC,
+                sessionMillis);
         return exchange.groups()
-                .change(group, ticket -> new Join(group, feed.id(), Kind.CHECKPOINTS, member, null, ticket))
-                .thenApply(joined -> Map.of("worker", toString()));
+                .change(group, ticket -> new Join(group, described.feed().id(), Kind.CHECKPOINTS, member, null, ticket))
+                .thenApply(joined -> new JoinedAfter(described.recoveries(), described.checksum(), joined.logEnd()))
+                .thenApply(joined -> Map.of("worker", new WorkerId(number, joined).toString()));
     }
 
     CompletableFuture<?> leave() {
@@ -120,11 +100,6 @@ final class Worker {
 
     void read(Site site, Query query) {
         read(site, query, List.of());
-    }
-
-    @Override
-    public String toString() {
-        return HexFormat.of().toHexDigits(id);
     }
 
     private void read(Site site, Query query, List<Report> released) {
@@ -153,12 +128,12 @@ final class Worker {
         site.streamsOfWorkers += checkpoints.size();
         exchange.onEnd(() -> site.streamsOfWorkers -= checkpoints.size());
         Holding holding = new Holding(site, query, synced);
-        var chosen = site.backlogs.take(id)
+        var chosen = site.backlogs.take(id.member())
                 ? new Hindmost(site, exchange, query, holding, checkpoints).choose()
                 : CompletableFuture.completedFuture(checkpoints);
         var opened = chosen.thenCompose(streams -> {
             if (streams.size() < checkpoints.size()) {
-                site.backlogs.note(id);
+                site.backlogs.note(id.member());
             }
             return exchange.client().openReader(query.readOptions(Start.after(streams), site));
         });
@@ -194,7 +169,7 @@ final class Worker {
 
     /** It names no revision, since a worker asks before each page. */
     private CompletableFuture<Synced> sync(Purpose purpose, List<Report> reports) {
-        return exchange.client().call(new Sync(group, id, purpose, 0, 0, reports, joinedAfter()));
+        return exchange.client().call(new Sync(group, id.member(), purpose, 0, 0, reports, id.joined()));
     }
 
     private static Map<Integer, Long> epochs(Synced synced) {
@@ -245,7 +220,7 @@ final class Worker {
 
         @Override
         public void onFull() {
-            site.backlogs.note(id);
+            site.backlogs.note(id.member());
         }
 
         @Override
@@ -257,7 +232,7 @@ final class Worker {
                     .toList();
             ((Answer.Page) answer)
                     .endWith(new PageEnding(
-                            new Commit(Worker.this.toString(), streams),
+                            new Commit(id.toString(), streams),
                             finished && places.size() == epochs.size() && !synced.moreToCome()));
         }
     }

@@ -10,8 +10,11 @@ import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Table;
 import braid.protocol.ReadProtocol.Describe;
+import braid.protocol.ReadProtocol.Described;
 import braid.protocol.ReadProtocol.Edge;
+import braid.protocol.ReadProtocol.FindRecovery;
 import braid.protocol.ReadProtocol.Locate;
+import braid.protocol.ReadProtocol.Located;
 import braid.server.BatchSender;
 import braid.server.Errand;
 import braid.server.Parts.Numbers;
@@ -145,23 +148,43 @@ final class WriteRoutes {
             Exchange exchange, Errand errand, WriterId writer, int number, List<ChangeInput> changes) {
         BatchSender sender = wayOf(exchange).sender();
         long first = (long) number * BodyWrite.PARTS;
-        return AdminRoutes.table(exchange)
-                .thenComposeAsync(
-                        feed -> {
-                            if (feed.identity() != writer.table()) {
-                                throw Exchange.invalid("The writer was made for another table. Make one for each.");
-                            }
-                            return new BodyWrite(site.context, feed, changes).save((part, index) -> {
-                                var numbers = new Numbers(
-                                        writer.session(),
-                                        writer.since(),
-                                        first + index,
-                                        first - 1,
-                                        writer.recoveries());
-                                return sender.save(errand, part, numbers, PATIENCE_MICROS);
-                            });
-                        },
-                        site.loop);
+        return AdminRoutes.describeTable(exchange).thenCompose(described -> {
+            Feed feed = described.feed();
+            return recoveriesKnownTo(writer, described, exchange)
+                    .thenComposeAsync(
+                            recoveries -> {
+                                if (feed.identity() != writer.table()) {
+                                    throw Exchange.invalid("The writer was made for another table. Make one for each.");
+                                }
+                                return new BodyWrite(site.context, feed, changes).save((part, index) -> {
+                                    var numbers = new Numbers(
+                                            writer.session(), writer.since(), first + index, first - 1, recoveries);
+                                    return sender.save(errand, part, numbers, PATIENCE_MICROS);
+                                });
+                            },
+                            site.loop);
+        });
+    }
+
+    /** The shards go by a count, which means nothing unless the catalog still has the recovery that the writer counted last. */
+    private static CompletableFuture<Integer> recoveriesKnownTo(
+            WriterId writer, Described described, Exchange exchange) {
+        if (writer.checksum() == 0) {
+            return CompletableFuture.completedFuture(writer.recoveries());
+        }
+        if (writer.checksum() == described.checksum()) {
+            return CompletableFuture.completedFuture(described.recoveries());
+        }
+        return exchange.client()
+                .call(new FindRecovery(described.feed().id(), writer.checksum()))
+                .thenApply(found -> {
+                    if (found.recoveries() < 0) {
+                        throw new BraidException(
+                                ErrorCode.WRITER_FORGOTTEN,
+                                "This writer began in a history that a restore or a forced recovery has given up, so its writes may be lost.");
+                    }
+                    return found.recoveries();
+                });
     }
 
     private static Bearers.Way wayOf(Exchange exchange) {
@@ -185,12 +208,18 @@ final class WriteRoutes {
         long session = site.loop.random().nextLong();
         exchange.reply(
                 HttpResponseStatus.CREATED,
-                AdminRoutes.table(exchange)
-                        .thenCompose(feed -> exchange.client()
-                                .call(new Locate(feed.id(), List.of(), Edge.LATEST))
+                AdminRoutes.describeTable(exchange)
+                        .thenCompose(described -> exchange.client()
+                                .call(new Locate(described.feed().id(), List.of(), Edge.LATEST))
                                 .thenApply(now -> new NewWriter(
-                                        new WriterId(feed.identity(), session, now.stamp(), now.recoveries())
-                                                .toString()))));
+                                        idOf(session, described, now).toString()))));
+    }
+
+    private static WriterId idOf(long session, Described described, Located now) {
+        if (now.recoveries() != described.recoveries()) {
+            throw new BraidException(ErrorCode.UNAVAILABLE, "A recovery has just been recorded. Try again.", 100);
+        }
+        return new WriterId(described.feed().identity(), session, now.stamp(), now.recoveries(), described.checksum());
     }
 
     private static BraidException inDoubt(BraidException why) {

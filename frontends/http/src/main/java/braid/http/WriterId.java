@@ -13,10 +13,11 @@ import java.util.regex.Pattern;
  * @param table the table's {@link Feed#identity()}
  * @param since a stamp below all of the writer's writes, and above every session that a shard had forgotten by then
  * @param recoveries how many forced recoveries the cluster had had by then
+ * @param checksum of the last of those, since a history that was lost may have had as many; 0 if it is not known
  */
-record WriterId(long table, long session, long since, int recoveries) {
-    /** The count of recoveries is left out while it is 0. */
-    private static final Pattern FORM = Pattern.compile("[0-9a-f]{52}([0-9a-f]{4})?");
+record WriterId(long table, long session, long since, int recoveries, int checksum) {
+    /** The count of recoveries and the checksum are left out while they are 0. */
+    private static final Pattern FORM = Pattern.compile("[0-9a-f]{52}([0-9a-f]{4}([0-9a-f]{8})?)?");
 
     static WriterId parse(String text) {
         if (FORM.matcher(text).matches()) {
@@ -24,7 +25,11 @@ record WriterId(long table, long session, long since, int recoveries) {
             int checked = bytes.length() - 4;
             ByteReader in = bytes.slice(0, checked).reader();
             WriterId id = new WriterId(
-                    in.readFixed(6), in.readFixed(8), in.readFixed(8), in.hasRemaining() ? (int) in.readFixed(2) : 0);
+                    in.readFixed(6),
+                    in.readFixed(8),
+                    in.readFixed(8),
+                    in.hasRemaining() ? (int) in.readFixed(2) : 0,
+                    in.hasRemaining() ? (int) in.readFixed(4) : 0);
             if ((int) bytes.slice(checked, 4).reader().readFixed(4)
                     == bytes.slice(0, checked).checksum()) {
                 return id;
@@ -41,6 +46,9 @@ record WriterId(long table, long session, long since, int recoveries) {
         out.writeFixed(since, 8);
         if (recoveries > 0) {
             out.writeFixed(recoveries, 2);
+            if (checksum != 0) {
+                out.writeFixed(checksum, 4);
+            }
         }
         out.writeFixed(out.view().checksum(), 4);
         return HexFormat.of().formatHex(out.toArray());

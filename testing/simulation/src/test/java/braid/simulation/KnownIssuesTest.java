@@ -9,7 +9,6 @@ import braid.client.Start;
 import braid.config.NodeConfig.Policy;
 import braid.model.ChangeFormat;
 import braid.model.Cursor;
-import braid.model.ErrorCode;
 import braid.protocol.KafkaChecks.Room;
 import braid.protocol.KafkaProtocol;
 import braid.protocol.KafkaProtocol.NewProducer;
@@ -20,7 +19,6 @@ import braid.shard.Registers.Put;
 import braid.simulation.SimCluster.Plan;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
-import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -39,35 +37,6 @@ class KnownIssuesTest extends Story {
         assertThat(world.await(node(0).node().monitor().readiness()).reasons())
                 .as(SYMPTOM)
                 .isEmpty();
-    }
-
-    /** Both histories have equally many recoveries, and the writer's stamp is above the second's. */
-    @ExpectedToFail
-    void anHttpWriterIsToldOfALostHistoryWhoseClockWasAhead() {
-        start(3, 2, 20, 1);
-        SimHttp http = new SimHttp(cluster, "http");
-        cluster.nodes.forEach(node -> node.host.crash());
-        node(2).setClockOffset(Duration.ofHours(1));
-        recoverFrom(node(2));
-        CompletableFuture<JsonNode> made = new CompletableFuture<>();
-        http.call("POST /v1/tables/orders/writers", "", made::complete);
-        String writer = world.await(made).required("writer").asText();
-        node(2).host.crash();
-        recoverFrom(node(0));
-
-        CompletableFuture<JsonNode> answer = new CompletableFuture<>();
-        http.call(
-                "POST /v1/tables/orders/changes?number=2&writer=" + writer,
-                "{\"key\":\"key\",\"value\":\"value\"}",
-                answer::complete);
-
-        assertThat(SimHttp.errorIn(world.await(answer))).as(SYMPTOM).isEqualTo(ErrorCode.WRITER_FORGOTTEN);
-    }
-
-    private void recoverFrom(SimNode survivor) {
-        survivor.restart();
-        pass(4);
-        world.await(cluster.client(cluster.newHost("operator")).admin().recoverAll());
     }
 
     @ExpectedToFail

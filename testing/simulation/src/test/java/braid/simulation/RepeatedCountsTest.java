@@ -9,10 +9,12 @@ import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.KafkaProtocol.Offset;
 import braid.protocol.Numbering;
 import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The cluster is recovered from node 2, loses that too, and is recovered from node 0, which has missed all that. Both
@@ -21,19 +23,20 @@ import org.junit.jupiter.api.Test;
 final class RepeatedCountsTest extends Story {
     private SimHttp http;
 
-    @BeforeEach
-    void recoverFromNodeTwo() {
+    private void recoverFromNodeTwo(Duration clockAhead) {
         start(3, 2, 20, 1);
         put(10);
         http = new SimHttp(cluster, "http");
         call("POST /v1/groups/team/workers", "{\"feed\":\"changes\"}");
-        node(0).host.crash();
-        node(1).host.crash();
+        cluster.nodes.forEach(node -> node.host.crash());
+        node(2).setClockOffset(clockAhead);
+        node(2).restart();
         recoverAll();
     }
 
     @Test
     void anOffsetOfTheLostHistoryIsRefused() {
+        recoverFromNodeTwo(Duration.ZERO);
         put(20);
         Offset lost = end();
         long offset = Numbering.of(lost).offsetAt(lost.changes());
@@ -49,8 +52,11 @@ final class RepeatedCountsTest extends Story {
         assertThat(position).isGreaterThan(end.changes());
     }
 
-    @Test
-    void anHttpWriterOfTheLostHistoryIsToldAndANewOneWrites() {
+    /** With the clock ahead, the writer's stamp is above those of the second history. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void anHttpWriterOfTheLostHistoryIsToldAndANewOneWrites(int hoursAhead) {
+        recoverFromNodeTwo(Duration.ofHours(hoursAhead));
         String writer = newWriter();
         assertThat(SimHttp.errorIn(write(writer, 1))).isNull();
 
@@ -62,6 +68,7 @@ final class RepeatedCountsTest extends Story {
 
     @Test
     void anHttpWorkerOfTheLostHistoryIsToldAndANewOneReads() {
+        recoverFromNodeTwo(Duration.ZERO);
         String worker = newWorker();
         put(20);
         assertThat(SimHttp.errorIn(read(worker))).isNull();

@@ -32,6 +32,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** What becomes of a group and its workers when a restore takes back changes and checkpoints together. */
 final class RestoredGroupsTest extends Story {
     private static final String GROUP = "team";
+    private static final String READ = "GET /v1/feeds/changes/changes?wait=1s&group=team&worker=";
+    private static final String COMMIT = "POST /v1/groups/team/checkpoints";
 
     private final List<String> processed = new ArrayList<>();
     private BraidClient client;
@@ -83,38 +85,108 @@ final class RestoredGroupsTest extends Story {
     @Test
     void anHttpWorkerIsToldOfARestoreButNotOfARestart() {
         SimHttp http = new SimHttp(cluster, "http-worker");
-        String read = "GET /v1/feeds/changes/changes?wait=1s&group=team&worker=";
-        String joining = "POST /v1/groups/team/workers";
-        String id =
-                call(http, joining, "{\"feed\":\"changes\"}").required("worker").asText();
+        String id = joinOver(http);
         List<SimDisk.Image> backup = backUp();
-        assertThat(SimHttp.errorIn(call(http, read + id, ""))).isNull();
+        assertThat(SimHttp.errorIn(call(http, READ + id, ""))).isNull();
 
         restore(backup);
-        assertThat(SimHttp.errorIn(call(http, read + id, ""))).isEqualTo(ErrorCode.CURSOR_UNSAFE);
-
-        String next =
-                call(http, joining, "{\"feed\":\"changes\"}").required("worker").asText();
-        assertThat(SimHttp.errorIn(call(http, read + next, ""))).isNull();
+        assertThat(SimHttp.errorIn(call(http, READ + id, ""))).isEqualTo(ErrorCode.CURSOR_UNSAFE);
+        assertThat(SimHttp.errorIn(call(http, READ + joinOver(http), ""))).isNull();
     }
 
     @Test
     void anHttpWorkerCannotCommitAPageOfTheLostHistory() {
         SimHttp http = new SimHttp(cluster, "http-worker");
-        String id = call(http, "POST /v1/groups/team/workers", "{\"feed\":\"changes\"}")
-                .required("worker")
-                .asText();
-        String read = "GET /v1/feeds/changes/changes?wait=1s&group=team&worker=" + id;
-        String commit = "POST /v1/groups/team/checkpoints";
+        String read = READ + joinOver(http);
         String kept = call(http, read, "").required("commit").toString();
         List<SimDisk.Image> backup = backUp();
-        assertThat(SimHttp.errorIn(call(http, commit, kept))).isNull();
+        assertThat(SimHttp.errorIn(call(http, COMMIT, kept))).isNull();
         put("lost");
         String lost = call(http, read, "").required("commit").toString();
 
         rollBack(backup);
-        assertThat(SimHttp.errorIn(call(http, commit, lost))).isEqualTo(ErrorCode.CURSOR_UNSAFE);
+        assertThat(SimHttp.errorIn(call(http, COMMIT, lost))).isEqualTo(ErrorCode.CURSOR_UNSAFE);
         assertThat(call(http, read, "").required("changes").toString()).contains("kept");
+    }
+
+    @Test
+    void anHttpWorkerThatJoinedAfterTheSnapshotIsToldOfARollback() {
+        SimHttp http = new SimHttp(cluster, "http-worker");
+        world.await(client.groups().checkpoints(GROUP, "changes", Start.earliest()));
+        List<SimDisk.Image> backup = backUp();
+        String id = joinOver(http);
+
+        rollBack(backup);
+        put("new");
+        assertThat(SimHttp.errorIn(call(http, READ + id, ""))).isEqualTo(ErrorCode.CURSOR_UNSAFE);
+        assertThat(SimHttp.errorIn(call(http, READ + joinOver(http), ""))).isNull();
+    }
+
+    @Test
+    void anHttpWorkerThatTimedOutInARestartIsOnlyFenced() {
+        SimHttp http = new SimHttp(cluster, "http-worker");
+        String id = joinOver(http);
+        String page = call(http, READ + id, "").required("commit").toString();
+
+        backUp();
+        pass(60);
+        assertThat(SimHttp.errorIn(call(http, COMMIT, page))).isEqualTo(ErrorCode.FENCED);
+    }
+
+    @Test
+    void anHttpWorkerThatTimedOutInARollbackIsToldByItsCommit() {
+        SimHttp http = new SimHttp(cluster, "http-worker");
+        String id = joinOver(http);
+        List<SimDisk.Image> backup = backUp();
+        put("lost");
+        String page = call(http, READ + id, "").required("commit").toString();
+
+        rollBack(backup);
+        call(http, "GET /v1/groups/team", "");
+        pass(60);
+        assertThat(SimHttp.errorIn(call(http, COMMIT, page))).isEqualTo(ErrorCode.CURSOR_UNSAFE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theConsumerOfAGroupThatTheBackupLacksIsToldOfTheLoss(boolean isNoticed) {
+        SimHttp http = new SimHttp(cluster, "http-consumer");
+        String read = "GET /v1/feeds/changes/changes?wait=1s&group=team";
+        Cursor kept = lastCursorOfTheWholeFeed();
+        List<SimDisk.Image> backup = backUp();
+        put("lost");
+        Cursor lost = Cursor.parse(call(http, read, "").required("cursor").asText());
+
+        if (isNoticed) {
+            restore(backup);
+        } else {
+            rollBack(backup);
+        }
+        assertRefused(ErrorCode.CURSOR_UNSAFE, () -> commit(lost));
+        assertRefused(isNoticed ? ErrorCode.CURSOR_UNSAFE : ErrorCode.NOT_FOUND, () -> commit(kept));
+        assertThat(SimHttp.errorIn(call(http, read + "&from=" + lost, ""))).isEqualTo(ErrorCode.CURSOR_UNSAFE);
+        assertThat(SimHttp.errorIn(call(http, read + "&from=" + kept, ""))).isEqualTo(ErrorCode.NOT_FOUND);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCursorOfAStreamThatTheBackupLacksIsUnsafe(boolean isNoticed) {
+        world.await(client.groups().checkpoints(GROUP, "changes", Start.earliest()));
+        List<SimDisk.Image> backup = backUp();
+        world.await(client.admin().resize("changes", 2));
+        ReadOptions added = ReadOptions.feed("changes").streams(1).untilNow();
+        Cursor lost = world.await(client.openReader(added.from(Start.latest())))
+                .start()
+                .get(0);
+
+        if (isNoticed) {
+            restore(backup);
+        } else {
+            rollBack(backup);
+        }
+        assertRefused(ErrorCode.CURSOR_UNSAFE, () -> read(added.from(Start.after(lost))));
+        assertRefused(ErrorCode.CURSOR_UNSAFE, () -> commit(lost));
+        assertRefused(ErrorCode.NOT_FOUND, () -> read(added.from(Start.earliest())));
     }
 
     @Test
@@ -165,6 +237,16 @@ final class RestoredGroupsTest extends Story {
 
     private void leave(long id) {
         world.await(client.call(new Sync(GROUP, id, Purpose.LEAVE, 0, 0, List.of(), new JoinedAfter(0, 0))));
+    }
+
+    private void commit(Cursor done) {
+        world.await(client.groups().commit(GROUP, "changes", List.of(done)));
+    }
+
+    private String joinOver(SimHttp http) {
+        return call(http, "POST /v1/groups/team/workers", "{\"feed\":\"changes\"}")
+                .required("worker")
+                .asText();
     }
 
     private GroupWorker join() {

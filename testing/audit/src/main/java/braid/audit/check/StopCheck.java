@@ -2,6 +2,7 @@ package braid.audit.check;
 
 import braid.audit.check.History.Log;
 import braid.audit.record.Event;
+import braid.audit.record.Event.Got;
 import braid.audit.record.Event.Opened;
 import braid.audit.record.Event.Role;
 import braid.audit.record.Event.Stopped;
@@ -18,10 +19,14 @@ record StopCheck(History history, Verdict verdict) {
     void check(Stopped stopped, Map<Stream, Place> places) {
         Opened opened = history.opened(stopped.reader());
         boolean kafka = stopped.code().equals(Event.KAFKA_REFUSAL);
-        if (history.givenUp.happened() && (kafka || stopped.code().equals("CURSOR_UNSAFE"))) {
+        if (history.givenUp.happened() && stopped.code().equals(Event.JOIN_REFUSAL)) {
+            // A join shows no position, so the group is told whatever it has read.
+            verdict.expect(Promise.OLDER_CURSORS, isGroupAcrossTheLoss(opened, stopped), () -> stopped + "; " + opened);
+        } else if (history.givenUp.happened() && (kafka || stopped.code().equals("CURSOR_UNSAFE"))) {
             verdict.expect(
                     Promise.OLDER_CURSORS,
-                    !places.values().stream().allMatch(Place::isSafe),
+                    !places.values().stream().allMatch(Place::isSafe)
+                            || (!kafka && mayHaveLostItsGroup(opened, stopped)),
                     () -> stopped + " at " + places + "; " + opened);
         } else if (history.retentionMillis.isPresent()
                 && (kafka || stopped.code().equals("CURSOR_EXPIRED"))) {
@@ -33,6 +38,19 @@ record StopCheck(History history, Verdict verdict) {
         } else {
             verdict.expect(Promise.NO_TROUBLE, false, () -> stopped + "; " + opened);
         }
+    }
+
+    private boolean isGroupAcrossTheLoss(Opened opened, Stopped stopped) {
+        return opened.role() == Role.GROUP
+                && opened.askedAt() <= history.givenUp.until()
+                && stopped.at() >= history.givenUp.until();
+    }
+
+    /** A group is made before it gets its first change. */
+    private boolean mayHaveLostItsGroup(Opened opened, Stopped stopped) {
+        return isGroupAcrossTheLoss(opened, stopped)
+                && history.all(Got.class).stream()
+                        .noneMatch(got -> got.reader().equals(opened.reader()) && got.at() < history.givenUp.from());
     }
 
     private boolean mayExpire(Opened opened, Stream stream, Place place, long at) {

@@ -23,7 +23,6 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
-import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
@@ -131,7 +130,7 @@ final class KafkaClients {
                 // In the answer to a join, the client gives this code no class of its own.
                 boolean refused =
                         String.valueOf(error.getMessage()).endsWith(Errors.TOPIC_AUTHORIZATION_FAILED.message());
-                throw refused ? new TopicAuthorizationException(error.getMessage()) : error;
+                throw refused ? new FinalError(Event.JOIN_REFUSAL, error.toString()) : error;
             } finally {
                 consumer.close(CloseOptions.timeout(Scene.TIMEOUT));
             }

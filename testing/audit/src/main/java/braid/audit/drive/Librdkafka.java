@@ -96,7 +96,10 @@ final class Librdkafka {
             for (String line = output.readLine(); line != null && scene.isReading(name); line = output.readLine()) {
                 JsonNode message = JSON.readTree(line);
                 if (message.has("error")) {
-                    throw new FinalError(message.get("error").asText(), line);
+                    String code = message.get("error").asText();
+                    boolean ofJoin = code.equals(Event.KAFKA_REFUSAL)
+                            && message.path("message").asText().startsWith("JoinGroup failed");
+                    throw new FinalError(ofJoin ? Event.JOIN_REFUSAL : code, line);
                 }
                 scene.got(JSON.treeToValue(message, KafkaRecord.class).gotBy(name, scene.now()));
             }

@@ -16,6 +16,9 @@ public sealed interface Event {
     /** Kafka's one answer to a missing right and to an offset that cannot be served. */
     String KAFKA_REFUSAL = "TOPIC_AUTHORIZATION_FAILED";
 
+    /** The same code in the answer to a join, by which a group is told of a loss. */
+    String JOIN_REFUSAL = "JOIN_REFUSED";
+
     /** Starts the name of each writer and follower that uses the client library. */
     String LIBRARY = "native";
 

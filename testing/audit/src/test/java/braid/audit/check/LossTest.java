@@ -273,6 +273,44 @@ final class LossTest {
     }
 
     @Test
+    void aGroupIsToldOfTheLossAtAJoinThoughItHasReadNothingLost() {
+        record.open(0, "group", Role.GROUP, "");
+        record.deliver("group", TOPIC, FIRST);
+        record.stop(25_000, "group", WHOLE, Event.JOIN_REFUSAL);
+        assertBreaks();
+    }
+
+    @Test
+    void aGroupThatHasReadNothingLostIsRefusedItsOffset() {
+        record.open(0, "group", Role.GROUP, "");
+        record.deliver("group", TOPIC, FIRST);
+        record.stop(25_000, "group", WHOLE, KAFKA_REFUSAL);
+        assertBreaks(Promise.OLDER_CURSORS);
+    }
+
+    @Test
+    void aGroupFromAfterTheLossIsRefusedAJoin() {
+        record.open(AFTERWARDS, "group", Role.GROUP, "");
+        record.stop(AFTERWARDS + 1, "group", WHOLE, Event.JOIN_REFUSAL);
+        assertBreaks(Promise.OLDER_CURSORS);
+    }
+
+    @Test
+    void aGroupThatHadGotNothingBeforeTheSpanMayBeLostWithIt() {
+        record.open(0, "group", Role.GROUP, "");
+        record.stop(25_000, "group", WHOLE, UNSAFE);
+        assertBreaks();
+    }
+
+    @Test
+    void aGroupFromBeforeTheSpanIsRefusedItsCheckpoint() {
+        record.open(0, "group", Role.GROUP, "");
+        record.deliver("group", WHOLE, FIRST);
+        record.stop(25_000, "group", WHOLE, UNSAFE);
+        assertBreaks(Promise.OLDER_CURSORS);
+    }
+
+    @Test
     void aGroupSkipsAChangeThatWasKept() {
         record.open(0, "group", Role.GROUP, "");
         record.deliver("group", WHOLE, FIRST, SECOND, LOST, NEW);
