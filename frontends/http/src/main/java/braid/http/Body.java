@@ -4,9 +4,12 @@ import braid.json.Json;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.wire.Bytes;
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -15,11 +18,17 @@ import java.util.function.Predicate;
 final class Body {
     private static final int BYTES = 1 << 20;
 
+    /** Room for a commit of the most streams, which takes eight for each. */
+    private static final int TOKENS = 40_000;
+
+    /** About what a name, a value or a bracket takes once it is an object. */
+    private static final int TOKEN_BYTES = 64;
+
     private final JsonNode object;
 
     /** Reads the body of a request, which may have only these fields. */
     Body(Exchange exchange, String... fields) {
-        this(parse(exchange.body()), fields);
+        this(parse(exchange), fields);
     }
 
     private Body(JsonNode object, String... fields) {
@@ -93,18 +102,37 @@ final class Body {
         return value;
     }
 
-    private static JsonNode parse(Bytes body) {
+    private static JsonNode parse(Exchange exchange) {
+        Bytes body = exchange.body();
         if (body.length() > BYTES) {
             throw new BraidException(ErrorCode.TOO_LARGE, "This request's body may have " + BYTES + " bytes.");
         }
+        String text = Json.text(body);
         try {
+            exchange.countAsWork(2L * body.length() + (long) TOKEN_BYTES * tokensIn(text));
             return Json.mapper()
                     .reader()
                     .with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-                    .readTree(Json.text(body));
+                    .readTree(text);
         } catch (JsonProcessingException e) {
             throw Json.refusalOf(e, "Send one JSON object.");
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
+    }
+
+    private static int tokensIn(String text) throws IOException {
+        int tokens = 0;
+        try (JsonParser parser = Json.mapper().createParser(text)) {
+            while (parser.nextToken() != null) {
+                if (++tokens > TOKENS) {
+                    throw new BraidException(
+                            ErrorCode.TOO_LARGE,
+                            "This request's body may have " + TOKENS + " names, values and brackets.");
+                }
+            }
+        }
+        return tokens;
     }
 
     private static BraidException missing(String name) {

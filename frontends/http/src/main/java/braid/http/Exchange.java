@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import braid.client.BraidClient;
 import braid.client.Groups;
+import braid.host.real.MemoryBudget;
 import braid.json.Json;
 import braid.link.Futures;
 import braid.model.BraidException;
@@ -69,6 +70,7 @@ final class Exchange {
     private Bearers.@Nullable Bearer bearer;
     private Step onWritable = () -> {};
     private Next<BraidException> onRefusal = this::fail;
+    private CompletableFuture<?> outcome = CompletableFuture.completedFuture(null);
     private @Nullable Gzip gzip;
     private boolean keepAlive;
     private boolean streaming;
@@ -209,6 +211,7 @@ final class Exchange {
 
     /** Answers with a result as JSON, when it comes. */
     void reply(HttpResponseStatus status, CompletableFuture<?> result) {
+        outcome = result;
         when(result, value -> {
             if (!ended) {
                 finishWith(whole(status, JSON, jsonOf(value)));
@@ -325,6 +328,18 @@ final class Exchange {
 
     void resume() {
         site.loop.execute(() -> attempt(onWritable));
+    }
+
+    /** Counts what is made of the body until the reply's result has come, also if the client leaves first. Throws if there is no room. */
+    void countAsWork(long bytes) {
+        if (body.length() <= MemoryBudget.SMALL_BYTES ? site.budget.isExhausted() : !site.budget.admits(bytes)) {
+            throw new BraidException(
+                    ErrorCode.OVERLOADED,
+                    "This node has too many unanswered requests. Try later, or another node.",
+                    1000);
+        }
+        site.budget.addWork(bytes);
+        onEnd(() -> outcome.whenComplete((result, failure) -> site.budget.addWork(-bytes)));
     }
 
     /** What the handler keeps of the body is its own to account for. */

@@ -145,7 +145,8 @@ final class FuzzTest extends FrontendFixture {
                 write("too many lines", 413, () -> withValue("0").repeat(100_001)),
                 write("the most lines", 200, () -> withValue("0").repeat(100_000)),
                 write("only line ends", 400, () -> "\n".repeat(16 * MIB)),
-                body("many objects", "/v1/feeds", 400, () -> "{\"tables\":[" + "{},".repeat(340_000) + "{}]}"),
+                body("the most objects", "/v1/feeds", 400, () -> "{\"tables\":[" + "{},".repeat(19_990) + "{}]}"),
+                body("many objects", "/v1/feeds", 413, () -> "{\"tables\":[" + "{},".repeat(340_000) + "{}]}"),
                 body("a large definition", "/v1/feeds", 413, () -> " ".repeat(2 * MIB)));
     }
 

@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** One small node whose HTTP has several loops. */
 final class LargeBodiesTest extends FrontendFixture {
@@ -33,6 +35,22 @@ final class LargeBodiesTest extends FrontendFixture {
                 .toList();
 
         assertThat(statuses.stream().map(CompletableFuture::join)).contains(200).isSubsetOf(200, 429, 503);
+        assertThat(cluster.running()).containsExactly(0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"262000, 413", "39000, 400"})
+    void longListsThatComeTogetherAreRefused(int names, int refusal) {
+        String body = "{\"name\": \"x\", \"tables\": [" + "\"a\",".repeat(names) + "\"a\"]}";
+
+        List<CompletableFuture<Integer>> statuses = IntStream.range(0, 60)
+                .mapToObj(i -> CompletableFuture.supplyAsync(
+                        () -> curl.post("/v1/feeds", body).status(), task -> new Thread(task).start()))
+                .toList();
+
+        assertThat(statuses.stream().map(CompletableFuture::join))
+                .contains(refusal)
+                .isSubsetOf(refusal, 429, 503);
         assertThat(cluster.running()).containsExactly(0);
     }
 }

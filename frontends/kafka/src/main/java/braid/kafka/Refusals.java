@@ -35,6 +35,7 @@ final class Refusals {
             case INVALID_ARGUMENT -> Errors.INVALID_TOPIC_EXCEPTION;
             case ALREADY_EXISTS -> Errors.TOPIC_ALREADY_EXISTS;
             case UNAUTHENTICATED, FORBIDDEN -> Errors.TOPIC_AUTHORIZATION_FAILED;
+            case CLOSED -> Errors.LEADER_NOT_AVAILABLE;
             default -> why.isRetryable() ? Errors.LEADER_NOT_AVAILABLE : Errors.UNKNOWN_SERVER_ERROR;
         };
     }
@@ -43,6 +44,7 @@ final class Refusals {
     static Errors ofReading(BraidException why) {
         return switch (why.code()) {
             case NOT_FOUND -> Errors.UNKNOWN_TOPIC_OR_PARTITION;
+            case CLOSED -> Errors.NOT_LEADER_OR_FOLLOWER;
             default -> why.isRetryable() ? Errors.NOT_LEADER_OR_FOLLOWER : Errors.TOPIC_AUTHORIZATION_FAILED;
         };
     }

@@ -128,7 +128,7 @@ public final class BatchSender {
     /** Asks once for what a new session's batches must carry. */
     CompletableFuture<SessionOpened> open(int shard) {
         if (closed) {
-            return CompletableFuture.failedFuture(revoked());
+            return CompletableFuture.failedFuture(closing());
         }
         Deadlines ofShard = deadlinesOf(shard);
         return link().call(new OpenSession(shard), LIVES_TO_WAIT * ofShard.lifeMicros())
@@ -141,7 +141,7 @@ public final class BatchSender {
     /** A node that does not know a table by its id may only be behind. Otherwise the table was lost with the catalog. */
     private CompletableFuture<Ack> explainUnknown(Feed table) {
         if (closed) {
-            return CompletableFuture.failedFuture(revoked());
+            return CompletableFuture.failedFuture(closing());
         }
         return link().call(new Describe(table.name(), true, 0))
                 .thenCompose(found -> found.feed().identity() == table.identity()
@@ -190,7 +190,7 @@ public final class BatchSender {
     private @Nullable BraidException start(Copy copy, List<Batch> message) {
         Deadlines ofShard = deadlinesOf(copy.batch.shard());
         Batch batch = copy.batch.until(ofShard.next());
-        BraidException obstacle = closed ? revoked() : copy.errand.obstacle();
+        BraidException obstacle = closed ? closing() : copy.errand.obstacle();
         if (obstacle != null) {
             return obstacle;
         }
@@ -255,7 +255,8 @@ public final class BatchSender {
         return deadlines.computeIfAbsent(shard, unused -> new Deadlines(loop));
     }
 
-    private static BraidException revoked() {
-        return new BraidException(ErrorCode.UNAUTHENTICATED, "The token is no longer accepted.");
+    /** It does not blame the token, which may only have gone unconfirmed. The client learns that when it comes back. */
+    private static BraidException closing() {
+        return new BraidException(ErrorCode.CLOSED, "This node has stopped serving the token.");
     }
 }

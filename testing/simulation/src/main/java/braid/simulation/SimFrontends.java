@@ -20,13 +20,19 @@ final class SimFrontends {
 
     private SimFrontends() {}
 
-    static void open(SimHost host, Node node) throws IOException {
+    static FrontendContext.Shared sharedOf(SimHost host, Node node) throws IOException {
         Loop loop = host.loop();
         Configuration file = Configuration.parse(
                 Path.of("braid.conf"),
                 List.of("listen = " + node.context().config().listen()));
         MemoryBudget budget = new MemoryBudget(host.heapBytes() / 4, () -> loop.nowMicros() * 1000);
-        FrontendContext.Shared shared = new FrontendContext.Shared(node, file, "", budget);
+        return new FrontendContext.Shared(node, file, "", budget);
+    }
+
+    static void open(SimHost host, Node node) throws IOException {
+        Loop loop = host.loop();
+        FrontendContext.Shared shared = sharedOf(host, node);
+        Configuration file = shared.configuration();
         SimEventLoop thread = new SimEventLoop(loop);
 
         for (Frontend frontend : Frontend.allIn(file)) {

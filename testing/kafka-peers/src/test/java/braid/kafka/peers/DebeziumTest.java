@@ -190,6 +190,29 @@ class DebeziumTest extends Peers {
         awaitEqualRows(again);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            alter type state rename value 'payed' to 'paid'    | public.orders public.trails
+            alter table orders alter at type timestamp(6)      | public.orders
+            alter table orders alter price type numeric        | public.orders
+            alter type state add value 'sent'                  | ""
+            alter table orders alter note type varchar(100)    | ""
+            """)
+    void aMigrationIsLoggedOnlyIfItChangesHowRowsAreSent(String change, String tables) throws Exception {
+        postgres.execute("""
+                create type state as enum ('placed', 'payed');
+                create domain trail as state[];
+                create table orders (id int primary key, state state, at timestamp(3), price numeric(10, 2), note varchar(10));
+                create table trails (id int primary key, trail trail)""");
+        postgres.query("select pg_create_logical_replication_slot('log', 'test_decoding')");
+
+        postgres.execute(change);
+
+        assertThat(String.join(" ", postgres.query("""
+                        select split_part(data, 'content:', 2) from pg_logical_slot_get_changes('log', null, null)
+                        where data like 'message:%' order by 1"""))).isEqualTo(tables);
+    }
+
     private Program startCopying() throws Exception {
         startConnect(NEVER);
         awaitTable(ORDERS);
