@@ -15,7 +15,7 @@ import braid.wire.Tag;
 import braid.wire.Vocabulary;
 import java.util.List;
 
-/** How a node reaches a leader from which it is cut. Tags 340 to 349. */
+/** How a node reaches a leader from which it is cut, and what it asks about {@link PlainProducers}. Tags 340 to 349, and 363 to 365. */
 public final class PeerProtocol implements Vocabulary.Protocol {
     @Tag(340)
     public record WhoLeads(int shard) implements Request<Guess> {}
@@ -49,6 +49,18 @@ public final class PeerProtocol implements Vocabulary.Protocol {
     /** Batches for the receiver to send straight to their leaders. It answers as it would a writer. */
     @Tag(343)
     public record PassBatches(List<Batch> batches) implements Message {}
+
+    /** Asks about the writes that a client sent the receiver before one that has waited so long at the sender. */
+    @Tag(363)
+    public record CheckEarlierWrites(long client, long waitedMicros, long ticket) implements Request<EarlierWrites> {}
+
+    /** Whether some may be unsaved. */
+    @Tag(364)
+    public record EarlierWrites(boolean mayExist) implements Message {}
+
+    /** Says that a client which also writes elsewhere is about to be told the receiver. */
+    @Tag(365)
+    public record ExpectProducer(long client) implements Request<EarlierWrites> {}
 
     /** Refuses a client, whose messages have limits that a detour would get round. */
     public static void requireNode(Link sender) {

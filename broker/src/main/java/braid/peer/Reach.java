@@ -59,7 +59,7 @@ public final class Reach {
     public Reach(NodeContext context, IntFunction<ToShard<?>> question) {
         this.context = context;
         this.question = question;
-        this.producers = new PlainProducers(context.loop());
+        this.producers = new PlainProducers(context);
         context.loop().every(LOOK_MICROS, this::look);
     }
 

@@ -8,6 +8,7 @@ import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.peer.NodeContext;
+import braid.peer.PeerProtocol.ExpectProducer;
 import braid.peer.Reach;
 import braid.protocol.KafkaProtocol;
 import braid.protocol.KafkaProtocol.Broker;
@@ -17,7 +18,6 @@ import braid.topic.TopicProtocol.GetBroker;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 
@@ -26,7 +26,7 @@ import java.util.concurrent.CompletableFuture;
  * can serve. So nodes agree with no help from the catalog's leader, and a failure moves only its own node's clients.
  *
  * <p>A {@linkplain braid.peer.PlainProducers plain producer} stays where it is. Its new records would overtake those that
- * its last node has yet to save.
+ * its last node has yet to save. If producers with one name write at several nodes, all are sent to the first of those.
  */
 final class BrokerSearch {
     private final NodeContext context;
@@ -69,11 +69,9 @@ final class BrokerSearch {
     }
 
     private Broker describeSelf(long producer) {
-        OptionalLong quiet =
-                producer == 0 ? OptionalLong.of(0) : reach.producers().quietMicrosOf(producer);
-        return quiet.isPresent() && reach.trouble().isEmpty()
-                ? new Broker(self.node(), self.address(), quiet.getAsLong())
-                : new Broker(self.node(), "");
+        boolean serves =
+                reach.trouble().isEmpty() && (producer == 0 || reach.producers().includes(producer));
+        return serves ? self : new Broker(self.node(), "");
     }
 
     private CompletableFuture<Broker> leaderFor(long client) {
@@ -81,11 +79,17 @@ final class BrokerSearch {
         return Futures.all(nodes.stream()
                         .map(node -> askAnyWay(new GetBroker(node, client), nodes))
                         .toList())
-                .thenCompose(answers -> answers.stream()
+                .thenApply(answers -> answers.stream()
                         .filter(home -> !home.address().isEmpty())
-                        .min(Comparator.comparingLong(Broker::quietMicros))
-                        .map(home -> completedFuture(new Broker(home.node(), home.address())))
-                        .orElseGet(() -> firstOf(nodes)));
+                        .toList())
+                .thenCompose(homes -> switch (homes.size()) {
+                    case 0 -> firstOf(nodes);
+                    case 1 -> completedFuture(homes.get(0));
+                    default ->
+                        context.peers()
+                                .call(homes.get(0).node(), new ExpectProducer(client))
+                                .handle((told, silent) -> homes.get(0));
+                });
     }
 
     /** Rendezvous hashing. A node that is leaving comes last. */

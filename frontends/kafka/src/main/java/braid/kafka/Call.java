@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.utils.Utils;
 
 /** One request, and where it came from. */
 record Call<Q>(Broker broker, Connection connection, Head head, Q request) {
@@ -41,8 +40,7 @@ record Call<Q>(Broker broker, Connection connection, Head head, Q request) {
 
     /** Returns a number for the client that is the same on every node and connection. */
     long client() {
-        byte[] name = Utils.utf8(caller().owner + "/" + connection.host() + "/" + head.clientId());
-        return KeyOrder.HASH.hash(name, 0, name.length, 0);
+        return connection.clientOf(head);
     }
 
     /** Answers with a consumer group, or with a refusal if this frontend cannot have it. */

@@ -28,6 +28,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,6 +71,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     final Claims claims = new Claims();
     final Errand errand;
     final WriteQueue writes;
+    final Handover handover;
     final Login login;
     final long id;
 
@@ -102,11 +104,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     private volatile boolean refused;
 
     private final AtomicBoolean dropped = new AtomicBoolean();
-    private volatile boolean hasWritten;
     private boolean awaitsAnswersToWrites;
-
-    /** The client that has written here without idempotence, or 0. */
-    private long plainProducer;
 
     // Only the socket's thread uses these.
     private final FrameReader frames;
@@ -115,6 +113,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     Connection(Broker broker, Channel channel, String host, Login login) {
         this.errand = new Errand(broker.context);
         this.writes = new WriteQueue(broker.loop, errand);
+        this.handover = new Handover(broker.context);
         this.login = login;
         this.id = broker.loop.random().nextLong();
         this.broker = broker;
@@ -146,6 +145,12 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         return host;
     }
 
+    /** See {@link Call#client}. */
+    long clientOf(Head head) {
+        byte[] name = Utils.utf8(login.caller().owner + "/" + host + "/" + head.clientId());
+        return KeyOrder.HASH.hash(name, 0, name.length, 0);
+    }
+
     boolean isOpen() {
         return channel.isActive();
     }
@@ -172,13 +177,9 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         started.getLast().lastChecks.add(check);
     }
 
-    /** Keeps a client on this node for as long as the connection lasts. */
-    void onPlainWrite(long client) {
-        if (isOpen()) {
-            boolean first = plainProducer == 0;
-            plainProducer = first ? client : plainProducer;
-            broker.context.onPlainProducerWrite(plainProducer, first);
-        }
+    /** Returns whether the client expects answers to its writes, so that they end with its connection. */
+    boolean awaitsAnswers() {
+        return awaitsAnswersToWrites;
     }
 
     /** Calls back if the connection closes before the next request starts, so that the present one can stop waiting. */
@@ -202,7 +203,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         if (!dropped.getAndSet(true)) {
             broker.loop.execute(() -> broker.complaints.log(this, "was disconnected: " + why));
         }
-        if (hasWritten) {
+        if (handover.hasWritten()) {
             broker.loop.execute(() -> {
                 errand.withdraw(new BraidException(ErrorCode.UNAVAILABLE, "The producer was disconnected: " + why));
                 var unused = errand.lapsed().thenRun(close);
@@ -215,13 +216,14 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf input) {
         boolean any = false;
+        handover.onBytes(input.readableBytes());
         try {
             for (byte[] frame; !refused && isOpen() && (frame = frames.next(input)) != null; any = true) {
                 backlogBytes.addAndGet(frame.length + REQUEST_OVERHEAD_BYTES);
                 unanswered.add(frame.length + REQUEST_OVERHEAD_BYTES);
                 ByteBuffer request = ByteBuffer.wrap(frame);
                 if (isWrite(request)) {
-                    hasWritten = true;
+                    handover.onWrite();
                 }
                 waiting.add(request);
             }
@@ -265,6 +267,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
                 ? arriving <= MemoryBudget.SMALL_BYTES || budget.admits(arriving)
                 : backlog < BACKLOG_BYTES && !budget.isCrowded() && budget.admits(backlog + arriving);
         channel.config().setAutoRead(room);
+        handover.onReading(room, arriving > 0);
         if (!room && !recheckScheduled && isOpen()) {
             recheckScheduled = true;
             Runnable recheck = () -> {
@@ -284,15 +287,13 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         refused = true;
         waiting.clear();
         unanswered.close();
+        broker.loop.execute(handover::end);
     }
 
     private void onClosed() {
         if (awaitsAnswersToWrites) {
             errand.withdraw(
                     new BraidException(ErrorCode.UNAVAILABLE, "The producer has gone, and will send this again."));
-        }
-        if (plainProducer != 0) {
-            broker.context.onPlainProducerClosed(plainProducer);
         }
         broker.forget(this);
         login.end();
@@ -320,6 +321,9 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
             }
             if (!isOpen() && waiting.isEmpty()) {
                 unanswered.close();
+                if (started.isEmpty()) {
+                    handover.end();
+                }
             }
         } catch (RuntimeException malformed) {
             discardWaiting();
@@ -364,6 +368,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         closeListener = () -> {};
         RequestReader body = new RequestReader(frame);
         CompletableFuture<? extends ApiMessage> answer = broker.apis.answer(broker, this, exchange.head, body);
+        introduce(exchange.head);
         account(exchange, body.fields(), answer);
         var unused = answer.whenComplete((reply, failure) -> {
             if (failure != null) {
@@ -372,11 +377,18 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
                 return;
             }
             exchange.reply = reply;
+            introduce(exchange.head);
             if (exclusive == exchange) {
                 exclusive = null;
             }
             advance();
         });
+    }
+
+    private void introduce(Head head) {
+        if (login.isDone()) {
+            handover.introduce(() -> clientOf(head));
+        }
     }
 
     /** Counts a request that has started until its answer. Only one that is parked ends with its connection. */
@@ -402,6 +414,9 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         for (Exchange next = started.peek(); next != null && next.reply != null; next = started.peek()) {
             started.remove();
             answered = true;
+            if (next.head.key() == Apis.PRODUCE) {
+                handover.onAnswer();
+            }
             backlogBytes.addAndGet(-next.bytes);
             if (next.wantsReply && isOpen()) {
                 next.lastChecks.forEach(Runnable::run);

@@ -151,6 +151,14 @@ final class Production {
             return Broker.pause(broker.loop, MEMORY_PAUSE_MICROS);
         }
         Decoded decoded = broker.decoder.decode(data.records(), table, data.index());
+        if (decoded.batch().hasProducerId()) {
+            call.connection().handover.onIdempotentWrite();
+        } else {
+            CompletableFuture<?> elsewhere = call.connection().handover.admit(call);
+            if (elsewhere != null) {
+                return elsewhere;
+            }
+        }
         CompletableFuture<Boolean> saved = new CompletableFuture<>();
         if (Topics.partitionsOf(table) > 1) {
             Sent sent = new Sent(sourceOf(table, decoded.batch()), data.index(), saved);
@@ -180,7 +188,6 @@ final class Production {
     private CompletableFuture<Void> save(Feed table, int partition, Decoded decoded, Assurance assurance) {
         RecordBatch batch = decoded.batch();
         if (!batch.hasProducerId()) {
-            call.connection().onPlainWrite(call.client());
             long patienceMillis = Math.min(call.request().timeoutMs() / 2, MAX_PATIENCE_MILLIS);
             return call.connection()
                     .writes

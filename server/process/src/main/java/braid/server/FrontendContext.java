@@ -115,13 +115,21 @@ public final class FrontendContext {
         return atNode(() -> confirmations.confirm(shards, known)).whenCompleteAsync((done, failure) -> {}, loop);
     }
 
-    /** See {@link PlainProducers#onWrite}. */
-    public void onPlainProducerWrite(long client, boolean first) {
-        shared.node.reach().producers().onWrite(client, first);
+    /** A connection of a Kafka client. */
+    public interface PlainSender extends PlainProducers.Sender {}
+
+    public void addPlainSender(long client, PlainSender sender) {
+        shared.node.reach().producers().add(client, sender);
     }
 
-    public void onPlainProducerClosed(long client) {
-        shared.node.reach().producers().onClosed(client);
+    public void removePlainSender(long client, PlainSender sender) {
+        shared.node.reach().producers().remove(client, sender);
+    }
+
+    /** See {@link PlainProducers#mustWait}. The answer comes on the loop. */
+    public CompletableFuture<Boolean> mustPlainWriteWait(long client, long waitedMicros, long ticket) {
+        return atNode(() -> shared.node.reach().producers().mustWait(client, waitedMicros, ticket))
+                .whenCompleteAsync((waits, failure) -> {}, loop);
     }
 
     /** Returns whether the node has just stood still, so that its clients may have left unnoticed. */

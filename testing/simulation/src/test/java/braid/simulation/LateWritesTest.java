@@ -198,6 +198,64 @@ final class LateWritesTest extends Story {
         assertThat(producer.findLeader()).isNotEqualTo(home);
     }
 
+    /** The producer does not wait for its answers from the node that it leaves. */
+    @Test
+    void aPlainProducerThatIsMovedDoesNotOvertakeItself() {
+        startCluster(3, 3);
+        Producer producer = new Producer(0, false);
+        assertThat(world.await(producer.put("placed"))).isTrue();
+
+        payAtOneNodeAndShipAtAnother(
+                producer, SimNode.kafkaAddressOf(0), () -> producer.address = SimNode.kafkaAddressOf(1));
+    }
+
+    /** Its connection to the other node is still open, or that of another producer with its host and id. */
+    @Test
+    void aPlainProducerThatIsMovedBackDoesNotOvertakeItself() {
+        startCluster(3, 3);
+        Producer producer = new Producer(0, false);
+        String first = producer.findLeader();
+        assertThat(world.await(producer.put("placed"))).isTrue();
+        String other = SimNode.kafkaAddressOf(first.equals(SimNode.kafkaAddressOf(0)) ? 1 : 0);
+        producer.address = other;
+        assertThat(world.await(producer.put("placed"))).isTrue();
+        assertThat(producer.findLeader()).isEqualTo(first);
+
+        payAtOneNodeAndShipAtAnother(producer, other, () -> producer.address = first);
+    }
+
+    @Test
+    void plainWritesThatBeginAtAllNodesAtOnceDoNotWaitForEachOther() {
+        startCluster(3, 3);
+        Producer producer = new Producer(0, false);
+
+        List<CompletableFuture<Boolean>> answers = new ArrayList<>();
+        for (int node = 0; node < 3; node++) {
+            producer.address = SimNode.kafkaAddressOf(node);
+            answers.add(producer.put("shipped"));
+        }
+
+        assertThat(answers).allMatch(world::await);
+    }
+
+    private void payAtOneNodeAndShipAtAnother(Producer producer, String left, Runnable move) {
+        String slow = cluster.nodes.stream()
+                .filter(node -> SimNode.kafkaAddressOf(node.id()).equals(left))
+                .findAny()
+                .orElseThrow()
+                .name();
+        network.intercept((from, to, envelope, forward) ->
+                forward.accept(envelope, from.equals(producer.client.host.name()) && to.equals(slow) ? 200_000 : 0));
+        producer.address = left;
+        var paid = producer.put("paid");
+        move.run();
+        var shipped = producer.put("shipped");
+
+        assertThat(List.of(paid, shipped)).allMatch(world::await);
+        network.intercept(null);
+        assertAllEndShipped();
+    }
+
     @ParameterizedTest
     @EnumSource(names = {"HTTP", "KAFKA"})
     void aPlainWriteAfterARecoveryIsNotToldOfAnothersLoss(Way way) {
