@@ -6,19 +6,16 @@
 consumers started at the end, and skipped 48 records of partitions that had lost nothing. Neither the preview nor the result mentioned groups.
 
 **Cause.** A group is kept in one shard, by its name, whichever feed it reads. After the recovery it cannot be told from a new one. A survivor that is behind, or a
-restore, likewise loses the groups that were made last.
+restore, likewise loses the groups that were made last. Nor would names in the catalog tell: it goes back with the shards.
 
-**Fix.** The preview and the result name the shards that have no log. For one retention after any recovery or restore, a shard takes every group that it does not know
-for one that it may have lost. Such a group starts at the shard's safe point if it asks for `latest`. A Kafka partition without an offset starts at its
-oldest record, since the coordinator is not told whether the consumer wants the earliest.
+**Fix.** After a recovery or a restore, a shard takes every group that it does not know for one that it may have lost. The group starts before all that it can have left unprocessed:
+at the shard's safe point if it asks for `latest`, and at the feed's first change if it asks for `earliest`. A Kafka partition without an offset starts at its oldest
+record. If a change has expired since that start, or for Kafka since the safe point, the consumer gets the error of an expired checkpoint, and a seek mends it.
 
-**What is left.** A lost group that first returns after the retention counts as new. Its checkpoint would have expired, but it gets no error.
+A first fix ended the doubt after one retention, and moved the start up to what was kept. A group that came later, or was far behind, then still skipped with no error. No time proves that every
+consumer is back, so now only an operator ends the doubt, with `braid group accept-new`. The catalog notes the last recovery that this covers.
 
-| To tell that one too | Why not |
-| --- | --- |
-| Never end the doubt | `latest` would never work again in that shard. |
-| Keep groups' names in the catalog | New groups would wait for the catalog, and every node would hold all names. On three nodes the catalog goes back with the shard, so it would not cover that. Not tried. |
-
-**Cost.** During that retention, a group that really is new gets older changes than it asked for. Each start at `latest` takes one more request.
+**Cost.** Until that command, a group that really is new gets older changes than it asked for, or an error, which at `earliest` comes as soon as the feed has
+lost any change to retention. A new group's start takes one more request. There is one more kind of record in the catalog, and two more messages.
 
 **Tests.** `LostGroupsTest`, and `RecoveryReportTest.aShardWithNoLogIsSaidToLoseItsGroups`.

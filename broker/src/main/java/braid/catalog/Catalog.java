@@ -91,6 +91,11 @@ public interface Catalog {
             return !restored.isEmpty();
         }
 
+        /** The catalog keeps no groups, and those of earlier releases' recoveries, which have no time, have long gone on. */
+        public boolean putsGroupsInDoubt() {
+            return millis > 0 && (shard != SHARD || isRestore());
+        }
+
         public boolean concerns(int other) {
             return other == shard || (other >= 0 && other < restored.size() && restored.get(other) != SPARED);
         }
@@ -178,6 +183,20 @@ public interface Catalog {
             count--;
         }
         return count;
+    }
+
+    /** Returns how many recoveries there are up to the last after which an operator has accepted new groups. */
+    default int recoveriesAccepted() {
+        Schema.GroupsAccepted accepted = get(Schema.GROUPS_ACCEPTED, "");
+        return accepted == null ? 0 : recoveries().lastIndexOf(accepted.through()) + 1;
+    }
+
+    /** Returns the recoveries after which a group that its shard does not know may be a lost one. */
+    default List<Recovery> recoveriesWithGroupsInDoubt() {
+        return recoveries().stream()
+                .skip(recoveriesAccepted())
+                .filter(Recovery::putsGroupsInDoubt)
+                .toList();
     }
 
     /** Returns whether a restore was recorded after a shard had closed a stamp. Unlike a count, that cannot be of a lost history. */

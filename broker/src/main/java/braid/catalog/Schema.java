@@ -23,6 +23,9 @@ public final class Schema {
     /** There is one, named by the empty string, once the catalog has started from copies of its folders. */
     public static final Kind<Noted> NOTED = new Kind<>("restored/", Noted.class);
 
+    /** There is one, named by the empty string, once an operator has accepted new groups after a loss. */
+    public static final Kind<GroupsAccepted> GROUPS_ACCEPTED = new Kind<>("accepted/", GroupsAccepted.class);
+
     /** There is one, named by the empty string, once all clocks have gone back. */
     public static final Kind<Dates> DATES = new Kind<>("dates/", Dates.class);
 
@@ -69,6 +72,9 @@ public final class Schema {
 
     /** The catalog has put in doubt what it may have lost by the restore that the term with this id found. */
     public record Noted(int termId) {}
+
+    /** No consumer is still to return whose group was lost in this recovery or an earlier one. */
+    public record GroupsAccepted(Catalog.Recovery through) {}
 
     /** The Kafka offsets of the dropped feeds with such names were all of lower eras than this. */
     public record UsedEras(int count) {}

@@ -163,6 +163,10 @@ final class Flows {
         return context.catalog().dates();
     }
 
+    boolean areGroupsInDoubt() {
+        return !context.catalog().recoveriesWithGroupsInDoubt().isEmpty();
+    }
+
     int recoveries() {
         return context.catalog().recoveries().size();
     }

@@ -25,6 +25,7 @@ final class Subscriber extends OutgoingSubscription {
     final long openedAt;
     private final Flows flows;
     private final String group;
+    private final boolean hadEpoch;
     private Position position;
     private Lineage lineage;
     private @Nullable Flow flow;
@@ -42,6 +43,7 @@ final class Subscriber extends OutgoingSubscription {
         this.flows = flows;
         this.group = request.group().length() <= Limits.GROUP_NAME_CHARS ? request.group() : "";
         this.lineage = request.lineage().at(request.after());
+        this.hadEpoch = lineage.hasEpoch();
         this.topic = new Topic(request.view(), lineage.earliestAt(), link.node() == LinkProtocol.CLIENT);
         this.subscribedAt = flows.dispatcher.wallMicros();
         this.openedAt = flows.now();
@@ -120,6 +122,19 @@ final class Subscriber extends OutgoingSubscription {
             topic = new Topic(topic.view(), lineage.earliestAt(), topic.relayed());
             flows.queue(this);
         }
+    }
+
+    /** A group that may have been lost is given a start without an epoch, and its owner may take it for new. */
+    @Override
+    public void end(BraidException reason) {
+        super.end(
+                reason.code() == ErrorCode.CURSOR_EXPIRED && !hadEpoch && flows.areGroupsInDoubt()
+                        ? new BraidException(
+                                reason.code(),
+                                reason.getMessage()
+                                        + " A new group starts so early because a restore or a recovery may have lost it."
+                                        + " Seek it, and see 'braid group accept-new'.")
+                        : reason);
     }
 
     @Override

@@ -50,8 +50,16 @@ final class Coordinator {
     }
 
     GroupTicket ticket() {
-        return new GroupTicket(
-                register.revision(), passes.of(shard, name), Losses.groupsLostAfter(shard, context.catalog()));
+        long lostAfter = Losses.groupsLostAfter(shard, context.catalog());
+        GroupRecord group = register.stored();
+        boolean hasNews = group == null
+                ? lostAfter != GroupTicket.NOTHING_LOST
+                : group.kind() == Kind.KAFKA && group.kafka().knownLoss() != lastLoss();
+        return new GroupTicket(register.revision(), passes.of(shard, name), lostAfter, hasNews);
+    }
+
+    int lastLoss() {
+        return Losses.lastLossOf(shard, context.catalog());
     }
 
     /** Returns an edited group, unless the edit changes it and its ticket is void. */

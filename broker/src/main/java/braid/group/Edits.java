@@ -19,6 +19,7 @@ import braid.protocol.GroupProtocol.Kind;
 import braid.protocol.GroupProtocol.Member;
 import braid.protocol.GroupProtocol.Report;
 import braid.protocol.GroupProtocol.Sync;
+import braid.protocol.GroupProtocol.WriteKafkaGroup;
 import braid.protocol.ReadProtocol.Located;
 import java.util.List;
 import java.util.stream.Stream;
@@ -106,23 +107,21 @@ final class Edits {
 
     /** A new group's revisions begin above {@code stamp}, which no revision of an earlier group has passed. */
     static GroupRecord writeKafka(
-            @Nullable GroupRecord present, String name, KafkaGroup value, String owner, long stamp) {
+            @Nullable GroupRecord present, WriteKafkaGroup write, String owner, long stamp, int lastLoss) {
+        String name = write.group();
         if (present != null) {
             checkKind(present, name, Kind.KAFKA);
         }
         KafkaGroup now = present == null ? KafkaGroup.NONE : present.kafka();
-        if (present != null
-                && now.withBusyAt(value.busyAt())
-                        .equals(value.at(value.revision() == 0 ? now.revision() : value.revision() + 1))) {
+        KafkaGroup value = write.value().withKnownLoss(present == null || write.isAware() ? lastLoss : now.knownLoss());
+        if (present != null && now.equals(value.at(value.revision() == 0 ? now.revision() : value.revision() + 1))) {
             return present; // A repeat.
         }
         if (now.revision() != value.revision()) {
             throw new BraidException(ErrorCode.FENCED, "Group '" + name + "' has changed since it was read.");
         }
-        long busyAt = value.busyAt() != 0 || value.members().isEmpty() ? value.busyAt() : stamp;
         return GroupRecord.ofKafka(
-                present == null ? owner : present.owner(),
-                value.withBusyAt(busyAt).at((present == null ? stamp : now.revision()) + 1));
+                present == null ? owner : present.owner(), value.at((present == null ? stamp : now.revision()) + 1));
     }
 
     static GroupRecord existing(@Nullable GroupRecord group, String name) {

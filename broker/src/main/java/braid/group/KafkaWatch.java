@@ -40,7 +40,8 @@ final class KafkaWatch {
         return isOverdue(group)
                 ? GroupRecord.ofKafka(
                         group.owner(),
-                        new KafkaGroup(kafka.revision() + 1, List.of(), kafka.offsets(), kafka.state(), kafka.busyAt()))
+                        new KafkaGroup(
+                                kafka.revision() + 1, List.of(), kafka.offsets(), kafka.state(), kafka.knownLoss()))
                 : group;
     }
 

@@ -40,15 +40,22 @@ final class Losses {
         return new LogEnd(shard.closedStamp(), shard.marks().epochAt(shard.closedStamp()));
     }
 
-    /**
-     * Returns {@link GroupTicket#lostAfter}. The names of lost groups are gone with them, so any may be one. That ends with the
-     * retention, when every change from before the recovery has expired.
-     */
+    /** Returns the checksum of the last recovery or restore that may have taken back a shard's groups, or 0. */
+    static int lastLossOf(Shard shard, Catalog catalog) {
+        List<Catalog.Recovery> all = catalog.recoveries();
+        int count = all.size();
+        while (count > 0
+                && !(all.get(count - 1).concerns(shard.id())
+                        && all.get(count - 1).putsGroupsInDoubt())) {
+            count--;
+        }
+        return catalog.checksumOfRecovery(count);
+    }
+
+    /** Returns {@link GroupTicket#lostAfter}. The names of lost groups are gone with them, so any may be one. */
     static long groupsLostAfter(Shard shard, Catalog catalog) {
-        long now = catalog.dates().millisOf(shard.nextStamp());
-        return catalog.recoveries().stream()
+        return catalog.recoveriesWithGroupsInDoubt().stream()
                 .filter(recovery -> recovery.concerns(shard.id()))
-                .filter(recovery -> recovery.millis() > 0 && now - recovery.millis() < catalog.retentionMillis())
                 .mapToLong(recovery -> recovery.keptIn(shard.id()))
                 .min()
                 .orElse(GroupTicket.NOTHING_LOST);

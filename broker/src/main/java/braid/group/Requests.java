@@ -16,6 +16,7 @@ import braid.protocol.GroupProtocol.DropGroup;
 import braid.protocol.GroupProtocol.GetGroupTicket;
 import braid.protocol.GroupProtocol.GroupList;
 import braid.protocol.GroupProtocol.GroupStatus;
+import braid.protocol.GroupProtocol.GroupTicket;
 import braid.protocol.GroupProtocol.Join;
 import braid.protocol.GroupProtocol.KafkaGroup;
 import braid.protocol.GroupProtocol.KeepKafkaGroup;
@@ -93,19 +94,30 @@ final class Requests {
         } else if (request instanceof DropGroup drop) {
             return drop(coordinator, drop, permit);
         } else if (request instanceof GetGroupTicket) {
-            return read(coordinator, permit, group -> coordinator.ticket());
+            return ticket(coordinator, permit);
         } else if (request instanceof KeepKafkaGroup) {
             return keepKafka(coordinator, permit);
         } else if (request instanceof ReadKafkaGroup) {
             return read(
                     coordinator,
                     permit,
-                    group -> withDoubt(kafkaOf(group, name), shard)
-                            .writtenAt(Stamps.toMillis(coordinator.register.revision())));
+                    group -> kafkaOf(group, name).writtenAt(Stamps.toMillis(coordinator.register.revision())));
         } else if (request instanceof WriteKafkaGroup write) {
             return writeKafka(coordinator, write, permit);
         }
         return show(coordinator, permit, forward.fromMemory());
+    }
+
+    /** An operator may just have accepted new groups. While the catalog is down, the doubt stays. */
+    private CompletableFuture<GroupTicket> ticket(Coordinator coordinator, Permit permit) {
+        CompletableFuture<?> current =
+                coordinator.register.stored() == null && coordinator.ticket().mayBeOfALostGroup()
+                        ? context.catalog().refresh().exceptionally(down -> null)
+                        : CompletableFuture.completedFuture(null);
+        return current.thenCompose(fresh -> {
+            Coordinator present = coordinators.of(shards.led(coordinator.shard.id()), coordinator.name);
+            return read(present, permit, group -> present.ticket());
+        });
     }
 
     /** A consumer can see a resize before this node's copy of the catalog does. */
@@ -141,7 +153,7 @@ final class Requests {
         return coordinator
                 .edit(permit, group -> {
                     GroupRecord next = Edits.writeKafka(
-                            group, write.group(), write.value(), permit.owner(), coordinator.shard.closedStamp());
+                            group, write, permit.owner(), coordinator.shard.closedStamp(), coordinator.lastLoss());
                     written.add(next.kafka());
                     coordinator.kafkaWatch.onHeard();
                     if (group == null) {
@@ -232,10 +244,6 @@ final class Requests {
 
     private GroupStatus statusOf(Coordinator coordinator, GroupRecord group) {
         return Statuses.of(coordinator.name, group, coordinator.reports, context.catalog());
-    }
-
-    private KafkaGroup withDoubt(KafkaGroup stored, Shard shard) {
-        return context.catalog().wasRestoredAfter(stored.busyAt(), shard.id()) ? stored : stored.withBusyAt(0);
     }
 
     private static KafkaGroup kafkaOf(@Nullable GroupRecord group, String name) {

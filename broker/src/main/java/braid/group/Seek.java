@@ -70,7 +70,8 @@ final class Seek {
         Map<KafkaPartition, KafkaOffset> offsets = new LinkedHashMap<>();
         Stream.concat(group.offsets().stream(), moved.stream())
                 .forEach(offset -> offsets.put(new KafkaPartition(offset.feed(), offset.stream()), offset));
-        return new KafkaGroup(group.revision() + 1, group.members(), List.copyOf(offsets.values()), group.state());
+        return new KafkaGroup(
+                group.revision() + 1, group.members(), List.copyOf(offsets.values()), group.state(), group.knownLoss());
     }
 
     /**

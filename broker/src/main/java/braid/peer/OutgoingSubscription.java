@@ -70,7 +70,7 @@ public abstract class OutgoingSubscription {
     }
 
     /** Ends the subscription, and tells the receiver why. */
-    public final void end(BraidException reason) {
+    public void end(BraidException reason) {
         if (isOpen()) {
             link.send(new Ended(id, Failure.of(reason)));
             close();

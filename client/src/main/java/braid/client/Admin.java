@@ -4,6 +4,7 @@ import braid.link.Futures;
 import braid.link.Request;
 import braid.model.ErrorCode;
 import braid.model.Feed;
+import braid.protocol.AdminProtocol.AcceptNewGroups;
 import braid.protocol.AdminProtocol.ChangeSettings;
 import braid.protocol.AdminProtocol.CheckReady;
 import braid.protocol.AdminProtocol.ClusterStatus;
@@ -15,6 +16,7 @@ import braid.protocol.AdminProtocol.DropFeed;
 import braid.protocol.AdminProtocol.Feeds;
 import braid.protocol.AdminProtocol.GetStatus;
 import braid.protocol.AdminProtocol.GetTicket;
+import braid.protocol.AdminProtocol.GroupDoubt;
 import braid.protocol.AdminProtocol.ListFeeds;
 import braid.protocol.AdminProtocol.PlanRecovery;
 import braid.protocol.AdminProtocol.PreviewSettings;
@@ -202,6 +204,18 @@ public final class Admin {
     /** Tells Kafka clients that the cluster last started from older copies of its disks. Cursors show that by themselves. */
     public CompletableFuture<Restored> recordRestore() {
         return once(ticket -> new RecordRestore(ticket, false));
+    }
+
+    /** Returns the shards in which a group that is not known may be one that a restore or a recovery has lost. */
+    public CompletableFuture<GroupDoubt> previewAcceptNewGroups() {
+        return client.call(new AcceptNewGroups(0));
+    }
+
+    /** Takes such groups for new from now on. A consumer of a lost one that returns later is told nothing. */
+    public CompletableFuture<GroupDoubt> acceptNewGroups() {
+        return previewAcceptNewGroups()
+                .thenCompose(doubt ->
+                        callIfWanted(new AcceptNewGroups(doubt.checksum())).thenApply(accepted -> doubt));
     }
 
     /** One that another has overtaken was not made and never will be, so it takes a new turn. */

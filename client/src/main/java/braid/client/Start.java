@@ -117,25 +117,23 @@ public final class Start {
     }
 
     /**
-     * Does the same for a new group. One that may be a lost group made anew is not started at the latest change, which
-     * would skip all that it had not processed.
+     * Does the same for a new group. One that may be a lost group made anew starts before all that it can have left
+     * unprocessed, and so expires if any of that is gone. At {@code earliest} that is the feed's first change.
      */
     CompletableFuture<Located> locateForGroup(
             Described described,
             Function<Edge, CompletableFuture<Located>> locator,
             Supplier<CompletableFuture<GroupTicket>> tickets) {
-        if (edge != Edge.LATEST) {
+        if (edge == null) {
             return locate(described, locator);
         }
         return tickets.get()
-                .thenCompose(ticket -> !ticket.mayBeOfALostGroup()
-                        ? locator.apply(Edge.LATEST)
-                        : locator.apply(Edge.EARLIEST)
-                                .thenApply(first -> new Located(
-                                        Math.max(first.stamp(), ticket.lostAfter()),
-                                        first.recoveries(),
-                                        first.earliestAt(),
-                                        List.of())));
+                .thenCompose(ticket -> locate(described, locator)
+                        .thenApply(now -> !ticket.mayBeOfALostGroup()
+                                ? now
+                                : new Located(
+                                        isEarliest() ? Stamps.NONE : Math.min(ticket.lostAfter(), now.stamp()),
+                                        now.recoveries())));
     }
 
     static Cursor cursorAt(Located located, Feed feed, int stream, int place) {

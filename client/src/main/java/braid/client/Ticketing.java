@@ -24,9 +24,7 @@ record Ticketing<T>(
             }
             return tries == 1
                     ? Futures.refused(ErrorCode.BUSY, "The group keeps changing. Try again.")
-                    : tickets.get()
-                            .thenCompose(next ->
-                                    send(new GroupTicket(ticket.revision(), next.pass(), next.lostAfter()), tries - 1));
+                    : tickets.get().thenCompose(next -> send(next.withRevision(ticket.revision()), tries - 1));
         });
     }
 }

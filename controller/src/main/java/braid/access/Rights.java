@@ -98,6 +98,7 @@ final class Rights {
         forClusterAdmins(AdminProtocol.PreviewSettings.class, AdminProtocol.ChangeSettings.class);
         forClusterAdmins(
                 AdminProtocol.PlanRecovery.class, AdminProtocol.Recover.class, AdminProtocol.RecordRestore.class);
+        forClusterAdmins(AdminProtocol.AcceptNewGroups.class);
         forClusterAdmins(SecurityProtocol.CreateToken.class);
         forClusterAdmins(SecurityProtocol.ListTokens.class, SecurityProtocol.RevokeToken.class);
     }

@@ -15,6 +15,8 @@ import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Stamps;
 import braid.peer.NodeContext;
+import braid.protocol.AdminProtocol.AcceptNewGroups;
+import braid.protocol.AdminProtocol.GroupDoubt;
 import braid.protocol.AdminProtocol.RecordRestore;
 import braid.protocol.AdminProtocol.Restored;
 import braid.shard.LogMarks;
@@ -32,7 +34,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Records a restore, which is how the clients that carry no epoch learn of it. A shard that has started from copies is
  * {@linkplain Shard#isHeld held} until then, and its leader asks for the record. An operator asks for it after a restore
- * that left no trace. One record covers all shards, so it takes an answer from each.
+ * that left no trace. One record covers all shards, so it takes an answer from each. An operator also says here when the
+ * groups that a restore or a recovery has lost are all back.
  */
 final class Restores {
     private static final Logger LOG = LoggerFactory.getLogger(Restores.class);
@@ -56,7 +59,27 @@ final class Restores {
         context.dispatcher().serve(ReadLastStart.class, (link, read) -> lastStartOf(shards.ledOrHeld(read.shard())));
         shards.serve(RestoreNoticed.class, (shard, noticed) -> recordNoticed());
         editor.serve(RecordRestore.class, this::recordAnnounced);
+        editor.serve(AcceptNewGroups.class, accept -> editor.decide(draft -> acceptNewGroups(draft, accept)));
         look();
+    }
+
+    /** The request names a recovery, so a late copy of it says nothing about a later one. */
+    private GroupDoubt acceptNewGroups(Draft draft, AcceptNewGroups accept) {
+        List<Recovery> all = catalog.recoveries();
+        int through = catalog.recoveriesThrough(accept.checksum());
+        if (through < 0) {
+            throw new BraidException(ErrorCode.CONFLICT, "The catalog has gone back meanwhile. Look again.");
+        }
+        if (through > catalog.recoveriesAccepted()) {
+            draft.put(Schema.GROUPS_ACCEPTED, "", new Schema.GroupsAccepted(all.get(through - 1)));
+        }
+        List<Recovery> doubted = catalog.recoveriesWithGroupsInDoubt();
+        return new GroupDoubt(
+                IntStream.range(0, catalog.shards())
+                        .filter(shard -> doubted.stream().anyMatch(recovery -> recovery.concerns(shard)))
+                        .boxed()
+                        .toList(),
+                catalog.checksumOfRecovery(all.size()));
     }
 
     private void look() {

@@ -253,4 +253,12 @@ public final class AdminProtocol implements Vocabulary.Protocol {
     /** The last stamp that the restored disks held. */
     @Tag(141)
     public record Restored(long stamp) implements Message {}
+
+    /** Ends the doubt about unknown groups, up to the recovery with a checksum. With 0 it only asks. */
+    @Tag(143)
+    public record AcceptNewGroups(int checksum) implements Request<GroupDoubt> {}
+
+    /** The shards that took a group which they did not know for a lost one, and the checksum of the last recovery. */
+    @Tag(144)
+    public record GroupDoubt(List<Integer> shards, int checksum) implements Message {}
 }

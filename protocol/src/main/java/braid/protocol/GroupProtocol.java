@@ -37,15 +37,20 @@ public final class GroupProtocol implements Vocabulary.Protocol {
      * @param revision a seek or a drop is a {@code CONFLICT} once the group has another
      * @param pass void once the group is moved or dropped, or a worker leaves, and now and then for no reason. The
      *     request is then {@code FENCED}, and a sender that still waits gets another.
-     * @param lostAfter a stamp after which a recent recovery or restore may have lost what the group stored, the group itself
-     *     included; otherwise {@link #NOTHING_LOST}
+     * @param lostAfter a stamp after which a recovery or a restore may have lost what the group stored, the group itself
+     *     included, until an operator accepts new groups; otherwise {@link #NOTHING_LOST}
+     * @param hasNews whether a Kafka group of this name is yet to be told that its offsets may have gone back
      */
     @Tag(195)
-    public record GroupTicket(long revision, long pass, long lostAfter) implements Message {
+    public record GroupTicket(long revision, long pass, long lostAfter, boolean hasNews) implements Message {
         public static final long NOTHING_LOST = Long.MAX_VALUE;
 
         /** Enough for a request that changes nothing. */
-        public static final GroupTicket NONE = new GroupTicket(0, 0, NOTHING_LOST);
+        public static final GroupTicket NONE = new GroupTicket(0, 0, NOTHING_LOST, false);
+
+        public GroupTicket withRevision(long other) {
+            return new GroupTicket(other, pass, lostAfter, hasNews);
+        }
 
         public boolean mayBeOfALostGroup() {
             return lostAfter != NOTHING_LOST;
@@ -280,10 +285,18 @@ public final class GroupProtocol implements Vocabulary.Protocol {
     @Tag(189)
     public record ReadKafkaGroup(String group) implements Request<KafkaGroup>, ToGroup {}
 
-    /** Replaces a Kafka group if its revision is still the one given; otherwise {@code FENCED}. Only a new group needs a ticket. */
+    /**
+     * Replaces a Kafka group if its revision is still the one given; otherwise {@code FENCED}. Only a new group needs a ticket.
+     *
+     * @param isAware whether this ends the group's {@linkplain GroupTicket#hasNews news}
+     */
     @Tag(190)
-    public record WriteKafkaGroup(String group, KafkaGroup value, GroupTicket ticket)
-            implements Request<KafkaGroup>, ToGroup {}
+    public record WriteKafkaGroup(String group, KafkaGroup value, GroupTicket ticket, boolean isAware)
+            implements Request<KafkaGroup>, ToGroup {
+        public WriteKafkaGroup(String group, KafkaGroup value, GroupTicket ticket) {
+            this(group, value, ticket, false);
+        }
+    }
 
     /** Says that a frontend is watching over a Kafka group's members. {@code FENCED} if the group has none. */
     @Tag(198)
@@ -294,12 +307,12 @@ public final class GroupProtocol implements Vocabulary.Protocol {
      *
      * @param revision 0 if there is no such group. None comes twice, also after a drop.
      * @param state whatever else the frontend needs. Its members do not count if {@code members} is empty.
-     * @param busyAt as stored, the stamp of the last write if that had members, or else 0. A frontend reads it only if a
-     *     restore has followed, and writes it back until it has told the group.
+     * @param knownLoss the checksum of the last recovery or restore of its shard that the group is aware of, or 0. The
+     *     coordinator keeps it, whatever a frontend writes.
      */
     @Tag(191)
     public record KafkaGroup(
-            long revision, List<KafkaMember> members, List<KafkaOffset> offsets, Bytes state, long busyAt)
+            long revision, List<KafkaMember> members, List<KafkaOffset> offsets, Bytes state, int knownLoss)
             implements Message {
         public static final KafkaGroup NONE = new KafkaGroup(0, List.of(), List.of(), Bytes.EMPTY);
 
@@ -308,11 +321,11 @@ public final class GroupProtocol implements Vocabulary.Protocol {
         }
 
         public KafkaGroup at(long newRevision) {
-            return new KafkaGroup(newRevision, members, offsets, state, busyAt);
+            return new KafkaGroup(newRevision, members, offsets, state, knownLoss);
         }
 
-        public KafkaGroup withBusyAt(long stamp) {
-            return new KafkaGroup(revision, members, offsets, state, stamp);
+        public KafkaGroup withKnownLoss(int checksum) {
+            return new KafkaGroup(revision, members, offsets, state, checksum);
         }
 
         /** Dates the offsets of earlier releases by the record's last write. */
@@ -320,7 +333,7 @@ public final class GroupProtocol implements Vocabulary.Protocol {
             List<KafkaOffset> dated = offsets.stream()
                     .map(each -> each.uncheckedAt == 0 ? each.withUncheckedAt(millis) : each)
                     .toList();
-            return new KafkaGroup(revision, members, dated, state, busyAt);
+            return new KafkaGroup(revision, members, dated, state, knownLoss);
         }
     }
 

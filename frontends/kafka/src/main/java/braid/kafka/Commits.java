@@ -227,7 +227,7 @@ final class Commits {
                             .filter(offset ->
                                     stored.identityOf(partitionOf(offset)).isEmpty())
                             .toList();
-                    return stored.commit(stale).thenApply(done -> onDroppedFeed(call, stored.group));
+                    return stored.keep(stale).thenApply(done -> onDroppedFeed(call, stored.group));
                 },
                 error -> error);
     }
@@ -283,7 +283,7 @@ final class Commits {
                             topic.partitionIndexes().stream().distinct().toList()));
         }
         List<CompletableFuture<OffsetFetchResponseTopic>> topics = new ArrayList<>();
-        Supplier<CompletableFuture<Boolean>> mayBeLost = askOnceIfLost(call);
+        Supplier<CompletableFuture<GroupTicket>> ticket = askOnceForTicket(call);
         asked.forEach((topic, partitions) -> topics.add(answer(
                 call,
                 topic,
@@ -291,17 +291,15 @@ final class Commits {
                 stored.getOrDefault(topic, Map.of()),
                 pasts.get(topic),
                 last.dropped().mayInclude(topic),
-                mayBeLost,
+                ticket,
                 !record.members().isEmpty())));
         return Futures.all(topics).thenApply(new OffsetFetchResponseData()::setTopics);
     }
 
-    private static Supplier<CompletableFuture<Boolean>> askOnceIfLost(Call<OffsetFetchRequestData> call) {
+    private static Supplier<CompletableFuture<GroupTicket>> askOnceForTicket(Call<OffsetFetchRequestData> call) {
         CompletableFuture<Void> wanted = new CompletableFuture<>();
-        CompletableFuture<Boolean> answer = wanted.thenCompose(now -> call.caller()
-                        .client
-                        .call(new GetGroupTicket(call.request().groupId())))
-                .thenApply(GroupTicket::mayBeOfALostGroup);
+        CompletableFuture<GroupTicket> answer = wanted.thenCompose(now ->
+                call.caller().client.call(new GetGroupTicket(call.request().groupId())));
         return () -> {
             wanted.complete(null);
             return answer;
@@ -315,7 +313,7 @@ final class Commits {
             Map<Integer, KafkaOffset> stored,
             @Nullable Past past,
             boolean readADroppedFeed,
-            Supplier<CompletableFuture<Boolean>> mayBeLost,
+            Supplier<CompletableFuture<GroupTicket>> ticket,
             boolean hasMembers) {
         CompletableFuture<List<Long>> offsets = call.caller()
                 .currentTopic(topic)
@@ -324,10 +322,11 @@ final class Commits {
                             .filter(partition -> partition >= 0 && partition < Topics.partitionsOf(feed))
                             .forEach(partition ->
                                     call.connection().claims.onResumed(new TopicPartition(topic, partition), feed));
-                    return Futures.all(partitions.stream()
-                                    .map(new StartOffsets(
-                                            call.caller(), feed, stored, past, readADroppedFeed, mayBeLost)::of)
-                                    .toList())
+                    return Futures.all(
+                                    partitions.stream()
+                                            .map(new StartOffsets(
+                                                    call.caller(), feed, stored, past, readADroppedFeed, ticket)::of)
+                                            .toList())
                             .thenCompose(found -> {
                                 List<KafkaOffset> firsts = IntStream.range(0, found.size())
                                         .filter(i -> past != null
@@ -394,7 +393,7 @@ final class Commits {
                             .toList();
                     return absent.isEmpty() || stored.group.phase() == Group.Phase.EMPTY
                             ? completedFuture(null)
-                            : stored.commit(absent);
+                            : stored.keep(absent);
                 })
                 // Whoever may only look at the group still gets its answer.
                 .exceptionallyCompose(failure -> Futures.isRefusal(failure, ErrorCode.FORBIDDEN)

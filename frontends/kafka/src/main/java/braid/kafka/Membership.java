@@ -5,6 +5,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import braid.host.real.Address;
 import braid.kafka.Member.Profile;
 import braid.kafka.Member.Protocol;
+import braid.protocol.GroupProtocol.GetGroupTicket;
+import braid.protocol.GroupProtocol.GroupTicket;
 import braid.protocol.KafkaChecks.DrawLine;
 import braid.protocol.KafkaChecks.Line;
 import braid.wire.Bytes;
@@ -84,13 +86,14 @@ final class Membership {
         CompletableFuture<Optional<Line>> line = isNew
                 ? call.caller().client.call(new DrawLine()).thenApply(Optional::of)
                 : completedFuture(Optional.empty());
+        CompletableFuture<GroupTicket> ticket = call.caller().client.call(new GetGroupTicket(request.groupId()));
         return Refusals.orElse(
-                line.thenCompose(drawn -> call.withGroup(
+                line.thenCompose(drawn -> ticket.thenCompose(now -> call.withGroup(
                         request.groupId(),
-                        stored -> stored.takeNewsOfRestore()
-                                ? completedFuture(refuse.apply(onRestore(call)))
+                        stored -> now.hasNews()
+                                ? tellOfLoss(call, stored).thenApply(refuse)
                                 : stored.join(profile, request.protocolType(), drawn.orElse(null)),
-                        refuse)),
+                        refuse))),
                 why -> {
                     if (!why.isRetryable()) {
                         call.complain("cannot use group '" + request.groupId() + "': " + why.getMessage());
@@ -99,10 +102,15 @@ final class Membership {
                 });
     }
 
-    private static Errors onRestore(Call<JoinGroupRequestData> call) {
+    /**
+     * A consumer that joins forgets the position which would show whether it has processed records that are gone. If the
+     * note of this fails, the group is told again.
+     */
+    private static CompletableFuture<Errors> tellOfLoss(Call<JoinGroupRequestData> call, StoredGroup stored) {
         call.complain("is told that group '" + call.request().groupId()
-                + "' may have processed records which a restore gave up. It goes on from the backup's offsets.");
-        return Errors.TOPIC_AUTHORIZATION_FAILED;
+                + "' may have processed records which a restore or a forced recovery gave up. Its next join is accepted."
+                + (stored.exists() ? "" : " If the group is new, see 'braid group accept-new'."));
+        return stored.onTold().handle((noted, failure) -> Errors.TOPIC_AUTHORIZATION_FAILED);
     }
 
     static CompletableFuture<SyncGroupResponseData> sync(Call<SyncGroupRequestData> call) {

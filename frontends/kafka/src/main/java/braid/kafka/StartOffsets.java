@@ -5,6 +5,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import braid.link.Futures;
 import braid.model.ErrorCode;
 import braid.model.Feed;
+import braid.model.Stamps;
+import braid.protocol.GroupProtocol.GroupTicket;
 import braid.protocol.GroupProtocol.KafkaOffset;
 import braid.protocol.KafkaChecks.PeekHistory;
 import braid.protocol.KafkaProtocol.Goal;
@@ -27,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param committed the group's offsets under the topic's name, by partition
  * @param past what the group has done so far, if it was ever given the topic
  * @param readADroppedFeed whether it may have read a dropped feed of this name, whose offsets it no longer has
- * @param mayBeLost says whether a recovery or a restore may have lost offsets of the group, or the whole group
+ * @param ticket says whether a recovery or a restore may have lost offsets of the group, or the whole group
  */
 record StartOffsets(
         Caller caller,
@@ -35,7 +37,7 @@ record StartOffsets(
         Map<Integer, KafkaOffset> committed,
         @Nullable Past past,
         boolean readADroppedFeed,
-        Supplier<CompletableFuture<Boolean>> mayBeLost) {
+        Supplier<CompletableFuture<GroupTicket>> ticket) {
     /**
      * @param sinceMillis when the group began to read the topic
      * @param hasRebalanced whether the generation is over that was first given the topic
@@ -56,14 +58,31 @@ record StartOffsets(
 
     CompletableFuture<Start> of(int partition) {
         return byRecord(partition)
-                .thenCompose(start -> !start.equals(Start.NONE) || !exists(partition)
+                .thenCompose(start -> committed.containsKey(partition) || start.equals(Start.ZERO) || !exists(partition)
                         ? completedFuture(start)
-                        : mayBeLost
-                                .get()
-                                .thenCompose(lost -> lost
+                        : ticket.get()
+                                .thenCompose(now -> now.mayBeOfALostGroup()
                                         ? caller.outages.either(
-                                                feed, partition, () -> oldest(partition), Outages::refusal)
+                                                feed,
+                                                partition,
+                                                () -> afterALoss(partition, start, now.lostAfter()),
+                                                Outages::refusal)
                                         : completedFuture(start)));
+    }
+
+    /** The group may have had an offset here that is lost. Offset 0 gets the error if a record since then is gone. */
+    private CompletableFuture<Start> afterALoss(int partition, Start known, long lostAfter) {
+        return (known.equals(Start.NONE) ? oldest(partition) : completedFuture(known))
+                .thenCompose(start -> caller.offset(feed, partition, Goal.STAMP_TIME, Stamps.toMillis(lostAfter))
+                        .thenApply(next -> next.changes() == Offset.NONE
+                                ? start
+                                : new Start(
+                                        Math.min(
+                                                start.offset, Numbering.of(next).offsetAt(next.changes())),
+                                        start.isFirst)))
+                .exceptionallyCompose(failure -> Futures.isRefusal(failure, ErrorCode.CURSOR_EXPIRED)
+                        ? completedFuture(Start.ZERO)
+                        : CompletableFuture.failedFuture(failure));
     }
 
     private boolean exists(int partition) {

@@ -55,7 +55,6 @@ final class StoredGroup {
     private long revision;
     private List<KafkaMember> members;
     private Bytes state;
-    private long busyAt;
     private long nextWatchMicros;
     private long nextKeepMicros;
     private long tidyBytes;
@@ -64,6 +63,7 @@ final class StoredGroup {
     private @Nullable CompletableFuture<Void> nextWrite;
 
     private CompletableFuture<Void> lastWrite = CompletableFuture.completedFuture(null);
+    private boolean isAware;
     private boolean writing;
     private @Nullable BraidException failure;
 
@@ -83,7 +83,6 @@ final class StoredGroup {
         this.revision = stored.revision();
         this.members = stored.members();
         this.state = stored.state();
-        this.busyAt = stored.busyAt();
         stored.offsets().forEach(this::put);
         Generation last = Generation.decode(stored.state());
         this.group = new Group(loop, members.isEmpty() ? last.withoutMembers() : last, this::save);
@@ -97,23 +96,20 @@ final class StoredGroup {
         return answer;
     }
 
-    /**
-     * Returns true, once, if the group was reading when a backup was taken that has since been restored. It has then most
-     * likely processed records that are gone, and a member that joins anew forgets the position which would show that.
-     */
-    boolean takeNewsOfRestore() {
-        if (busyAt == 0) {
-            return false;
-        }
-        busyAt = 0;
-        var unused = write(); // If it fails, the group is read and told again.
-        return true;
+    /** Notes that the group has been told of every restore and recovery so far. */
+    CompletableFuture<Void> onTold() {
+        isAware = true;
+        return write();
     }
 
-    /** A member that can commit has kept its position through any restore, and that has been checked. */
+    /** A consumer that can commit has kept its position through any loss, and that has been checked. */
     CompletableFuture<Void> commit(List<KafkaOffset> committed) {
-        busyAt = 0;
-        committed.forEach(this::put);
+        isAware = true;
+        return keep(committed);
+    }
+
+    CompletableFuture<Void> keep(List<KafkaOffset> given) {
+        given.forEach(this::put);
         return write();
     }
 
@@ -233,7 +229,7 @@ final class StoredGroup {
     }
 
     private KafkaGroup toRecord() {
-        return new KafkaGroup(revision, members, List.copyOf(offsets.values()), state, busyAt);
+        return new KafkaGroup(revision, members, List.copyOf(offsets.values()), state);
     }
 
     private long bytes() {
@@ -284,9 +280,12 @@ final class StoredGroup {
         }
         writing = true;
         lastWrite = written;
+        boolean endsNews = isAware;
+        isAware = false;
         Futures.whenDone(
                 loop,
-                forgetDroppedIfLarge().thenCompose(tidy -> client.call(new WriteKafkaGroup(name, toRecord(), ticket))),
+                forgetDroppedIfLarge()
+                        .thenCompose(tidy -> client.call(new WriteKafkaGroup(name, toRecord(), ticket, endsNews))),
                 stored -> {
                     revision = stored.revision();
                     writing = false;

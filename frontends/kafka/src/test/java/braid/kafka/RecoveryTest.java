@@ -95,7 +95,7 @@ class RecoveryTest {
     }
 
     @Test
-    void groupThatWasReadingInTheBackupIsToldOnceWhenItJoinsAnew(@TempDir Path folder) {
+    void everyGroupIsToldOfARestoreOnceWhenItJoins(@TempDir Path folder) {
         try (TestCluster cluster = new TestCluster(folder, Map.of("cluster.shards", "2"))) {
             cluster.createTable("orders", 1);
             cluster.write("orders", 0, 10);
@@ -109,17 +109,28 @@ class RecoveryTest {
                 cluster.write("orders", 10, 20);
                 assertThat(TestCluster.take(busy, 10)).hasSize(10);
             }
+            try (var lost = memberOf(cluster, "lost")) {
+                assertThat(TestCluster.take(lost, 20)).hasSize(20);
+            }
             restartAll(cluster, cluster.nodes::restoreDisk);
             try (var producer = cluster.producer()) {
                 var unused = producer.send(new ProducerRecord<>("orders", "k", "later"));
             }
 
-            try (var idle = memberOf(cluster, "idle");
-                    var busy = memberOf(cluster, "busy")) {
-                assertThatThrownBy(() -> TestCluster.take(busy, 1))
-                        .hasMessageContaining(Errors.TOPIC_AUTHORIZATION_FAILED.message());
-                assertThat(TestCluster.take(busy, 1)).map(ConsumerRecord::value).containsExactly("later");
-                assertThat(TestCluster.take(idle, 1)).map(ConsumerRecord::value).containsExactly("later");
+            for (String group : List.of("idle", "busy", "lost")) {
+                try (var member = memberOf(cluster, group)) {
+                    assertThatThrownBy(() -> TestCluster.take(member, 1))
+                            .hasMessageContaining(Errors.TOPIC_AUTHORIZATION_FAILED.message());
+                    int unread = group.equals("lost") ? 11 : 1;
+                    assertThat(TestCluster.take(member, unread))
+                            .map(ConsumerRecord::value)
+                            .hasSize(unread)
+                            .endsWith("later");
+                }
+            }
+            cluster.braid.await(cluster.braid.admin().acceptNewGroups());
+            try (var member = memberOf(cluster, "new")) {
+                assertThat(TestCluster.take(member, 11)).hasSize(11);
             }
         }
     }

@@ -1,5 +1,6 @@
 package braid.cli;
 
+import braid.client.Admin;
 import braid.client.BraidClient;
 import braid.client.Groups;
 import braid.json.GroupView;
@@ -25,7 +26,8 @@ import picocli.CommandLine.Parameters;
             GroupCommand.ListAll.class,
             GroupCommand.Show.class,
             GroupCommand.Seek.class,
-            GroupCommand.Drop.class
+            GroupCommand.Drop.class,
+            GroupCommand.AcceptNew.class
         })
 final class GroupCommand {
     @Command(name = "list", description = "List the groups.", footer = "  braid group list")
@@ -165,6 +167,37 @@ final class GroupCommand {
             GroupView group = GroupView.of(client.await(force ? groups.drop(name) : groups.previewDrop(name)));
             String verdict = force ? "Dropped it." : "Nothing has changed. Add --force to drop it and its checkpoints.";
             output().print(new Dropped(force, group), headline(group) + "\n" + verdict);
+        }
+    }
+
+    @Command(
+            name = "accept-new",
+            description = {
+                "After a restore or a forced recovery, take groups that the cluster does not know for new ones again.",
+                "First see that 'braid group list' has all of yours. A lost one that returns later is told nothing.",
+                "Without --force it only shows where groups may be lost."
+            },
+            footer = "  braid group accept-new --force")
+    static final class AcceptNew extends ClientCommand {
+        record Accepted(boolean applied, List<Integer> shards) {}
+
+        @Option(names = "--force", description = "Do it.")
+        boolean force;
+
+        @Override
+        void run(BraidClient client) {
+            Admin admin = client.admin();
+            List<Integer> shards = client.await(force ? admin.acceptNewGroups() : admin.previewAcceptNewGroups())
+                    .shards();
+            String verdict = force
+                    ? "Groups that are not known now count as new."
+                    : "Nothing has changed. Add --force once 'braid group list' has all of yours.";
+            output().print(
+                            new Accepted(force, shards),
+                            shards.isEmpty()
+                                    ? "No group is in doubt."
+                                    : "A restore or a recovery may have lost groups of %s.\n%s"
+                                            .formatted(Words.shards(shards), verdict));
         }
     }
 

@@ -59,9 +59,11 @@ final class RecoveryReport {
         if (!empty.isEmpty()) {
             text.append("No log is left of ")
                     .append(Words.shards(empty))
-                    .append(", so the groups that were kept there are lost, whichever feeds they read.")
-                    .append(
-                            " Their consumers will start at the earliest change. Seek any that is not back within the retention.\n");
+                    .append(", so the groups that were kept there are lost, whichever feeds they read.\n");
+        }
+        if (applied && steps.stream().anyMatch(step -> step.shard() >= 0)) {
+            text.append("A group that these shards do not know may be a lost one, so it starts early or gets an error.")
+                    .append(" Once all of yours are back, run 'braid group accept-new'.\n");
         }
         if (!applied) {
             text.append("Nothing was changed. If a missing node can come back with its disk, start it instead.")

@@ -49,6 +49,19 @@ class GroupCommandTest {
         }
     }
 
+    @Test
+    void anOperatorAcceptsNewGroupsAfterARestore(@TempDir Path folder) {
+        try (LocalCluster cluster = LocalCluster.up(folder, ClusterPlan.of(1))) {
+            Shell shell = new Shell(cluster.servers());
+            assertThat(shell.run("group", "accept-new").succeeded()).contains("No group is in doubt");
+            shell.run("cluster", "recover", "--restored", "--force").succeeded();
+
+            assertThat(shell.run("group", "accept-new").succeeded()).contains("may have lost groups", "--force");
+            assertThat(shell.run("group", "accept-new", "--force").succeeded()).contains("now count as new");
+            assertThat(shell.run("group", "accept-new").succeeded()).contains("No group is in doubt");
+        }
+    }
+
     private static long lag(Shell shell) {
         return shell.run("group", "show", "search", "--json")
                 .jsonLines()

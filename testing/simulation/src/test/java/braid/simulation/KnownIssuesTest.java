@@ -3,12 +3,9 @@ package braid.simulation;
 import static braid.simulation.ExpectedToFail.SYMPTOM;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import braid.client.Groups;
 import braid.client.ReadOptions;
-import braid.client.Start;
 import braid.config.NodeConfig.Policy;
 import braid.model.ChangeFormat;
-import braid.model.Cursor;
 import braid.protocol.KafkaChecks.Room;
 import braid.protocol.KafkaProtocol;
 import braid.protocol.KafkaProtocol.NewProducer;
@@ -167,29 +164,6 @@ class KnownIssuesTest extends Story {
         ByteWriter record = new ByteWriter();
         ChangeFormat.writeRecord(record, Bytes.utf8(keyIn(shard)), 0, Bytes.EMPTY, Bytes.EMPTY, Bytes.EMPTY, timestamp);
         return new ProducerBatch(orders.id(), 0, producer, epoch, sequence, 1, record.view());
-    }
-
-    /** Its checkpoint would have expired, and so given an error. */
-    @ExpectedToFail
-    void aLostGroupThatReturnsAfterTheRetentionSkipsNothing() {
-        start(new Plan(6, 2, keeping(Duration.ofMinutes(1)), SMALL), 20, 1);
-        String group = LostGroupsTest.groupIn(1, "team");
-        Groups groups = cluster.operator.groups();
-        world.await(groups.checkpoint(group, "changes", 0, Start.latest()));
-        cluster.replicasOf(1).forEach(node -> node.host.crash());
-        pass(3);
-        world.await(cluster.operator.admin().recover(1));
-        pass(61);
-        world.await(cluster.operator.writer().put("orders", keyIn(0), "unread"));
-
-        Cursor start = world.await(groups.checkpoint(group, "changes", 0, Start.latest()));
-
-        assertThat(read(ReadOptions.feed("changes")
-                        .streams(0)
-                        .from(Start.after(start))
-                        .untilNow()))
-                .as(SYMPTOM)
-                .hasSize(1);
     }
 
     /** Sends the first batches of some idempotent producers. */

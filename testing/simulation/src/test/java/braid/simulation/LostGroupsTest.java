@@ -1,6 +1,7 @@
 package braid.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import braid.client.Batch;
 import braid.client.BraidClient;
@@ -11,7 +12,9 @@ import braid.client.ReadOptions;
 import braid.client.Start;
 import braid.group.Groups;
 import braid.model.Cursor;
+import braid.model.ErrorCode;
 import braid.model.View;
+import braid.protocol.AdminProtocol.AcceptNewGroups;
 import braid.protocol.GroupProtocol.KafkaGroup;
 import braid.protocol.GroupProtocol.KafkaOffset;
 import braid.protocol.GroupProtocol.WriteKafkaGroup;
@@ -24,11 +27,19 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
+import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopic;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
+import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Groups after a forced recovery of shard 1. Shard 0 is on other nodes, and loses nothing. */
 final class LostGroupsTest extends Story {
@@ -85,15 +96,92 @@ final class LostGroupsTest extends Story {
     }
 
     @Test
-    void newGroupsStartAtTheEndInOtherShardsAndOnceTheRetentionHasPassed() {
+    void newGroupsStartAtTheEndInOtherShardsAndOnceTheyAreAccepted() {
         loseAllOfShardOne();
         put(0, "older");
         assertThat(unprocessedBy(groupIn(0, "team"))).isEmpty();
         assertThat(kafkaStartOf(groupIn(0, "kafka"))).isEqualTo(-1);
+        assertThat(kafkaJoin(groupIn(0, "kafka"))).isEqualTo(Errors.NONE);
 
-        pass(RETENTION_SECONDS);
-        put(0, "older");
+        assertThat(world.await(client.admin().acceptNewGroups()).shards()).containsExactly(1);
         assertThat(unprocessedBy(inLostShard)).isEmpty();
+        assertThat(kafkaStartOf(groupIn(1, "kafka"))).isEqualTo(-1);
+        assertThat(kafkaJoin(groupIn(1, "kafka"))).isEqualTo(Errors.NONE);
+    }
+
+    @Test
+    void aLateAcceptanceSaysNothingOfALaterRecovery() {
+        SimNode survivor = followerOf(1);
+        recoverFrom(survivor);
+        var late = new AcceptNewGroups(
+                world.await(client.admin().previewAcceptNewGroups()).checksum());
+        cluster.nodes.stream().filter(node -> !node.host.isUp()).forEach(SimNode::restart);
+        awaitHealth();
+        recoverFrom(survivor);
+
+        world.await(client.call(late));
+        assertThat(world.await(client.admin().previewAcceptNewGroups()).shards())
+                .containsExactly(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true,true", "true,false", "false,true", "false,false"})
+    void aLostGroupIsToldIfChangesHaveExpiredBeforeItsReturn(boolean atLatest, boolean hasSurvivor) {
+        Start start = atLatest ? Start.latest() : Start.earliest();
+        SimNode survivor = followerOf(1);
+        network.isolate(survivor.name());
+        checkpointOf(inLostShard, start);
+        put(0, "unread");
+        if (hasSurvivor) {
+            recoverFrom(survivor);
+        } else {
+            network.heal();
+            loseAllOfShardOne();
+        }
+        outlastTheRetention();
+
+        assertThatThrownBy(() -> unprocessedBy(inLostShard, start)).hasMessageContaining("group accept-new");
+        assertRefused(ErrorCode.CURSOR_EXPIRED, () -> unprocessedBy(inLostShard, start));
+        assertThat(kafkaStartOf(groupIn(1, "kafka"))).as("expired").isZero();
+
+        world.await(client.groups().seek(inLostShard, Start.earliest()));
+        assertThat(unprocessedBy(inLostShard)).containsExactly("later");
+    }
+
+    @Test
+    void aLostGroupSkipsNothingHoweverLateItReturnsIfNothingHasExpired() {
+        assertThat(unprocessedBy(inLostShard)).isEmpty();
+        loseAllOfShardOne();
+        pass(RETENTION_SECONDS + 1);
+        put(0, "unread");
+
+        assertThat(unprocessedBy(inLostShard)).containsExactly("unread");
+    }
+
+    @Test
+    void whatExpiredFromBeforeTheSafePointStopsOnlyAGroupThatAsksForIt() {
+        put(0, "expired");
+        outlastTheRetention();
+        put(1, "kept");
+        pass(1);
+        recoverFrom(followerOf(1));
+
+        assertRefused(ErrorCode.CURSOR_EXPIRED, () -> unprocessedBy(inLostShard, Start.earliest()));
+        assertThat(unprocessedBy(groupIn(1, "other"), Start.latest())).doesNotContain("later");
+        assertThat(kafkaStartOf(groupIn(1, "kafka"))).isOne();
+    }
+
+    @Test
+    void eachKafkaGroupOfARecoveredShardIsToldAtOneJoin() {
+        String known = groupIn(1, "known");
+        world.await(client.groups().change(known, ticket -> new WriteKafkaGroup(known, KafkaGroup.NONE, ticket)));
+        pass(1);
+        recoverFrom(followerOf(1));
+
+        for (String group : List.of(known, inLostShard)) {
+            assertThat(kafkaJoin(group)).isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED);
+            assertThat(kafkaJoin(group)).isEqualTo(Errors.NONE);
+        }
     }
 
     @Test
@@ -152,12 +240,40 @@ final class LostGroupsTest extends Story {
         return world.await(client.joinAsync(GroupOptions.of(group, "changes").startingAt(Start.latest())));
     }
 
-    /** Makes the group at the latest change, if it is new. */
+    private void outlastTheRetention() {
+        pass(2 * RETENTION_SECONDS);
+        put(0, "later");
+    }
+
+    private Cursor checkpointOf(String group, Start ifNew) {
+        return world.await(client.groups().checkpoint(group, "changes", View.WHOLE_FEED, ifNew));
+    }
+
     private List<String> unprocessedBy(String group) {
-        Cursor checkpoint = world.await(client.groups().checkpoint(group, "changes", View.WHOLE_FEED, Start.latest()));
+        return unprocessedBy(group, Start.latest());
+    }
+
+    private List<String> unprocessedBy(String group, Start ifNew) {
+        Cursor checkpoint = checkpointOf(group, ifNew);
         return read(ReadOptions.feed("changes").from(Start.after(checkpoint)).untilNow()).stream()
                 .map(Change::valueText)
                 .toList();
+    }
+
+    private Errors kafkaJoin(String group) {
+        var kafka = new SimKafkaClient(cluster, cluster.newHost("consumer"));
+        var find = new FindCoordinatorRequestData().setKey(group);
+        int coordinator = world.await(kafka.call(SimNode.kafkaAddressOf(0), find, 2, FindCoordinatorResponseData.class))
+                .nodeId();
+        var join = new JoinGroupRequestData()
+                .setGroupId(group)
+                .setProtocolType("any")
+                .setSessionTimeoutMs(10_000)
+                .setRebalanceTimeoutMs(10_000);
+        join.protocols().add(new JoinGroupRequestProtocol().setName("all"));
+        return Errors.forCode(
+                world.await(kafka.call(SimNode.kafkaAddressOf(coordinator), join, 3, JoinGroupResponseData.class))
+                        .errorCode());
     }
 
     private long kafkaStartOf(String group) {

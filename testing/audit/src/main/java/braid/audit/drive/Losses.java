@@ -201,6 +201,7 @@ record Losses(Scene scene, LocalCluster cluster, Faults faults, Random random) {
             scene.awaitAnswers(Run.PATIENCE);
             return scene.failures.get() == failures;
         });
+        scene.retrying("accept new groups", () -> faults.ask(Admin::acceptNewGroups));
         scene.lost(restore, complete, from, until, commanded);
     }
 }
