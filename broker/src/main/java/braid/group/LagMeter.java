@@ -5,6 +5,7 @@ import braid.catalog.Schema;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.Cursor;
+import braid.model.Dates;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Layout;
@@ -25,6 +26,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongFunction;
@@ -188,7 +190,10 @@ final class LagMeter {
     }
 
     private Lag lagSince(long oldest, long changes) {
-        return new Lag(changes, Stamps.toMillis(Math.max(0, now() - oldest)), "");
+        return new Lag(
+                changes,
+                context.catalog().dates().ageMillis(oldest + 1, context.loop().wallMicros() / 1000),
+                "");
     }
 
     private long now() {
@@ -206,12 +211,17 @@ final class LagMeter {
         return oldest;
     }
 
-    /** The first probe is just above {@code clear}, which settles it for a busy stream. */
-    private static CompletableFuture<Long> lastClearStamp(
-            long clear, long probe, long above, LongFunction<CompletableFuture<Long>> unprocessed) {
-        if (above - clear <= PRECISION) {
+    /** The first probe is just above {@code clear}, which settles it for a busy stream. No shift is left in doubt. */
+    private CompletableFuture<Long> lastClearStamp(
+            long clear, long proposed, long above, LongFunction<CompletableFuture<Long>> unprocessed) {
+        OptionalLong shift = context.catalog().dates().shifts().stream()
+                .mapToLong(Dates.Shift::after)
+                .filter(after -> clear < after && after < above)
+                .findFirst();
+        if (above - clear <= PRECISION && shift.isEmpty()) {
             return CompletableFuture.completedFuture(clear);
         }
+        long probe = shift.orElse(proposed);
         return unprocessed
                 .apply(probe)
                 .exceptionallyCompose(error -> Futures.isRefusal(error, ErrorCode.CURSOR_EXPIRED)

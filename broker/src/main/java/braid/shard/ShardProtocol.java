@@ -151,6 +151,10 @@ public final class ShardProtocol implements Vocabulary.Protocol {
         }
     }
 
+    /** Asks for the stamp of the first change after a stamp, or of the last trimmed one if that is later. It is the highest stamp if there is none. */
+    @Tag(382)
+    public record FirstChange(int shard, long after) implements ToShard<Stamped> {}
+
     @Tag(79)
     public record ReadClock() implements Request<ClockRead> {}
 

@@ -47,9 +47,8 @@ public final class Control {
         new SettingsEditor(context, catalog, editor, surveyor).start();
         new Definitions(context, catalog, editor).start(shards);
         new Mover(context, catalog, editor).start();
-        StampSync stampSync = new StampSync(context);
-        stampSync.start(editor);
-        new Redater(context, editor, stampSync).start(shards);
+        new StampSync(context).start(editor);
+        new Redater(context, editor).start(shards);
         new Pruner(context, catalog, editor).start();
         new Purger(catalog, editor).start();
         new Duties(catalog, editor, surveyor).start(shards);

@@ -11,7 +11,6 @@ import braid.model.BraidException;
 import braid.model.ClusterSettings;
 import braid.model.ErrorCode;
 import braid.model.PartitionSet;
-import braid.model.Stamps;
 import braid.peer.Leaders;
 import braid.peer.NodeContext;
 import braid.protocol.AdminProtocol.ChangeSettings;
@@ -94,7 +93,8 @@ final class SettingsEditor {
     /** A shard that is down goes uncounted, since it must not keep an operator from freeing the disks of the others. */
     private CompletableFuture<OptionalLong> countOlderThan(long millis, int shard) {
         Leaders leaders = context.leaders();
-        long stamp = Stamps.ofMillis(Math.max(0, context.stampMillis() - millis));
+        long now = context.loop().wallMicros() / 1000;
+        long stamp = context.catalog().dates().firstStampAt(Math.max(0, now - millis), now);
         return leaders.call(new Earliest(shard, PartitionSet.ALL))
                 .thenCompose(trimmed -> trimmed.stamp() >= stamp
                         ? completedFuture(0L)

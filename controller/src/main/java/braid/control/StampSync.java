@@ -42,24 +42,18 @@ final class StampSync {
             return completedFuture(null);
         }
         lastRoundMicros = now;
-        return closeAll();
-    }
-
-    /** Returns the stamp at which they were closed. */
-    CompletableFuture<Long> closeAll() {
         return Futures.all(IntStream.range(0, context.catalog().shards())
                         .mapToObj(shard -> ask(new ReadClosedStamp(shard)))
                         .toList())
                 .thenCompose(this::closeAtHighest);
     }
 
-    private CompletableFuture<Long> closeAtHighest(List<Long> closed) {
+    private CompletableFuture<List<Long>> closeAtHighest(List<Long> closed) {
         long highest = Collections.max(closed);
         return Futures.all(IntStream.range(0, closed.size())
-                        .filter(shard -> closed.get(shard) != Stamps.NONE && closed.get(shard) < highest)
-                        .mapToObj(shard -> ask(new Close(shard, highest)))
-                        .toList())
-                .thenApply(all -> highest);
+                .filter(shard -> closed.get(shard) != Stamps.NONE && closed.get(shard) < highest)
+                .mapToObj(shard -> ask(new Close(shard, highest)))
+                .toList());
     }
 
     /** A shard that does not answer is left for the next round. */

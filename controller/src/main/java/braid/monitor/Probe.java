@@ -5,6 +5,7 @@ import braid.catalog.CatalogCopy;
 import braid.group.GroupProbe;
 import braid.link.Futures;
 import braid.link.LinkProtocol.Failure;
+import braid.model.Dates;
 import braid.model.Feed;
 import braid.model.Stamps;
 import braid.model.Table;
@@ -186,7 +187,8 @@ final class Probe {
 
     /** A size limit can trim sooner than the retention, which shows in how young the last trimmed change is. */
     private long keptMillis(Shard shard) {
-        long sinceTrim = nowIn(shard) - Stamps.toMillis(shard.logs().history().trimmedThrough());
+        Dates dates = context.catalog().dates();
+        long sinceTrim = dates.ageMillis(shard.logs().history().trimmedThrough(), nowIn(shard) - dates.leadMillis());
         return Math.min(context.catalog().retentionMillis(), sinceTrim);
     }
 

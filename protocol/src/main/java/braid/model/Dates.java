@@ -16,8 +16,14 @@ public record Dates(List<Shift> shifts) {
     /** A reader's clock may be this far ahead of the node's, and its "now" is still not the future. */
     private static final long SKEW_MILLIS = 10_000;
 
-    /** The stamps above {@code after} lead the clocks by so much. */
-    public record Shift(long after, long leadMillis) {}
+    /**
+     * The stamps above {@code after} lead the clocks by so much.
+     *
+     * @param takenFromMillis of the times that the clocks had yet to show again, the first at which a change was saved
+     */
+    public record Shift(long after, long leadMillis, long takenFromMillis) {}
+
+    public record Span(long after, long through) {}
 
     public Dates with(Shift shift) {
         List<Shift> all = new ArrayList<>(shifts);
@@ -44,28 +50,47 @@ public record Dates(List<Shift> shifts) {
         return Stamps.toMillis(stamp) - leadAt(stamp);
     }
 
+    /** Returns how long ago a stamp was given. One that is dated in the future is as old as the clocks' going back. */
+    public long ageMillis(long stamp, long nowMillis) {
+        long millis = millisOf(stamp);
+        for (int i = 0; i < shifts.size() && millis > nowMillis; i++) {
+            millis = stamp <= shifts.get(i).after ? backToMillis(i) : millis;
+        }
+        return Math.max(0, nowMillis - millis);
+    }
+
     /**
-     * Returns the first stamp of a time. The clocks may have shown it twice, before and after they went back, and either
-     * may have been the mistake. So the first showing counts, unless by the present time it is still to come.
+     * Returns the first stamp of a time. That is where the clocks first reached it, with one exception. A time since they
+     * went back is looked for after that, as long as all that this passes over is dated before it or in the future.
      */
     public long firstStampAt(long millis, long nowMillis) {
-        int passed = 0;
-        while (passed < shifts.size() && isAfterShift(passed, millis, nowMillis)) {
+        int passed = shifts.size();
+        while (passed > 0 && !passesOnlyMisdated(passed - 1, millis, nowMillis)) {
+            passed--;
+        }
+        while (passed < shifts.size() && millis > fromMillis(passed)) {
             passed++;
         }
         long lead = leadBefore(passed);
         return Stamps.ofMillis(Math.min(millis, Long.MAX_VALUE - lead) + lead);
     }
 
-    /** The clocks may have gone back in several steps, of which only a later one took them below the time. */
-    private boolean isAfterShift(int index, long millis, long nowMillis) {
-        if (millis > fromMillis(index)) {
-            return true;
-        }
-        return fromMillis(index) > nowMillis
+    /** Returns the stamps up to {@code through} that are dated after a time. */
+    public List<Span> datedAfter(long millis, long through) {
+        return IntStream.rangeClosed(0, shifts.size())
+                .mapToObj(i -> new Span(
+                        Math.max(
+                                i == 0 ? Stamps.NONE : shifts.get(i - 1).after,
+                                Stamps.ofMillis(millis + 1 + leadBefore(i)) - 1),
+                        i < shifts.size() ? shifts.get(i).after : through))
+                .filter(span -> span.after < span.through)
+                .toList();
+    }
+
+    private boolean passesOnlyMisdated(int index, long millis, long nowMillis) {
+        return backToMillis(index) < millis
                 && millis <= nowMillis + SKEW_MILLIS
-                && IntStream.range(index, shifts.size())
-                        .anyMatch(step -> fromMillis(step) > nowMillis && backToMillis(step) < millis);
+                && nowMillis < shifts.get(index).takenFromMillis;
     }
 
     /** Returns the time that the clocks went back from. */

@@ -2,19 +2,23 @@ package braid.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.catalog.Catalog;
 import braid.client.Batch;
 import braid.client.Change;
 import braid.client.ReadOptions;
 import braid.client.Reader;
 import braid.client.Start;
+import braid.model.Dates;
 import braid.protocol.KafkaProtocol.FindOffset;
 import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.KafkaProtocol.Offset;
+import braid.shard.ShardProtocol.ClockRead;
 import braid.simulation.check.Write;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -165,6 +169,91 @@ class WrongClocksTest extends Story {
 
         assertThat(read(ReadOptions.feed("changes").from(Start.at(before)).untilNow()))
                 .hasSameSizeAs(writes);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"24,-1,0", "2,1,-1,0", "-1,24,-2,0"})
+    void clocksThatWereCorrectedTooFarHideNothingThatIsRightlyDated(String hours) {
+        start(3, 2, 20, 1);
+        pass(5);
+        Instant before = now();
+        pass(1);
+        List<Write> writes = new ArrayList<>(List.of(save(keyIn(1))));
+        for (String offset : hours.split(",", -1)) {
+            setAllClocks(Duration.ofHours(Integer.parseInt(offset)), false);
+            pass(4);
+            writes.add(save(keyIn(0)));
+        }
+        pass(3);
+
+        assertThat(read(ReadOptions.feed("changes").from(Start.at(before)).untilNow()))
+                .hasSameSizeAs(writes);
+        Offset found = world.await(
+                cluster.operator.call(new FindOffset(changes.id(), 0, Goal.TIMESTAMP, before.toEpochMilli())));
+        assertThat(found.changes()).isZero();
+    }
+
+    @Test
+    void changesThatRightClocksSaveOutOfTheCatalogsReachKeepTheirTimes() {
+        start(6, 2, 20, 1);
+        List<SimNode> near = cluster.replicasOf(Catalog.SHARD);
+        int far = near.containsAll(cluster.replicasOf(0)) ? 1 : 0;
+        assertThat(cluster.replicasOf(far)).doesNotContainAnyElementsOf(near);
+        save(keyIn(0));
+        save(keyIn(1));
+        near.forEach(one -> cluster.replicasOf(far).forEach(other -> network.cut(one.name(), other.name())));
+        near.forEach(node -> node.setClockOffset(Duration.ofHours(-1)));
+        pass(20);
+        Instant before = now();
+        pass(1);
+        Write rightlyDated = save(keyIn(far));
+        setAllClocks(Duration.ZERO, false);
+        network.heal();
+        awaitHealth();
+        pass(10);
+
+        assertThat(read(ReadOptions.feed("changes").from(Start.at(before)).untilNow()))
+                .extracting(Change::stamp)
+                .containsExactly(rightlyDated.position().stamp());
+    }
+
+    @Test
+    void theCatalogsLeaderDoesNotTakeSilenceForAgreementWithItsClock() {
+        start(3, 6, 60, 1);
+        save(6, this::keyIn);
+        assertThat(IntStream.range(0, 6).mapToObj(this::leaderOf)).contains(leaderOf(Catalog.SHARD));
+        network.intercept((from, to, envelope, wire) -> {
+            if (!(envelope.message() instanceof ClockRead)) {
+                wire.accept(envelope, 0);
+            }
+        });
+        leaderOf(Catalog.SHARD).setClockOffset(Duration.ofHours(-1));
+        pass(30);
+
+        assertThat(cluster.datings()).containsOnly(Dates.NONE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-24,false", "24,false", "24,true"})
+    void lagIsTheAgeOfTheOldestChangeWhateverTheClocksDidSince(int hours, boolean savedMeanwhile) {
+        start(3, 2, 20, 1);
+        world.await(cluster.operator.groups().checkpoints("search", "changes", Start.earliest()));
+        if (!savedMeanwhile) {
+            save(keyIn(0));
+        }
+        for (int offset : List.of(hours, 0)) {
+            setAllClocks(Duration.ofHours(offset), false);
+            pass(4);
+            save(keyIn(0));
+        }
+        pass(10);
+
+        assertThat(world.await(cluster.operator.groups().show("search"))
+                        .streams()
+                        .get(0)
+                        .lag()
+                        .millis())
+                .isBetween(savedMeanwhile ? 10_000L : 17_500L, savedMeanwhile ? 15_000L : 20_000L);
     }
 
     private void setAllClocks(Duration offset, boolean restarting) {
