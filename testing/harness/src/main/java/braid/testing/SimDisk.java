@@ -52,6 +52,7 @@ public final class SimDisk implements Disk {
     private boolean stalled;
     private boolean copiesOnWrite;
     private int slowness = 1;
+    private long slowJobsEndMicros;
     private boolean syncFails;
     private long busyMicros;
     private long bytesRead;
@@ -141,6 +142,11 @@ public final class SimDisk implements Disk {
         slowness = times;
     }
 
+    /** Returns whether a job that began while the disk was slow still runs. With many syncs, it far outlasts that time. */
+    public boolean isInSlowJob(long nowMicros) {
+        return nowMicros < slowJobsEndMicros;
+    }
+
     /** While stalled, no worker of this machine begins a job. */
     public void setStalled(boolean value) {
         stalled = value;
@@ -223,6 +229,12 @@ public final class SimDisk implements Disk {
 
     boolean isStalled() {
         return stalled;
+    }
+
+    void onJobUntil(long endMicros) {
+        if (slowness > 1) {
+            slowJobsEndMicros = Math.max(slowJobsEndMicros, endMicros);
+        }
     }
 
     long busyMicros() {

@@ -69,7 +69,9 @@ final class SimWorker implements Calculator {
         }
         long busyBefore = disk.busyMicros();
         Runnable report = jobs.element().perform();
-        process.schedule(disk.busyMicros() - busyBefore, () -> {
+        long micros = disk.busyMicros() - busyBefore;
+        disk.onJobUntil(process.host.world.nowMicros() + micros);
+        process.schedule(micros, () -> {
             jobs.remove();
             if (!jobs.isEmpty()) {
                 wake();

@@ -34,7 +34,7 @@ final class Outage {
 
     void run() {
         faults.suspend();
-        cluster.await("the cluster to heal", faults::isWhole, cluster::toString);
+        cluster.await("the cluster to heal", () -> faults.isWhole() && areDisksQuick(), cluster::toString);
         List<SimNode> voters = cluster.votersOf(random.nextInt(Catalog.SHARD, cluster.plan.shards()));
         SimNode dead = cluster.pick(voters);
         log.accept(dead.name() + " dies");
@@ -58,6 +58,11 @@ final class Outage {
         log.accept(dead.name() + " returns");
         dead.keepDown(false);
         faults.restartOnAnyDisk(dead);
+    }
+
+    /** An absence is recorded on both other disks, so the grace runs only while they work. */
+    private boolean areDisksQuick() {
+        return cluster.nodes.stream().noneMatch(node -> node.host.disk().isInSlowJob(world.nowMicros()));
     }
 
     private void awaitServiceWithout(SimNode dead) {
