@@ -36,6 +36,10 @@ final class Ballot {
         return votes;
     }
 
+    boolean isUnsaved(int node) {
+        return votes.containsKey(node) && !isSaved(node);
+    }
+
     boolean isWon() {
         return (candidateTrusted && members.hasMajority(this::isTrusted)) || isWonUnanimously();
     }

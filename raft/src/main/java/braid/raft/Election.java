@@ -57,7 +57,7 @@ final class Election {
 
     /** Called while there is no leader. */
     void tick() {
-        if (self.isStateSaved() && --ticksLeft <= 0) {
+        if ((self.isStateSaved() || standsUnsaved()) && --ticksLeft <= 0) {
             startTrial();
         }
     }
@@ -108,6 +108,9 @@ final class Election {
     /** Returns the binding round if it is won. It stays open through later trials, as voters' disks may be slow. */
     @Nullable
     Ballot victory() {
+        if (binding != null && binding.isUnsaved(self.node) && self.isStateSaved()) {
+            binding.add(self.node, self.incarnation, vote(true, false));
+        }
         return binding != null && binding.isWon() ? binding : null;
     }
 
@@ -153,16 +156,29 @@ final class Election {
 
     private Ballot canvass(boolean isBinding) {
         Ballot ballot = new Ballot(self.isTrusted(), self.members());
-        ballot.add(self.node, self.incarnation, vote(isBinding, false));
+        boolean unsaved = standsUnsaved();
+        ballot.add(self.node, self.incarnation, vote(isBinding, unsaved));
         for (int voter : ballot.everyone()) {
-            if (voter != self.node) {
-                self.send(
-                        voter,
-                        RaftMessage.ANYONE,
-                        new Canvass(isBinding, self.log.last(), !self.members().isPresent(voter)));
+            Canvass canvass = new Canvass(isBinding, self.log.last(), !self.members().isPresent(voter));
+            if (voter != self.node && unsaved) {
+                self.canvassUnsaved(voter, canvass);
+            } else if (voter != self.node) {
+                self.send(voter, RaftMessage.ANYONE, canvass);
             }
         }
         return ballot;
+    }
+
+    /**
+     * A stuck disk may alone have the newest entries, which the others can get only from a leader. A winner is trusted, so
+     * one that is not must have its log on disk. A learner has no vote that could show whether it has saved the term.
+     */
+    private boolean standsUnsaved() {
+        return !self.isStateSaved()
+                && self.maySpeakUnsaved()
+                && !self.mayFound()
+                && self.members().isPresent(self.node)
+                && (self.isTrusted() || self.log.savedIndex() == self.log.lastIndex());
     }
 
     private void castVote(LogPosition candidateLog) {

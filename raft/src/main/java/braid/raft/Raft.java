@@ -470,6 +470,7 @@ public final class Raft {
         if (victory != null) {
             election().withdraw();
             self.becomeTrusted();
+            self.leadsUnsaved = victory.isUnsaved(self.node);
             // A log starts by naming its members, so that no replica depends on what its maker told it.
             leadership =
                     new Leadership(self, victory.votes(), log.lastIndex() == 0 ? members() : null, inheritedVoters);
@@ -489,6 +490,7 @@ public final class Raft {
         if (leadership != null) {
             leadership.resign();
             leadership = null;
+            self.leadsUnsaved = false;
         }
     }
 

@@ -4,6 +4,7 @@ import static braid.model.Invariants.check;
 
 import braid.raft.RaftMessage.Answer;
 import braid.raft.RaftMessage.Body;
+import braid.raft.RaftMessage.Canvass;
 import braid.raft.RaftMessage.Detour;
 import braid.raft.RaftMessage.Electoral;
 import braid.raft.RaftMessage.Inquiry;
@@ -15,7 +16,8 @@ import java.util.List;
 
 /**
  * What a replica is and knows whatever its role. Nothing that it says leaves before the state it rests on is durable, except
- * that a stuck disk does not hold up what promises nothing. A term that is too high does no harm.
+ * that a stuck disk does not hold up what promises nothing. A term that is too high does no harm. Nor does it hold up a leader
+ * whose voters have saved its term.
  */
 final class Self {
     /** Beyond this, messages that wait for a stuck disk are dropped. Those who asked will ask again. */
@@ -34,6 +36,8 @@ final class Self {
     boolean wantsCommits;
     /** Whether a checkpoint is being copied, during which the log stands still. */
     boolean fetching;
+    /** Whether this replica leads in a term that a majority of the others saved before it could. */
+    boolean leadsUnsaved;
 
     private final List<Held> held = new ArrayList<>();
     private HardState state;
@@ -169,11 +173,16 @@ final class Self {
 
     void send(int to, long toIncarnation, Body body) {
         RaftMessage message = new RaftMessage(shard, term(), incarnation, toIncarnation, body);
-        if (isStateSaved() || (promisesNothing(body) && maySpeakUnsaved())) {
+        if (isStateSaved() || leadsUnsaved || (promisesNothing(body) && maySpeakUnsaved())) {
             dispatch(to, message);
         } else if (held.size() < MAX_HELD) {
             held.add(new Held(stateWrites, to, message));
         }
+    }
+
+    /** Asks for a vote without waiting for the disk. This replica's own must then count as unsaved. */
+    void canvassUnsaved(int voter, Canvass canvass) {
+        dispatch(voter, new RaftMessage(shard, term(), incarnation, RaftMessage.ANYONE, canvass));
     }
 
     void sendAtLeisure(int to, long toIncarnation, Body body) {

@@ -5,6 +5,7 @@ import static braid.replication.Cluster.B;
 import static braid.replication.Cluster.C;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.raft.Role;
 import braid.wire.Bytes;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -65,19 +66,47 @@ class StuckVoterTest {
         cluster.write("afterwards");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCommitThatIsOnlyOnItsDiskReachesTheOthers(boolean stallHasShown) {
+        leaveACommitOnlyOnTheStuckDisk(stallHasShown);
+
+        cluster.write("afterwards");
+        cluster.await(() -> cluster.status(A).role() == Role.LEADER || cluster.status(B).role() == Role.LEADER);
+        cluster.write("under another leader");
+
+        cluster.host(C).disk().setStalled(false);
+        cluster.awaitAgreement();
+    }
+
     @Test
-    void aCommitThatIsOnlyOnItsDiskIsWaitedFor() {
+    void itDoesNotLeadAgainInATermThatItHasForgotten() {
+        leaveACommitOnlyOnTheStuckDisk(true);
+        cluster.await(() -> cluster.status(C).role() == Role.LEADER);
+        long forgotten = cluster.status(C).term();
+
+        cluster.crash(C);
+        cluster.host(C).disk().setStalled(false);
+        cluster.start(C);
+
+        cluster.write("afterwards");
+        cluster.awaitAgreement();
+        assertThat(cluster.status(C).term()).isGreaterThan(forgotten);
+    }
+
+    @Test
+    void itsOwnUnsavedVoteMakesNoMajority() {
         cluster.isolate(B);
         cluster.write("on A and C");
         cluster.host(C).disk().setStalled(true);
 
-        cluster.restartEmpty(A, false);
+        cluster.kill(A);
         cluster.wires.heal();
         cluster.run(10_000);
-        assertThat(cluster.leader(0)).isNull();
+        assertThat(cluster.replicas(C).electionsWon()).isZero();
 
         cluster.host(C).disk().setStalled(false);
-        cluster.awaitAgreement();
+        cluster.write("afterwards");
     }
 
     @Test
@@ -102,5 +131,17 @@ class StuckVoterTest {
 
         cluster.write("afterwards");
         assertThat(cluster.status(A).trusted()).isTrue();
+    }
+
+    private void leaveACommitOnlyOnTheStuckDisk(boolean stallHasShown) {
+        cluster.isolate(B);
+        cluster.write("on A and C");
+        cluster.host(C).disk().setStalled(true);
+        if (stallHasShown) {
+            cluster.ledger(A).propose(Bytes.utf8("never saved by C"));
+            cluster.run(2_000);
+        }
+        cluster.restartEmpty(A, false);
+        cluster.wires.heal();
     }
 }

@@ -12,12 +12,12 @@ final class Healing {
     private final State state;
     private final int up;
 
-    private Healing(Protocol protocol, State from, int up) {
+    private Healing(Protocol protocol, State from, int up, boolean disksWork) {
         this.protocol = protocol;
         this.state = from.copy();
         this.up = up;
         for (int node = 0; node < state.size(); node++) {
-            if (state.node(node).isStuck()) {
+            if (disksWork && state.node(node).isStuck()) {
                 state.edit(node).stuckInTerm = 0;
             }
         }
@@ -29,11 +29,28 @@ final class Healing {
         for (int node = 0; node < state.size(); node++) {
             present |= state.node(node).phase == Phase.REMOVED ? 0 : only(node);
         }
-        String broken = new Healing(protocol, state, present).run("service does not return with all nodes up");
+        String broken = new Healing(protocol, state, present, true).run("service does not return with all nodes up");
+        if (broken == null && hasOneStuckOfThree(state)) {
+            broken = new Healing(protocol, state, present, false).run("service does not return beside a stuck disk");
+        }
         return broken == null && isDownToTwo(state)
-                ? new Healing(protocol, state, state.committed.config.voters())
+                ? new Healing(protocol, state, state.committed.config.voters(), true)
                         .run("service does not return without the absent voter")
                 : broken;
+    }
+
+    /** Returns whether one disk is stuck, and no leader has begun to change the three voters. */
+    private static boolean hasOneStuckOfThree(State state) {
+        int stuck = 0;
+        for (int node = 0; node < state.size(); node++) {
+            stuck += state.node(node).isStuck() ? 1 : 0;
+        }
+        for (Log log : state.appended) {
+            if (log != null && log.configIndex > 1) {
+                return false;
+            }
+        }
+        return stuck == 1 && Integer.bitCount(state.committed.config.voters()) == 3;
     }
 
     /** Returns whether a step to two voters is finished and committed, and no leader has begun to add a third. */
@@ -97,7 +114,9 @@ final class Healing {
         for (int node = 0; node < state.size(); node++) {
             if (has(up, node) && state.node(node).takesPart() && protocol.sent(state, term, node) != null) {
                 protocol.greet(state, node, term);
-                protocol.save(state, node, term, state.appendedIn(term));
+                if (!state.node(node).isStuck()) {
+                    protocol.save(state, node, term, state.appendedIn(term));
+                }
             }
         }
         return state.committed.term == term;

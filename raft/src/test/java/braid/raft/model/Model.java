@@ -161,7 +161,13 @@ final class Model {
                 }
                 return;
             }
-            take("finds its disk working", next -> next.edit(self).stuckInTerm = 0);
+            take("finds its disk working", next -> {
+                next.edit(self).stuckInTerm = 0;
+                next.edit(self).heardUnsaved &= ~only(self);
+                if (node.phase == Phase.STANDING && state.entries < bounds.entries && protocol.isElected(next.node(self))) {
+                    protocol.lead(next, self);
+                }
+            });
             for (int each = node.stuckInTerm; each < node.term && node.takesPart(); each++) {
                 int term = each;
                 for (Log prefix = protocol.sent(state, term, self);

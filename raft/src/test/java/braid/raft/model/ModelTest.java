@@ -53,6 +53,13 @@ class ModelTest {
         assertThat(outcome.broken()).as(outcome.story()).isNull();
     }
 
+    @Test
+    void aStuckVoterMustStand() {
+        Outcome outcome = search(new Model(new Bounds(Start.ALL_IN, 3, 2, 2, 1, 1), Rule.STUCK_VOTER_STANDS));
+
+        assertThat(outcome.broken()).as(outcome.story()).contains("service does not return beside a stuck disk");
+    }
+
     private static Outcome search(Model model) {
         return Search.run(model, 1, 23);
     }

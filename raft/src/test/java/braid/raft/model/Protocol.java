@@ -92,7 +92,7 @@ final class Protocol {
         Node node = state.node(candidate);
         Config config = node.log.config;
         if (!has(backers, candidate)
-                || node.isStuck()
+                || (node.isStuck() && !(follows(Rule.STUCK_VOTER_STANDS) && has(config.voters(), candidate)))
                 || !has(follows(Rule.LEARNER_STANDS) ? config.all() : config.voters(), candidate)) {
             return false;
         }

@@ -28,6 +28,8 @@ enum Rule {
     UNSAVED_ONLY_IF_UNANIMOUS,
     /** And then a majority must have saved theirs. */
     MAJORITY_SAVES_THE_TERM,
+    /** A voter whose disk is stuck may stand, with such a vote of its own. */
+    STUCK_VOTER_STANDS,
     /** The limit of the promise: only one disk at a time has lost data. */
     ONE_LOST_DISK
 }
