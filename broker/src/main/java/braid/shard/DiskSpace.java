@@ -3,6 +3,7 @@ package braid.shard;
 import braid.host.Host;
 import braid.link.Futures;
 import braid.partition.Storage;
+import braid.replication.FreeSpace;
 import java.io.IOException;
 
 /**
@@ -11,17 +12,21 @@ import java.io.IOException;
  * <p>The free space is polled, so that a quiet node knows before a write comes. A write that has found no room counts
  * as well, because a quota does not show in the free space.
  */
-final class DiskSpace {
+final class DiskSpace implements FreeSpace {
     private static final long POLL_MICROS = 250_000;
 
     /** A byte is saved in the journal and in history, and a node follows about two shards for each that it leads. */
     private static final int DISK_BYTES_PER_ADMITTED_BYTE = 6;
+
+    /** An entry is saved in the journal and in history, and the journal may copy it before that. */
+    private static final int DISK_BYTES_PER_ENTRY_BYTE = 3;
 
     private final Host host;
     private final Storage storage;
     private final long neededBytes;
     private long freeBytes = Long.MAX_VALUE;
     private long admittedBytes;
+    private long entryBytes;
 
     DiskSpace(Host host, Storage storage, long neededBytes) {
         this.host = host;
@@ -30,8 +35,23 @@ final class DiskSpace {
         poll();
     }
 
-    boolean isFull() {
+    @Override
+    public boolean isFull() {
         return freeBytes < neededBytes || storage.isWaitingForRoom();
+    }
+
+    @Override
+    public long freeBytes() {
+        return freeBytes;
+    }
+
+    @Override
+    public boolean admitEntries(long bytes) {
+        if (entryBytes > freeBytes / DISK_BYTES_PER_ENTRY_BYTE) {
+            return false;
+        }
+        entryBytes += bytes;
+        return true;
     }
 
     /**
@@ -54,6 +74,7 @@ final class DiskSpace {
                 answer -> {
                     freeBytes = answer;
                     admittedBytes = 0;
+                    entryBytes = 0;
                     host.loop().schedule(POLL_MICROS, this::poll);
                 },
                 host.loop()::fail);

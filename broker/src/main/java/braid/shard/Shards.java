@@ -117,7 +117,7 @@ public final class Shards {
         // A window takes about half its size on disk.
         this.diskSpace =
                 new DiskSpace(context.host(), storage, context.config().tuning().windowBytes() / 2);
-        replicas.watchDisk(diskSpace::isFull);
+        replicas.watchDisk(diskSpace);
         context.counters().add("elections_total", replicas::electionsWon);
         context.peers().onLost(replicas::onPeerLost);
         context.loop().every(HEARTBEAT_MICROS, () -> all().forEach(leading.dateCheck::check));

@@ -215,6 +215,15 @@ public final class Journal {
         return writeRefused || spares.isFull();
     }
 
+    /** Returns how much more can be appended to the files that were written in advance. */
+    public long preparedBytes() {
+        return spares.bytes() + (openFile().isKept() ? 0 : Math.max(0, segmentBytes - length));
+    }
+
+    public int segmentBytes() {
+        return segmentBytes;
+    }
+
     /** Returns whether a sync is held up by a write that found no room. */
     public boolean isWaitingForRoom() {
         return writeRefused;

@@ -90,6 +90,11 @@ final class Spares {
         replenish();
     }
 
+    /** Returns the size of the files that are ready, or soon will be without new room. */
+    long bytes() {
+        return (long) (ready.size() + returned.size() + (inHand == null ? 0 : 1)) * segmentBytes;
+    }
+
     /** Returns whether a file is wanted for which there is no room. */
     boolean isFull() {
         return full;

@@ -34,6 +34,13 @@ public interface Environment {
     /** Returns whether another node has said that its disk is full. */
     boolean isDiskFull(int node);
 
+    /**
+     * Returns whether a follower has room on its disk for entries, and if so counts them.
+     *
+     * @param behind whether it would still lack some that are committed
+     */
+    boolean admitEntries(Members members, long bytes, boolean behind);
+
     /** Starts to copy what a checkpoint refers to. {@link Raft#onFetched} or {@link Raft#onFetchFailed} follows. */
     void fetch(Checkpoint checkpoint, int fromNode);
 

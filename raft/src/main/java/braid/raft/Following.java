@@ -94,12 +94,17 @@ final class Following {
         }
         LogPosition previous = append.previous();
         if (!has(previous.index(), previous.term())) {
+            if (!admits(List.of(), self.log.lastIndex())) {
+                return; // A rejection would only bring the same entries again. The leader goes on probing.
+            }
             long hint = Math.max(self.log.lastPossibleMatch(previous), self.log.baseIndex());
             self.send(
                     node, RaftMessage.ANYONE, new Reject(previous.index(), self.log.position(hint), self.isTrusted()));
             return;
         }
-        boolean hasRoom = self.log.bytesAfter(self.log.savedIndex()) < self.budgets.unsavedBytes();
+        boolean hasRoom = !append.entries().isEmpty()
+                && self.log.bytesAfter(self.log.savedIndex()) < self.budgets.unsavedBytes()
+                && admits(append.entries(), previous.index() + append.entries().size());
         List<Entry> entries = hasRoom ? append.entries() : List.of();
         int known = 0;
         while (known < entries.size()
@@ -156,6 +161,14 @@ final class Following {
         leader = node;
         believed = self.reaches(node);
         doubting = false;
+    }
+
+    private boolean admits(List<Entry> entries, long through) {
+        long bytes = 0;
+        for (Entry entry : entries) {
+            bytes += entry.payload().length();
+        }
+        return self.environment.admitEntries(self.members(), bytes, through < leaderCommit);
     }
 
     /** Returns whether the log has this entry of the leader's, or had it before a checkpoint. */

@@ -203,12 +203,15 @@ final class Leadership {
         }
     }
 
-    /** Returns the index after which some follower needs the log and is near enough to be kept it. */
+    /**
+     * Returns the index after which some follower needs the log and is near enough to be kept it.
+     * A full one is kept none. It would have to find room for all of it, while a checkpoint leaves out what has expired.
+     */
     long neededAfter() {
         long index = Long.MAX_VALUE;
         for (Progress follower : followers) {
             long allowed = self.reaches(follower.node) ? self.budgets.catchUpBytes() : self.budgets.awayBytes();
-            if (follower.settled() >= self.log.baseIndex() && self.log.bytesAfter(follower.settled()) <= allowed) {
+            if (!self.environment.isDiskFull(follower.node) && follower.settled() >= self.log.baseIndex() && self.log.bytesAfter(follower.settled()) <= allowed) {
                 index = Math.min(index, follower.settled());
             }
         }

@@ -146,7 +146,7 @@ public final class RaftLog {
         return checkpoint;
     }
 
-    long checkpointIndex() {
+    public long checkpointIndex() {
         return checkpoint == null ? 0 : checkpoint.index();
     }
 

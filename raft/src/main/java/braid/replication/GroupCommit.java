@@ -11,7 +11,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Writes every replica's records to the journal, and syncs them together, one sync at a time. */
@@ -27,6 +26,9 @@ final class GroupCommit {
 
         /** Returns the steps that write again all that is still needed from before this segment. */
         List<Runnable> copiesFor(long segment);
+
+        /** Returns about how much those steps write, if they are for the open segment. */
+        long bytesToCopy();
     }
 
     private final Loop loop;
@@ -38,7 +40,7 @@ final class GroupCommit {
     private final Queue<Runnable> copies = new ArrayDeque<>();
     private List<Runnable> waiters = new ArrayList<>();
     private Loop.@Nullable Timer lingering;
-    private BooleanSupplier isDiskFull = () -> false;
+    private FreeSpace freeSpace = FreeSpace.AMPLE;
     private boolean written;
     private boolean syncing;
     private int ticksSyncing;
@@ -96,15 +98,24 @@ final class GroupCommit {
     }
 
     boolean isFull() {
-        return journal.isFull() || isDiskFull.getAsBoolean();
+        return journal.isFull() || freeSpace.isFull();
     }
 
     boolean isWaitingForRoom() {
         return journal.isWaitingForRoom();
     }
 
-    void watchDisk(BooleanSupplier isFull) {
-        isDiskFull = isFull;
+    void watchDisk(FreeSpace space) {
+        freeSpace = space;
+    }
+
+    FreeSpace freeSpace() {
+        return freeSpace;
+    }
+
+    /** Returns whether half a segment would be left without new room, which is plenty for the catalog. */
+    boolean leavesRoomAfter(long bytes) {
+        return journal.preparedBytes() - bytes >= journal.segmentBytes() / 2;
     }
 
     boolean isStuck() {
@@ -127,7 +138,7 @@ final class GroupCommit {
 
     /** Starts a sync if one is needed, now or after a short wait. */
     void flush() {
-        if (syncing || (!written && waiters.isEmpty() && copies.isEmpty() && journal.releaseWanted() <= releasing)) {
+        if (syncing || (!written && waiters.isEmpty() && copies.isEmpty() && !isReleaseDue())) {
             return;
         }
         long wait = linger.microsLeft(loop.nowMicros());
@@ -156,7 +167,7 @@ final class GroupCommit {
 
     /** Copies only so much with each sync, so that many shards make neither a stall nor a huge buffer. */
     private void copyForward() {
-        if (copies.isEmpty() && journal.releaseWanted() > releasing) {
+        if (copies.isEmpty() && isReleaseDue()) {
             long segment = journal.releaseWanted();
             releasing = segment;
             copies.addAll(listener.copiesFor(segment));
@@ -168,6 +179,12 @@ final class GroupCommit {
             copies.remove().run();
         }
         copying = false;
+    }
+
+    /** A copy that does not fit would free nothing, and hold up all that comes after it. */
+    private boolean isReleaseDue() {
+        return journal.releaseWanted() > releasing
+                && (!isFull() || listener.bytesToCopy() - journal.preparedBytes() <= freeSpace.freeBytes());
     }
 
     private void onSynced(List<Runnable> served) {

@@ -5,6 +5,7 @@ import braid.raft.Checkpoint;
 import braid.raft.Entry;
 import braid.raft.Environment;
 import braid.raft.HardState;
+import braid.raft.Members;
 import braid.raft.Raft;
 import braid.raft.RaftMessage;
 import java.util.List;
@@ -93,6 +94,11 @@ final class ReplicaIo implements Environment {
     @Override
     public boolean isDiskFull(int other) {
         return node.contacts().isDiskFull(other);
+    }
+
+    @Override
+    public boolean admitEntries(Members members, long bytes, boolean behind) {
+        return node.room().admit(shard, members, bytes, behind);
     }
 
     @Override

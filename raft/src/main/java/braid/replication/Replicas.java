@@ -25,7 +25,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -57,6 +56,7 @@ public final class Replicas {
     private final Absences absences;
     private final Applier applier;
     private final LogMemory memory;
+    private final JournalRoom room;
     private final Runnable flush = this::flush;
     private final Map<Integer, HostedReplica> byShard = new TreeMap<>();
     /** A copy to go through, since a state machine may add or remove replicas. */
@@ -75,7 +75,8 @@ public final class Replicas {
         this.factory = factory;
         contacts = new Contacts(self, loop.random().nextLong() | 1, transport, new ContactEvents(), processes);
         commits = new GroupCommit(loop, journal, 4 * budgets.appendBytes(), new SyncEvents());
-        surroundings = new Surroundings(self, loop, contacts, commits, budgets, this::wake, () -> electionsWon++);
+        room = new JournalRoom(commits, self, this::canSave);
+        surroundings = new Surroundings(self, loop, contacts, commits, room, budgets, this::wake, () -> electionsWon++);
         absences = new Absences(surroundings, this::create);
     }
 
@@ -261,8 +262,8 @@ public final class Replicas {
     }
 
     /** Adds a test for a full disk to the journal's own, for the state machines' files. */
-    public void watchDisk(BooleanSupplier isFull) {
-        commits.watchDisk(isFull);
+    public void watchDisk(FreeSpace space) {
+        commits.watchDisk(space);
     }
 
     /** Returns whether this node's disk is full. It then passes its leaderships on, and tells its peers. */
@@ -281,7 +282,7 @@ public final class Replicas {
 
     /** Returns whether no more entries can be taken, for want of room in the journal or in memory. */
     public boolean isWaitingForRoom() {
-        return commits.isWaitingForRoom() || memory.isBackedUp();
+        return commits.isWaitingForRoom() || room.isRefusing() || memory.isBackedUp();
     }
 
     /** Returns the voters whose disks are full, unless the reachable others are a majority. */
@@ -383,16 +384,20 @@ public final class Replicas {
         wake();
     }
 
+    private void sizeJournal() {
+        commits.expectObsoleteWithin(usualLogBytes() * 3 / 2);
+    }
+
     /**
      * Busy shards take turns in the journal, so each reaches its next checkpoint after about one of every other's. Idle
      * shards count too, since each release copies their checkpoints.
      */
-    private void sizeJournal() {
+    private long usualLogBytes() {
         long windows = (long) Math.min(all.size(), MOST_BUSY_SHARDS)
                 * surroundings.budgets().appendBytes();
         long checkpoints =
                 all.stream().mapToLong(HostedReplica::bytesBetweenCheckpoints).sum();
-        commits.expectObsoleteWithin(Math.max(windows, checkpoints) * 3 / 2);
+        return Math.max(windows, checkpoints);
     }
 
     private void tick() {
@@ -400,6 +405,7 @@ public final class Replicas {
         contacts.tick();
         commits.tick();
         memory.tick(all);
+        room.tick(all, usualLogBytes());
         all.forEach(replica -> replica.touch().tick());
         watchContacts();
         wake();
@@ -529,6 +535,14 @@ public final class Replicas {
             copies.add(absences::copyForward);
             processes.nodes().forEach(node -> copies.add(() -> saveProcesses(processes.of(node))));
             return copies;
+        }
+
+        @Override
+        public long bytesToCopy() {
+            return all.stream()
+                    .map(replica -> replica.raft().log())
+                    .mapToLong(log -> log.payloadBytesAfter(log.checkpointIndex()))
+                    .sum();
         }
     }
 }

@@ -13,6 +13,7 @@ record Surroundings(
         Loop loop,
         Contacts contacts,
         GroupCommit commits,
+        JournalRoom room,
         Budgets budgets,
         Runnable wake,
         Runnable onElected) {}

@@ -4,7 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.config.NodeConfig.Policy;
 import braid.config.NodeConfig.Tuning;
+import braid.host.Disk;
+import braid.shard.Registers.Put;
 import braid.simulation.SimCluster.Plan;
+import braid.wire.Bytes;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -54,6 +59,50 @@ class FreeingRoomTest extends Story {
     }
 
     @Test
+    void theJournalTakesNoneOfWhatRetentionFrees() {
+        start(new Plan(3, 12, keeping(Duration.ofSeconds(40)), LONG_FILES), 120, 1);
+        writeMegabytes(1);
+        pass(1);
+        node(2).host.disk().fill(0);
+        pass(1);
+        long journal = journalBytesOf(node(2));
+
+        writeMegabytes(1);
+        pass(2);
+        node(2).host.disk().fill(20_000);
+        pass(2);
+
+        assertThat(journalBytesOf(node(2))).isLessThanOrEqualTo(journal + 16_384);
+        await(() -> isReady(node(2)));
+    }
+
+    @Test
+    void theRetentionCanBeLoweredWithTheHelpOfADiskThatFilledUnderLoad() {
+        start(new Plan(3, 3, Policy.DEFAULT, LONG_FILES), 30, 1);
+        writeMegabytes(2);
+        fillWithHistory(node(2));
+        node(2).host.disk().fill(0);
+        node(1).host.disk().fill(0);
+        node(0).host.kill();
+        pass(2);
+
+        lowerTheRetention();
+    }
+
+    @Test
+    void theRetentionCanBeLoweredThoughAnEntryFitsNoJournal() {
+        start(3, 2, 20, 1);
+        cluster.nodes.forEach(node -> node.host.disk().fill(0));
+        pass(1);
+        var tooLarge = SimCluster.shardOn(leaderOf(0), 0)
+                .update(List.of(new Put("key", Put.ANY, Bytes.of(new byte[200_000]))));
+        pass(1);
+        assertThat(tooLarge).isNotDone();
+
+        lowerTheRetention();
+    }
+
+    @Test
     void aDrainFreesAFullDisk() {
         start(new Plan(3, 3, Policy.DEFAULT, LONG_FILES), 30, 1);
         fillWithHistory(node(2));
@@ -85,6 +134,25 @@ class FreeingRoomTest extends Story {
         long copied = small.counter("history_copied_bytes_total");
         pass(30);
         assertThat(small.counter("history_copied_bytes_total")).isEqualTo(copied);
+    }
+
+    private void lowerTheRetention() {
+        var admin = cluster.operator.admin();
+        var changed = admin.previewSettings(Duration.ofMinutes(1), null, null).thenCompose(admin::changeSettings);
+        pass(30);
+        assertThat(changed).isCompleted();
+    }
+
+    private static long journalBytesOf(SimNode node) {
+        long bytes = 0;
+        for (String name : node.host.disk().list("journal-")) {
+            try (Disk.File file = node.host.disk().open(name)) {
+                bytes += file.size();
+            } catch (IOException problem) {
+                throw new UncheckedIOException(problem);
+            }
+        }
+        return bytes;
     }
 
     private void fillWithHistory(SimNode node) {
