@@ -43,6 +43,7 @@ public final class Peers {
         Link link;
 
         boolean failed;
+        boolean turnedAway;
         long warnAt = Long.MIN_VALUE;
         long redialAt = Long.MIN_VALUE;
         long usedAt;
@@ -96,6 +97,12 @@ public final class Peers {
             anyFailed |= each.getValue().isLost();
         }
         return anyFailed;
+    }
+
+    /** Returns whether the last attempt found no process at a node's address. */
+    public boolean isGone(int node) {
+        Peer peer = peers.get(node);
+        return peer != null && peer.turnedAway && (peer.link == null || peer.link.remote() == null);
     }
 
     /** Returns for how long a node has been tried in vain. Asking starts the attempts, and keeps them going. */
@@ -164,6 +171,7 @@ public final class Peers {
                 loop.fail(reason); // Another process runs as this node.
             } else if (peer.link == link) {
                 peer.link = null;
+                peer.turnedAway = link.wasTurnedAway();
                 peer.redialAt = loop.nowMicros() + REDIAL_MICROS;
                 warnIfRefused(peer, address, reason);
                 lose(node, peer, link);

@@ -17,4 +17,9 @@ record PeerTransport(Peers peers) implements Transport {
         Link link = peers.to(node);
         return link != null && link.isWritable();
     }
+
+    @Override
+    public boolean isGone(int node) {
+        return peers.isGone(node);
+    }
 }

@@ -92,7 +92,7 @@ public final class ControlProtocol implements Vocabulary.Protocol {
 
     /** The sender is about to stop, so it must not be handed leadership. */
     @Tag(170)
-    record Leaving() implements Message {}
+    record Leaving() implements Request<Done> {}
 
     /** Asks a node with which the sender shares a shard how long things take there. */
     @Tag(177)

@@ -1,10 +1,13 @@
 package braid.control;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import braid.catalog.CatalogCopy;
 import braid.catalog.Schema.Holding;
 import braid.control.ControlProtocol.Leaving;
+import braid.link.Futures;
+import braid.link.LinkProtocol.Done;
 import braid.peer.NodeContext;
 import braid.raft.FollowerView;
 import braid.replication.Replica;
@@ -31,6 +34,9 @@ final class Handover {
 
     private static final long LEAVING_MICROS = 10_000_000;
     private static final long LEAVE_LIMIT_MICROS = 3_000_000;
+    /** Outlasts the wait for a silent voter, and the commits that mark it absent. */
+    private static final long ROLL_LIMIT_MICROS = 7_000_000;
+
     private static final long LEAVE_STEP_MICROS = 20_000;
 
     private final NodeContext context;
@@ -41,15 +47,17 @@ final class Handover {
     private final Map<Integer, Long> copyingUntil = new HashMap<>();
     private final Map<Integer, Long> leavingUntil = new HashMap<>();
     private boolean leaving;
+    private int unansweredPeers;
 
     Handover(NodeContext context, Replicas replicas, CatalogCopy catalog) {
         this.context = context;
         this.replicas = replicas;
         this.catalog = catalog;
-        context.dispatcher().on(Leaving.class, (link, message) -> {
+        context.dispatcher().serve(Leaving.class, (link, message) -> {
             leavingUntil.put(link.node(), context.loop().nowMicros() + LEAVING_MICROS);
             replicas.onStopping(link.node());
             link.onClosed(reason -> leavingUntil.remove(link.node()));
+            return completedFuture(new Done());
         });
     }
 
@@ -73,28 +81,40 @@ final class Handover {
         }
     }
 
-    /** Completes once this node leads nothing that another could, and could return without a neighbour that is dead, or after a few seconds. */
+    /** Completes once this node leads nothing that another could, and its shards know which neighbours are there, or after a few seconds. */
     CompletableFuture<Void> leave() {
         leaving = true;
         replicas.onStopping(context.self());
         replicas.shards().stream()
                 .flatMap(shard -> catalog.replicasOf(shard).stream())
                 .distinct()
-                .forEach(peer -> context.peers().send(peer, new Leaving()));
+                .forEach(this::tellOfLeaving);
         CompletableFuture<Void> left = new CompletableFuture<>();
-        passAllOn(context.loop().nowMicros() + LEAVE_LIMIT_MICROS, left);
+        passAllOn(context.loop().nowMicros(), left);
         return left;
     }
 
-    private void passAllOn(long deadline, CompletableFuture<Void> left) {
+    /** A peer that has only just fallen silent still seems to be there. So each must answer, or come into doubt. */
+    private void tellOfLeaving(int peer) {
+        unansweredPeers++;
+        Futures.whenDone(
+                context.loop(),
+                context.peers().call(peer, new Leaving()),
+                done -> unansweredPeers--,
+                lost -> unansweredPeers--);
+    }
+
+    private void passAllOn(long since, CompletableFuture<Void> left) {
         boolean leads = false;
         for (int shard : replicas.shards()) {
             ReplicaStatus replica = requireNonNull(replicas.status(shard));
             leads |= replica.survivesLossOf(context.self());
             passOn(replica);
         }
-        if ((leads || replicas.hasUnrecordedAbsence()) && context.loop().nowMicros() < deadline) {
-            context.loop().schedule(LEAVE_STEP_MICROS, () -> passAllOn(deadline, left));
+        long waited = context.loop().nowMicros() - since;
+        if (((leads || unansweredPeers > 0) && waited < LEAVE_LIMIT_MICROS)
+                || (replicas.hasOutdatedRoll() && waited < ROLL_LIMIT_MICROS)) {
+            context.loop().schedule(LEAVE_STEP_MICROS, () -> passAllOn(since, left));
         } else {
             // The last successor may still need this node's vote.
             context.loop().schedule(LEAVE_STEP_MICROS, () -> left.complete(null));

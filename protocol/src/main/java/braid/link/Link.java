@@ -52,6 +52,7 @@ public final class Link {
     private @Nullable Hello remote;
     private @Nullable BraidException closed;
     private boolean doomed;
+    private boolean turnedAway;
     private long toldCluster;
     private long lastCall;
     private long sent;
@@ -90,6 +91,11 @@ public final class Link {
 
     public boolean isOpen() {
         return closed == null;
+    }
+
+    /** Returns whether the connection was refused or broke before a greeting. A process that only stalls stays silent instead. */
+    public boolean wasTurnedAway() {
+        return turnedAway;
     }
 
     /** Returns whether the other side's answer is overdue. */
@@ -385,6 +391,7 @@ public final class Link {
 
         @Override
         public void onClosed(String reason) {
+            turnedAway |= closed == null && remote == null;
             close(unavailable(reason));
         }
     }

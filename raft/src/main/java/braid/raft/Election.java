@@ -159,7 +159,8 @@ final class Election {
         boolean unsaved = standsUnsaved();
         ballot.add(self.node, self.incarnation, vote(isBinding, unsaved));
         for (int voter : ballot.everyone()) {
-            Canvass canvass = new Canvass(isBinding, self.log.last(), !self.members().isPresent(voter));
+            Canvass canvass =
+                    new Canvass(isBinding, self.log.last(), !self.members().isPresent(voter));
             if (voter != self.node && unsaved) {
                 self.canvassUnsaved(voter, canvass);
             } else if (voter != self.node) {

@@ -211,7 +211,9 @@ final class Leadership {
         long index = Long.MAX_VALUE;
         for (Progress follower : followers) {
             long allowed = self.reaches(follower.node) ? self.budgets.catchUpBytes() : self.budgets.awayBytes();
-            if (!self.environment.isDiskFull(follower.node) && follower.settled() >= self.log.baseIndex() && self.log.bytesAfter(follower.settled()) <= allowed) {
+            if (!self.environment.isDiskFull(follower.node)
+                    && follower.settled() >= self.log.baseIndex()
+                    && self.log.bytesAfter(follower.settled()) <= allowed) {
                 index = Math.min(index, follower.settled());
             }
         }

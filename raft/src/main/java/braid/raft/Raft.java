@@ -331,9 +331,9 @@ public final class Raft {
         return leadership != null && leadership.proposer() == self.node && index >= leadership.firstIndex();
     }
 
-    /** Returns whether the shard would wait for a third voter that is out of reach, if this replica restarted now. */
-    public boolean hasUnrecordedAbsence() {
-        return rollCall.hasUnrecordedAbsence();
+    /** Returns whether a voter has gone or come back, and the shard could do without this replica once that is committed. */
+    public boolean hasOutdatedRoll() {
+        return rollCall.isOutdated();
     }
 
     public boolean isAside() {

@@ -8,13 +8,13 @@ import java.util.TreeMap;
 /**
  * Notices that one of three voters has been out of reach for long. Once both of the others have, the leader marks it
  * absent, and they can restart without it. The price is that it cannot stand in for either until it is back in the log,
- * so this waits for longer than a restart or a hiccup takes. It does not wait if one of the two is about to stop, since
- * that one could not come back without the third.
+ * so this waits for longer than a restart or a hiccup takes. It does not wait if the third's process has ended and one of the
+ * two is about to stop, since neither could then come back without the other. A third that is only silent may yet stand in.
  */
 final class RollCall {
     private static final long PATIENCE_TICKS = 5_000_000 / Raft.TICK_MICROS;
     private static final long REPEAT_TICKS = 500_000 / Raft.TICK_MICROS;
-    private static final long STOPPING_TICKS = 4_000_000 / Raft.TICK_MICROS;
+    private static final long STOPPING_TICKS = 8_000_000 / Raft.TICK_MICROS;
     private static final int NOBODY = -1;
 
     private final Self self;
@@ -34,11 +34,21 @@ final class RollCall {
         }
     }
 
-    /** Returns whether just one of three voters is out of reach, and no commit says so yet. */
-    boolean hasUnrecordedAbsence() {
+    /** Returns whether a voter has gone out of reach or come back, and no commit says so yet. */
+    boolean isOutdated() {
+        return self.isTrusted() && (hasUnrecordedAbsence() || hasUnrecordedReturn());
+    }
+
+    private boolean hasUnrecordedReturn() {
+        Members committed = self.log.membersAt(self.commit());
+        return committed.isPresent(self.node)
+                && committed.voters().stream().allMatch(self::reaches)
+                && (committed.isInFlux() || self.members().isInFlux());
+    }
+
+    private boolean hasUnrecordedAbsence() {
         List<Integer> voters = self.log.membersAt(self.commit()).presentOrFormer();
-        return self.isTrusted()
-                && voters.size() == 3
+        return voters.size() == 3
                 && voters.contains(self.node)
                 && voters.stream().filter(self::reaches).count() == 2;
     }
@@ -68,7 +78,9 @@ final class RollCall {
 
     boolean misses(int voter) {
         return voter == unreached
-                && (ticks >= PATIENCE_TICKS || stopping.keySet().stream().anyMatch(self::reaches))
+                && (ticks >= PATIENCE_TICKS
+                        || (self.environment.isGone(voter)
+                                && stopping.keySet().stream().anyMatch(self::reaches)))
                 && isUnreached(voter)
                 && self.members().present().size() == 3;
     }

@@ -58,6 +58,10 @@ final class Contacts {
         return contact != null && contact.isDiskFull();
     }
 
+    boolean isGone(int node) {
+        return transport.isGone(node);
+    }
+
     boolean isWritable(int node) {
         return transport.isWritable(node);
     }

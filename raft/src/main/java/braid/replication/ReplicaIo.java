@@ -67,6 +67,11 @@ final class ReplicaIo implements Environment {
     }
 
     @Override
+    public boolean isGone(int other) {
+        return node.contacts().isGone(other);
+    }
+
+    @Override
     public boolean isWritable(int other) {
         return node.contacts().isWritable(other);
     }

@@ -159,14 +159,14 @@ public final class Replicas {
         contacts.lose(node);
     }
 
-    /** A node, maybe this one, is about to stop. Its shards record at once if another voter is out of reach. */
+    /** A node, maybe this one, is about to stop. Its shards record at once if another voter's process has ended. */
     public void onStopping(int node) {
         all.forEach(replica -> replica.touch().onStopping(node));
     }
 
-    /** Returns whether some shard would wait for a node that is out of reach, if this one restarted now. */
-    public boolean hasUnrecordedAbsence() {
-        return all.stream().anyMatch(replica -> replica.raft().hasUnrecordedAbsence());
+    /** Returns whether some shard has yet to record that a voter has gone or come back, which it cannot without this node. */
+    public boolean hasOutdatedRoll() {
+        return all.stream().anyMatch(replica -> replica.raft().hasOutdatedRoll());
     }
 
     /**

@@ -8,4 +8,9 @@ public interface Transport {
 
     /** Returns false while so much is queued for a node that entries should wait. */
     boolean isWritable(int node);
+
+    /** Returns whether a node's process is known to have ended, and not just to be silent. */
+    default boolean isGone(int node) {
+        return false;
+    }
 }

@@ -72,7 +72,8 @@ class StuckVoterTest {
         leaveACommitOnlyOnTheStuckDisk(stallHasShown);
 
         cluster.write("afterwards");
-        cluster.await(() -> cluster.status(A).role() == Role.LEADER || cluster.status(B).role() == Role.LEADER);
+        cluster.await(() ->
+                cluster.status(A).role() == Role.LEADER || cluster.status(B).role() == Role.LEADER);
         cluster.write("under another leader");
 
         cluster.host(C).disk().setStalled(false);

@@ -164,7 +164,9 @@ final class Model {
             take("finds its disk working", next -> {
                 next.edit(self).stuckInTerm = 0;
                 next.edit(self).heardUnsaved &= ~only(self);
-                if (node.phase == Phase.STANDING && state.entries < bounds.entries && protocol.isElected(next.node(self))) {
+                if (node.phase == Phase.STANDING
+                        && state.entries < bounds.entries
+                        && protocol.isElected(next.node(self))) {
                     protocol.lead(next, self);
                 }
             });

@@ -9,10 +9,10 @@ import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** On SIGTERM or Ctrl-C, hands a node's leaderships to other nodes first. That saves an election, and nothing else. */
+/** On SIGTERM or Ctrl-C, hands a node's leaderships to other nodes first. That saves waits, and no data depends on it. */
 final class Farewell {
     private static final Logger LOG = LoggerFactory.getLogger(Farewell.class);
-    private static final long PATIENCE_SECONDS = 5;
+    private static final long PATIENCE_SECONDS = 9;
 
     private Farewell() {}
 

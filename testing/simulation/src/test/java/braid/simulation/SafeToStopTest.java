@@ -81,6 +81,49 @@ class SafeToStopTest extends Story {
         save(30, i -> "key" + i);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void aNodeThatIsStoppedJustAsAnotherFallsSilentReturnsWithoutIt(int silent) {
+        SimNode stopped = node((silent + 1) % 3);
+        network.isolate(node(silent).name());
+
+        stopped.stop();
+        await(() -> !stopped.host.isUp());
+        stopped.restart();
+
+        save(30, i -> "key" + i);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {500, 1_000, 2_500, 4_900})
+    void aNodeThatStallsWhileAnotherStopsGoesOnWithoutIt(int millis) {
+        node(2).host.pause();
+        world.runFor(Duration.ofMillis(300));
+        world.schedule((millis - 300) * 1_000L, node(2).host::resume);
+
+        node(1).stop();
+        await(() -> !node(1).host.isUp());
+
+        save(30, i -> "key" + i);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aNodeThatStopsFirstLetsAReturningVoterBackIn(int stopped) {
+        node(2).host.pause();
+        pass(8);
+        save(500, i -> "key" + i);
+        node(2).host.disk().setStalled(true);
+        world.schedule(4_000_000, () -> node(2).host.disk().setStalled(false));
+        node(2).host.resume();
+        await(() -> node(stopped).node().shards().replicas().reachedAs(2) != 0);
+
+        node(stopped).stop();
+        await(() -> !node(stopped).host.isUp());
+
+        save(30, i -> "key" + i);
+    }
+
     @Test
     void statusSaysWhyTwoRunningNodesWaitForAThird() {
         node(2).host.kill();
