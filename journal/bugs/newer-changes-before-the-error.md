@@ -14,9 +14,13 @@ recovery ends all subscriptions, so each reader's cursor is checked again. The c
 The checker now counts every write, of any shard, that was sent after a shard in which the reader differs had been recovered. Before that command nothing is lost: the
 missing nodes may yet return.
 
-**What is left.** Nodes that are cut off from all others during the command serve their own shards until they are back. They cannot be told,
-[like a majority that is cut off](cut-off-majority-during-a-recovery.md).
+A node that was cut off during the command could be back in its shards before it had the record. Each shard's log has a note of all recoveries, ahead of any later
+write. A replica now serves no merger that knows of fewer than that note, or than its own node.
 
-**Cost.** One message to each node for each command, and a wait for one that falls silent just then.
+**What is left has no fix.** A shard's majority that is cut off during the command goes on serving. In one run the other nodes are only down, and it must serve, since
+shards do without the catalog. In another they have recovered a shard that the reader once read, and it must not. Its nodes and its reader get the same messages in both.
+Only a lease from the catalog would stop it, and then a catalog that is down would stop every stream.
 
-**Test.** `LostReadersTest.aReaderOfLostChangesGetsNoNewerOnes`.
+**Cost.** One message to each node for each command, and a wait for one that falls silent just then. A node's streams wait until it has the record.
+
+**Tests.** `LostReadersTest`, and for the rest `KnownIssuesTest.aReplicaSetThatIsCutOffDuringARecoveryGivesNoNewerChanges`.

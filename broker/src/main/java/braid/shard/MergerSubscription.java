@@ -77,6 +77,11 @@ final class MergerSubscription extends OutgoingSubscription {
 
     @Override
     protected void pump() {
+        if (request.recoveries() < shard.watches().recoveries()) {
+            // Its readers may have seen lost changes of any shard, and their cursors have not been checked for that.
+            end(new BraidException(ErrorCode.UNAVAILABLE, "The stream's node has not heard of a forced recovery yet."));
+            return;
+        }
         while (!reading && heldBackAt <= allowed() && canSend()) {
             long limit = limit();
             if (limit <= position.completeStamp()) {

@@ -3,6 +3,7 @@ package braid.shard;
 import braid.host.Loop;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.model.Stamps;
 import braid.peer.NodeContext;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -18,6 +19,8 @@ final class MergerSubscriptions {
     private final NodeContext context;
     private final Set<MergerSubscription> open = new LinkedHashSet<>();
     private Loop.@Nullable Timer grace;
+    private long noteVersion = Stamps.NONE;
+    private int notedRecoveries;
 
     MergerSubscriptions(Shard shard, NodeContext context) {
         this.shard = shard;
@@ -26,6 +29,7 @@ final class MergerSubscriptions {
 
     void add(MergerSubscription watch) {
         open.add(watch);
+        readNote();
         shard.replica().wantPromptCommits(true);
     }
 
@@ -42,6 +46,11 @@ final class MergerSubscriptions {
         return shard.replica().isTrusted() && shard.replica().isInTouch() && !shard.isHeld();
     }
 
+    /** Returns how many recoveries the cluster has had. The shard's log may tell of one before this node's catalog does. */
+    int recoveries() {
+        return Math.max(notedRecoveries, context.catalog().recoveries().size());
+    }
+
     void pump() {
         if (!open.isEmpty()) {
             List.copyOf(open).forEach(MergerSubscription::pump);
@@ -54,6 +63,7 @@ final class MergerSubscriptions {
     }
 
     void onRegistersChanged() {
+        readNote();
         open.forEach(MergerSubscription::findFence);
     }
 
@@ -83,5 +93,13 @@ final class MergerSubscriptions {
                 ErrorCode.UNAVAILABLE,
                 "Waiting for shard %d, on nodes %s: its replica on node %d %s."
                         .formatted(shard.id(), context.catalog().replicasOf(shard.id()), context.self(), why));
+    }
+
+    private void readNote() {
+        long version = RecoveryNote.versionIn(shard.registers());
+        if (version != noteVersion) {
+            noteVersion = version;
+            notedRecoveries = RecoveryNote.in(shard.registers()).records().size();
+        }
     }
 }

@@ -3,6 +3,7 @@ package braid.shard;
 import braid.catalog.Catalog;
 import braid.catalog.Schema;
 import braid.catalog.Schema.Forced;
+import braid.model.Stamps;
 import braid.raft.Eras;
 import braid.wire.Records;
 import java.util.ArrayList;
@@ -24,6 +25,12 @@ public record RecoveryNote(long term, List<Forced> records) {
         return register == null || register.value() == null
                 ? NONE
                 : Records.decode(RecoveryNote.class, register.value());
+    }
+
+    /** Returns a number that changes with the note. */
+    static long versionIn(Registers registers) {
+        Registers.Register register = registers.get(KEY);
+        return register == null ? Stamps.NONE : register.stamp();
     }
 
     /** Returns the note that a shard's leader makes of a catalog. */
