@@ -1,4 +1,4 @@
-"""Records, for OldRecoveriesTest, the disks of a cluster in which 0.4.0 has forced recoveries. The argument names the story.
+"""Records the disks of a cluster of 0.4.0, for TestCluster.loadDisks. The argument names the story.
 
 Run it in an empty folder, under `unshare --net`, with PYTHONPATH=testing/known-issues and RIG_JAR naming the jar of an installed 0.4.0."""
 import zipfile
@@ -60,11 +60,16 @@ def founders():
     return c
 
 
+def unreleased():
+    """RIG_JAR is of a build from before 0.4.0, whose pieces lack the fields for timestamps and packing."""
+    return begin(1)
+
+
 story = sys.argv[1]
-cluster = {'twice': twice, 'once': once, 'founders': founders}[story]()
+cluster = {'recovered-twice': twice, 'recovered-once': once, 'recovered-founders': founders, 'unreleased': unreleased}[story]()
 sleep(1)
 cluster.stop()
-with zipfile.ZipFile(Path(__file__).with_name(f'0.4.0-recovered-{story}.zip'), 'w', zipfile.ZIP_DEFLATED) as archive:
+with zipfile.ZipFile(Path(__file__).with_name(f'0.4.0-{story}.zip'), 'w', zipfile.ZIP_DEFLATED) as archive:
     for node in range(cluster.size):
         for file in cluster.files(node, ''):
             archive.write(file, f'{node}/{Path(file).name}')

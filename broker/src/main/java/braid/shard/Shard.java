@@ -26,6 +26,7 @@ import braid.shard.Command.Update;
 import braid.shard.ShardProtocol.News;
 import braid.shard.ShardProtocol.Raise;
 import braid.wire.Bytes;
+import braid.wire.MalformedException;
 import braid.wire.Records;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -133,7 +134,15 @@ public final class Shard implements StateMachine {
     }
 
     private static @Nullable Command commandOf(Entry entry) {
-        return entry.payload().length() == 0 ? null : Records.decode(Command.class, entry.payload());
+        try {
+            return entry.payload().length() == 0 ? null : Records.decode(Command.class, entry.payload());
+        } catch (MalformedException unknown) {
+            // The entry has passed its checksum, so it is as its writer meant it.
+            throw new BraidException(
+                    ErrorCode.UNSUPPORTED_VERSION,
+                    "A shard's log has an entry in a format that no release up to this one writes (%s). A build from between two releases may have made the data folder."
+                            .formatted(unknown.getMessage()));
+        }
     }
 
     private static boolean hasChanges(@Nullable Command command) {

@@ -6,12 +6,9 @@ import braid.catalog.Catalog;
 import braid.protocol.AdminProtocol.ClusterStatus;
 import braid.wire.Bytes;
 import java.io.IOException;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -148,19 +145,7 @@ class OldRecoveriesTest {
 
     private void load(String story, int nodes) throws IOException {
         cluster = TestCluster.unstarted(nodes);
-        try (ZipFile disks = new ZipFile("src/test/releases/0.4.0-recovered-" + story + ".zip")) {
-            for (ZipEntry file : Collections.list(disks.entries())) {
-                String[] path = file.getName().split("/", 2);
-                cluster.writeFile(
-                        Integer.parseInt(path[0]),
-                        path[1],
-                        Bytes.of(disks.getInputStream(file).readAllBytes()));
-            }
-        }
-        for (int node = 0; node < nodes; node++) {
-            cluster.host(node).disk().syncFolder();
-            cluster.kill(node);
-        }
+        cluster.loadDisks("0.4.0-recovered-" + story);
     }
 
     private List<String> writeThrough(int node) {

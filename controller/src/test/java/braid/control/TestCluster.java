@@ -26,12 +26,15 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipFile;
 
 /** Real nodes and a real client in a simulated world. Node {@code n} is in zone {@code n % 3}. */
 final class TestCluster {
@@ -152,6 +155,23 @@ final class TestCluster {
             throw new UncheckedIOException(e);
         }
         kill(node);
+    }
+
+    /** Gives the nodes, none of which has started, the files of an archive in {@code src/test/releases}. */
+    void loadDisks(String archive) throws IOException {
+        try (ZipFile disks = new ZipFile("src/test/releases/" + archive + ".zip")) {
+            for (ZipEntry file : Collections.list(disks.entries())) {
+                String[] path = file.getName().split("/", 2);
+                writeFile(
+                        Integer.parseInt(path[0]),
+                        path[1],
+                        Bytes.of(disks.getInputStream(file).readAllBytes()));
+            }
+        }
+        for (int node = 0; node < size; node++) {
+            host(node).disk().syncFolder();
+            kill(node);
+        }
     }
 
     Bytes readFile(int node, String name) {
