@@ -186,7 +186,9 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [uncalled-founders-second-cluster](uncalled-founders-second-cluster.md) | Empty founders that nobody called founded a second cluster beside the first |
 | [unhealthy-long-after-a-slowdown](unhealthy-long-after-a-slowdown.md) | A cluster counted as unhealthy for minutes after a slowdown |
 | [unreadable-page-kept-a-node-down](unreadable-page-kept-a-node-down.md) | One unreadable page put a node into a crash loop |
+| [unreleased-format-crashed](unreleased-format-crashed.md) | A folder of an unreleased build ended every node with `INTERNAL` |
 | [valid-token-blamed](valid-token-blamed.md) | Kafka producers were told that a valid token had no right, and dropped records |
+| [way-back-emptied-other-shards](way-back-emptied-other-shards.md) | The manual's way back to another history destroyed the other shards |
 | [worker-charged-for-idle-streams](worker-charged-for-idle-streams.md) | An HTTP worker of many streams got 429 for good |
 | [workers-unaware-of-a-loss](workers-unaware-of-a-loss.md) | Workers went on unaware after a restore or a recovery, or saved a checkpoint of the lost history |
 | [write-after-move-in-old-stream](write-after-move-in-old-stream.md) | A write that was sent after a move had returned went to the old stream |

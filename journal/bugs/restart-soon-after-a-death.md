@@ -17,4 +17,5 @@ A and B would look just as they do when they restart beside a dead C, where they
 **Nor can a node be ready while it waits for its peers.** When all nodes have stopped, the first to start hears nobody. So does one that a rollout has given a wrong
 certificate or address, and an orchestrator would then go on through every node. `/ready` would also send it clients that it cannot serve.
 
-Status says that a restarted node cannot stand in. The case `restart-soon-after-death-stops-shards` and `KnownIssuesTest.theFirstNodeOfAStoppedClusterGetsReady` show the waits.
+Status says that a restarted node cannot stand in. The case `restart-soon-after-death-stops-shards` shows the first wait, and `KnownIssuesTest` the others:
+`aNodeThatReturnsStandsInForOneThatHasJustFailed` and `theFirstNodeOfAStoppedClusterGetsReady`.

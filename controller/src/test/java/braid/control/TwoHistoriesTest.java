@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -118,6 +119,48 @@ class TwoHistoriesTest {
         start(0, 1, 2, 3, 4, 5);
         cluster.awaitStatus(ClusterStatus::healthy);
         assertThat(cluster.readAll("orders")).containsAll(later);
+    }
+
+    /** They have no replica of the catalog or of the other shards, so no folder may be emptied. */
+    @Test
+    void theWayBackForSomeShardsKeepsTheOthers() {
+        begin(6);
+        List<Integer> theirs = cluster.node(3).shards().replicas().shards();
+        var table = cluster.copy(0).feed("orders").tables().get(0);
+        Predicate<String> isTheirs = key -> theirs.contains(table.shardOf(table.partitionOf(Bytes.utf8(key))));
+        cluster.kill(3, 4, 5);
+        cluster.runFor(2_000);
+        cluster.await(cluster.admin.recoverAll());
+        awaitThreeCopies();
+        kept.addAll(writeAfresh("new").stream().filter(isTheirs.negate()).toList());
+        cluster.runFor(4_000);
+        cluster.kill(0, 1, 2);
+        start(3, 4, 5);
+        var writer = cluster.connect(3).writer();
+        IntStream.range(0, 100).mapToObj(i -> "later" + i).filter(isTheirs).forEach(key -> {
+            cluster.await(writer.put("orders", key, "v"));
+            kept.add(key);
+        });
+        start(0, 1, 2);
+        cluster.runFor(20_000);
+        assertThat(cluster.refusals).containsOnlyKeys("db3", "db4", "db5");
+        assertThat(cluster.refusals.values()).allSatisfy(why -> assertThat(why).hasMessageContaining("[0, 1, 2]"));
+        cluster.refusals.clear();
+
+        cluster.kill(0, 1, 2);
+        for (int node : List.of(3, 4, 5)) {
+            cluster.host(node).restart();
+            cluster.writeFile(node, "accept-recovery", Bytes.EMPTY);
+            cluster.start(node);
+        }
+        cluster.runFor(4_000);
+        Admin admin = cluster.connect(3).admin();
+        cluster.await(admin.recover(Catalog.SHARD));
+        theirs.forEach(shard -> cluster.await(admin.recover(shard)));
+        start(0, 1, 2);
+        cluster.awaitStatus(ClusterStatus::healthy);
+
+        assertEveryNodeFollows(0, 1, 2, 3, 4, 5);
     }
 
     /** A start does not apply the last entry of a log, since only a later one would say that it is committed. */

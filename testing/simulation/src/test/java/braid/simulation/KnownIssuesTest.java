@@ -24,6 +24,39 @@ import java.util.stream.LongStream;
 /** The README's known issues that need simulated time or messages. The others are in testing/known-issues. */
 class KnownIssuesTest extends Story {
     @ExpectedToFail
+    void aReplicaSetThatIsCutOffDuringARecoveryGivesNoNewerChanges() {
+        LostRead read = new LostRead(this);
+        List<SimNode> apart = cluster.replicasOf(2);
+        read.loseTheChange();
+        for (SimNode other : cluster.nodes) {
+            if (!apart.contains(other)) {
+                apart.forEach(node -> network.cut(node.name(), other.name()));
+            }
+        }
+        read.recover();
+        read.writeNewer();
+        pass(1);
+        read.poll();
+        network.heal();
+
+        assertThat(read.readUntilTold()).as(SYMPTOM).doesNotContain("newer");
+    }
+
+    @ExpectedToFail
+    void aNodeThatReturnsStandsInForOneThatHasJustFailed() {
+        start(3, 2, 20, 1);
+        node(2).host.crash();
+        pass(11);
+        node(1).host.crash();
+        node(2).restart();
+
+        CompletableFuture<?> write = cluster.operator.writer().put("orders", "key", "value");
+        pass(20);
+
+        assertThat(write).as(SYMPTOM).isCompleted();
+    }
+
+    @ExpectedToFail
     void theFirstNodeOfAStoppedClusterGetsReady() {
         start(3, 2, 20, 1);
         cluster.nodes.forEach(node -> node.host.kill());
