@@ -48,6 +48,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [empty-founder-second-cluster](empty-founder-second-cluster.md) | A founder on an empty disk started a second cluster |
 | [empty-lines-reserved-memory](empty-lines-reserved-memory.md) | A body of empty lines was charged as the most changes |
 | [empty-recovery-dropped-groups](empty-recovery-dropped-groups.md) | A recovery dropped groups, and their consumers skipped kept changes |
+| [event-times-fenced-a-producer](event-times-fenced-a-producer.md) | A Kafka producer that dates records by their events failed every batch for 15 minutes |
 | [failed-repair-counted-as-sound](failed-repair-counted-as-sound.md) | A repair whose sync failed counted as sound after a restart |
 | [false-end-of-partition](false-end-of-partition.md) | A Kafka consumer was told that it was at a partition's end while older records waited |
 | [fast-reader-held-to-a-slow-team](fast-reader-held-to-a-slow-team.md) | A fast reader that reached a slower team was held to its pace |
@@ -58,6 +59,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [follower-without-inodes-ran-out-of-memory](follower-without-inodes-ran-out-of-memory.md) | A follower that could not make a file kept every write in memory |
 | [force-ignored-its-preview](force-ignored-its-preview.md) | `recover all --force` planned anew, and lost what its preview had promised to keep |
 | [foreign-address-ended-clients](foreign-address-ended-clients.md) | Another cluster at a moved node's old address ended library clients |
+| [forgotten-producers-retry-saved-twice](forgotten-producers-retry-saved-twice.md) | A forgotten Kafka producer's first batch was saved twice |
 | [full-btrfs-node-could-not-start](full-btrfs-node-could-not-start.md) | A node whose btrfs was full did not start again |
 | [full-disk-was-never-freed](full-disk-was-never-freed.md) | Neither retention nor a drain freed a single full disk |
 | [full-follower-filled-its-leaders-heap](full-follower-filled-its-leaders-heap.md) | One follower's full disk ran a sound leader out of memory |
@@ -81,6 +83,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [kafka-group-unaware-of-a-restore](kafka-group-unaware-of-a-restore.md) | A Kafka consumer that joined its group anew after a restore was not told |
 | [kafkajs-keyed-retry](kafkajs-keyed-retry.md) | Idempotent kafkajs producers saved records with keys twice, and both sends succeeded |
 | [kafkajs-keyless-retry](kafkajs-keyless-retry.md) | Idempotent kafkajs producers repeated records without a key, and then failed for good |
+| [kafkajs-never-got-in-step](kafkajs-never-got-in-step.md) | One refused record made an idempotent kafkajs producer fail for good |
 | [keyless-record-changed-partition](keyless-record-changed-partition.md) | A Kafka record without a key was read in another partition than its producer chose |
 | [lag-of-new-streams](lag-of-new-streams.md) | The metrics and the doctor left out a stopped group's lag in new streams |
 | [lapsed-lease-called-available](lapsed-lease-called-available.md) | A secured cluster that refused every client was called available, and its nodes were ready |
@@ -125,6 +128,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [openapi-required-stream](openapi-required-stream.md) | The OpenAPI file required a field that the default read leaves out |
 | [other-setting-lifted-the-doubt](other-setting-lifted-the-doubt.md) | After a restore, a change of another setting confirmed the backup's retention |
 | [page-for-each-hand-off](page-for-each-hand-off.md) | After a resize of a wide feed, an HTTP worker waited for seconds |
+| [paused-node-stalls-kafka-clients](paused-node-stalls-kafka-clients.md) | A paused node stalls its Kafka clients |
 | [peek-skipped-a-new-stream](peek-skipped-a-new-stream.md) | tail --group left out the first changes of a new stream |
 | [postgres-copy-stalled-or-died](postgres-copy-stalled-or-died.md) | The example PostgresCopy stalled behind a paused worker, and died of a long key |
 | [prefix-group-stuck-at-a-hand-off](prefix-group-stuck-at-a-hand-off.md) | A group on a prefix feed hung at a hand-off |

@@ -11,8 +11,7 @@ batch, so any other batch with sequence number 0 passed for a new producer's.
 **Fix.** A mark from before a loss is refused whenever its producer returns. A forgotten one leaves a second hash, which says only that it existed. Its
 next batch goes through if no loss has come since. Any other is refused, with the five epochs that may bring its unanswered batches again.
 
-**What is left.** The intake remembers about 32,768 forgotten pairs of producer and partition. A retry of the first batch of one that has dropped out is saved
-again, as Kafka does after a day. Only a bound is possible here: a shard's state is finite, and a producer's first batch for a partition shows nothing that a new one lacks.
+**What was left.** The intake remembers about 32,768 forgotten pairs of producer and partition. [A later fix](forgotten-producers-retry-saved-twice.md) covers those that drop out.
 
 **Cost.** A producer from before the recovery of an intake's own shard fails five times in each partition, also in one that it first uses much later.
 The hashes take up to 512 KiB of an intake's shard instead of 256.

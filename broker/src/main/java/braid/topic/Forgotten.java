@@ -18,6 +18,7 @@ import net.jpountz.xxhash.XXHashFactory;
  * What is left of the marks of idle producers: a hash of the batch that each would send next. That lets one go on
  * without a guess. A batch from an unknown producer may as well have overtaken its first, which would then be lost.
  * A second hash says only that the mark existed, so that a late retry does not pass for a new producer's first batch.
+ * When the oldest hashes make way for new ones, a timestamp still covers their records.
  */
 final class Forgotten {
     private static final String BUCKETS = "intake/next/";
@@ -25,8 +26,8 @@ final class Forgotten {
     private static final int HASHES_PER_BUCKET = 256;
     private static final XXHash64 HASH = XXHashFactory.safeInstance().hash64();
 
-    /** The newest hash is first. */
-    private record Bucket(long[] hashes) {}
+    /** The newest hash is first. No record of a mark that was ever added has a timestamp above {@code latest}. */
+    private record Bucket(long[] hashes, long latest) {}
 
     private final Shard shard;
     private final Map<String, Bucket> changed = new TreeMap<>();
@@ -35,17 +36,24 @@ final class Forgotten {
         this.shard = shard;
     }
 
-    void add(String mark) {
-        add(hashOf(mark));
+    /** Notes a mark, and a timestamp that none of its records exceeds. */
+    void add(String mark, long latest) {
+        add(hashOf(mark), latest);
     }
 
     /** Lets a batch through, until the next loss. {@code loss} is the stamp of the last one, or 0. */
     void expect(String mark, int epoch, int next, long loss) {
-        add(hashOf(mark, epoch, next, loss));
+        add(hashOf(mark, epoch, next, loss), 0);
     }
 
     boolean includes(String mark) {
         return has(hashOf(mark));
+    }
+
+    /** Returns whether a mark with a record of this timestamp may have been added, though its hash is gone. */
+    boolean mayHaveIncluded(String mark, long timestamp) {
+        Bucket bucket = bucketOf(hashOf(mark));
+        return bucket.hashes.length == HASHES_PER_BUCKET && timestamp <= bucket.latest;
     }
 
     boolean expects(String mark, int epoch, int sequence, long loss) {
@@ -57,12 +65,13 @@ final class Forgotten {
         changed.clear();
     }
 
-    private void add(long hash) {
-        long[] older = bucketOf(hash).hashes;
+    private void add(long hash, long latest) {
+        Bucket bucket = bucketOf(hash);
+        long[] older = bucket.hashes;
         long[] hashes = new long[Math.min(older.length + 1, HASHES_PER_BUCKET)];
         hashes[0] = hash;
         System.arraycopy(older, 0, hashes, 1, hashes.length - 1);
-        changed.put(keyOf(hash), new Bucket(hashes));
+        changed.put(keyOf(hash), new Bucket(hashes, Math.max(bucket.latest, latest)));
     }
 
     private boolean has(long hash) {
@@ -75,7 +84,7 @@ final class Forgotten {
         return changed.getOrDefault(
                 key,
                 stored == null
-                        ? new Bucket(new long[0])
+                        ? new Bucket(new long[0], 0)
                         : Records.decode(Bucket.class, requireNonNull(stored.value())));
     }
 

@@ -119,6 +119,7 @@ final class Intake {
 
     private final NodeContext context;
     private final Shard shard;
+    private final NewProducers newProducers;
     private final Forwarder forwarder;
     private final Confirmations confirmations;
     private final Pacer pacer;
@@ -145,13 +146,14 @@ final class Intake {
     private boolean committing;
     private boolean closed;
 
-    Intake(NodeContext context, Shard shard, Consumer<Batch> proxy) {
+    Intake(NodeContext context, Shard shard, NewProducers newProducers, Consumer<Batch> proxy) {
         this.context = context;
         this.shard = shard;
         this.forwarder = new Forwarder(context.loop(), proxy);
         this.confirmations = new Confirmations(context);
         this.pacer = new Pacer(context.loop(), context.beat()::micros, this::commitRound);
-        this.producers = new Producers(context, shard);
+        this.newProducers = newProducers;
+        this.producers = new Producers(context, shard, newProducers);
         this.introductions = new Introductions(context, shard.id(), this::onIntroduced);
         this.head = readHead();
         this.startedAt = context.loop().nowMicros() - head.uptime;
@@ -553,7 +555,7 @@ final class Intake {
         refuseAll(retry);
         committing = false;
         if (!closed) {
-            producers = new Producers(context, shard);
+            producers = new Producers(context, shard, newProducers);
             load();
         }
     }

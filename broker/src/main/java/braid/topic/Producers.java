@@ -132,13 +132,15 @@ final class Producers {
 
     private final NodeContext context;
     private final Shard shard;
+    private final NewProducers newProducers;
     private final Forgotten forgotten;
     private final Gaps gaps = new Gaps();
     private final Map<String, Mark> changed = new LinkedHashMap<>();
     private int marks;
     private long sweptAt = -SWEEP_MICROS;
 
-    Producers(NodeContext context, Shard shard) {
+    Producers(NodeContext context, Shard shard, NewProducers newProducers) {
+        this.newProducers = newProducers;
         this.context = context;
         this.shard = shard;
         this.forgotten = new Forgotten(shard);
@@ -182,13 +184,16 @@ final class Producers {
             if (isRepeat(batch, print, mark)) {
                 return false;
             }
+        }
+        boolean mayHideARetry = reusesNumber && !batch.followsFailure();
+        if (mayHideARetry) {
             unanswered = unanswered.with(mark.recent, now);
             if (unanswered.overflows()) {
                 throw fence(key, batch, mark.fences, mark.doubt(), now);
             }
             put(key, mark.withReuses(RECENT_BATCHES, unanswered));
             requireToldOfReuse(batch, mark);
-        } else if (batch.epoch() < mark.epoch || batch.sequence() != (sameEpoch ? mark.next : 0)) {
+        } else if (!reusesNumber && (batch.epoch() < mark.epoch || batch.sequence() != (sameEpoch ? mark.next : 0))) {
             if (gaps.isLasting(key, batch, now)) {
                 throw batch.epoch() < mark.epoch ? fenced() : fence(key, batch, mark.fences, mark.doubt(), now);
             }
@@ -201,8 +206,13 @@ final class Producers {
                     "The same records are saved under another sequence number, and the producer has reused numbers"
                             + " since. If this is not a retry, send them with a new producer.");
         }
-        if (!sameEpoch && mark.traces().mayInclude(batch, now)) {
+        if (!sameEpoch && mark.traces().recognise(batch)) {
             throw fence(key, batch, mark.fences, mark.doubt(), now);
+        }
+        if (!sameEpoch && mark.traces().mayHaveDropped(batch, now)) {
+            Traces rest = mark.traces()
+                    .afterRefusing(batch, RECENT_BATCHES * context.catalog().nodes());
+            throw fence(key, batch, rest, Math.max(mark.fences, 1), mark.doubt(), now);
         }
         if (mark.fences > 1) {
             throw fenceBlindly(key, batch, mark.fences - 1, mark.doubt(), now);
@@ -215,7 +225,7 @@ final class Producers {
         Traces traces = (sameEpoch ? mark.traces() : Traces.NONE).with(batch, now);
         long[] recent = append(sameEpoch ? before(batch, mark.recent) : NONE, print);
         int next = (batch.sequence() + batch.count()) & Integer.MAX_VALUE;
-        int reuses = reusesNumber ? RECENT_BATCHES : sameEpoch ? Math.max(0, mark.reuses - 1) : 0;
+        int reuses = mayHideARetry ? RECENT_BATCHES : sameEpoch ? Math.max(0, mark.reuses - 1) : 0;
         put(
                 key,
                 new Mark(batch.producer(), batch.epoch(), next, recent, now, 0, traces, Doubt.NONE)
@@ -256,7 +266,7 @@ final class Producers {
             if (!goesOn && lostMarks != null && recoveriesBefore(batch.producer()) < lossIn(lostMarks).recoveries) {
                 throw fenceWithoutAMark(key, batch, lostMarks, now);
             }
-            if (!goesOn && forgotten.includes(key)) {
+            if (!goesOn && mayBeForgotten(key, batch)) {
                 throw batch.sequence() == 0 || gaps.isLasting(key, batch, now)
                         ? fenceBlindly(key, batch, RECENT_BATCHES, Doubt.NONE, now)
                         : outOfTurn(batch);
@@ -284,6 +294,12 @@ final class Producers {
                     now);
         }
         return mark;
+    }
+
+    private boolean mayBeForgotten(String key, ProducerBatch batch) {
+        return forgotten.includes(key)
+                || (!newProducers.includes(batch.producer())
+                        && forgotten.mayHaveIncluded(key, Traces.firstTimestampOf(batch)));
     }
 
     /** Returns whether a batch from before the producer's next is one of its last few, or throws if it is older. */
@@ -403,7 +419,7 @@ final class Producers {
             if (marks <= FEW_MARKS || now - mark.usedAt < (marks > MAX_MARKS / 2 ? RETRY_MICROS : IDLE_MICROS)) {
                 break;
             }
-            forgotten.add(register.key());
+            forgotten.add(register.key(), mark.traces().latestOr(context.loop().wallMicros() / 1000));
             if (mark.fences == 0 && register.stamp() > lastLoss()) {
                 forgotten.expect(register.key(), mark.epoch, mark.next, lastLoss());
             }

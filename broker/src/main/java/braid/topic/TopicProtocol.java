@@ -17,7 +17,7 @@ import braid.wire.Vocabulary;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What nodes ask of each other for their Kafka frontends. Tags 225 to 229, 361 and 362. */
+/** What nodes ask of each other for their Kafka frontends. Tags 225 to 229, 361, 362 and 366. */
 public final class TopicProtocol implements Vocabulary.Protocol {
     /** Asks a node for its own frontend, or to ask another. With a {@code producer}, only if that client writes through it. */
     @Tag(225)
@@ -50,6 +50,10 @@ public final class TopicProtocol implements Vocabulary.Protocol {
 
     @Tag(362)
     public record ReadRoom(int shard) implements ToShard<Room> {}
+
+    /** Says that a producer has just got this id. */
+    @Tag(366)
+    public record ProducerBegun(long id) implements Message {}
 
     /** The parts that were committed before the intake's shard last started from its disks, in order. */
     @Tag(228)

@@ -36,11 +36,13 @@ import java.util.concurrent.CompletableFuture;
 public final class TopicService implements Shards.Observer {
     private final NodeContext context;
     private final Proxy proxy;
+    private final NewProducers newProducers;
     private final Map<Integer, Intake> intakes = new TreeMap<>();
 
     private TopicService(NodeContext context, Proxy proxy) {
         this.context = context;
         this.proxy = proxy;
+        this.newProducers = new NewProducers(context);
     }
 
     public static void start(NodeContext context, Shards shards, Proxy proxy, Reach reach) {
@@ -93,7 +95,7 @@ public final class TopicService implements Shards.Observer {
     }
 
     private Intake intakeOf(Shard shard) {
-        return intakes.computeIfAbsent(shard.id(), id -> new Intake(context, shard, proxy::submit));
+        return intakes.computeIfAbsent(shard.id(), id -> new Intake(context, shard, newProducers, proxy::submit));
     }
 
     private void onAnswer(Ack ack) {
@@ -104,9 +106,7 @@ public final class TopicService implements Shards.Observer {
     }
 
     private CompletableFuture<Producer> newProducer() {
-        int recoveries = context.catalog().recoveries().size();
-        return CompletableFuture.completedFuture(
-                new Producer(Producers.newId(context.loop().random(), recoveries)));
+        return CompletableFuture.completedFuture(new Producer(newProducers.begin()));
     }
 
     private CompletableFuture<Produced> produce(Produce request) {

@@ -19,18 +19,21 @@ import java.util.stream.IntStream;
  * @param movedAt when a batch last came by another connection than the one before
  * @param latest a positive timestamp that no record exceeds
  * @param untraced if traces have been dropped for lack of room, a timestamp that none of their records exceeds
+ * @param dropped how many of those batches may yet come again
+ * @param refused the trace of the last batch that was taken for one of those, in case its refusal is lost
  */
-record Traces(int connection, int[] own, int[] earlier, long movedAt, long latest, long untraced) {
+record Traces(
+        int connection, int[] own, int[] earlier, long movedAt, long latest, long untraced, int dropped, int refused) {
     private static final long NEVER = 0;
     private static final int MAX_EARLIER = 2 * RECENT_BATCHES;
     private static final int[] EMPTY = {};
 
-    static final Traces NONE = new Traces(0, EMPTY, EMPTY, 0, NEVER, NEVER);
+    static final Traces NONE = new Traces(0, EMPTY, EMPTY, 0, NEVER, NEVER, 0, 0);
 
     /** Earlier releases stored checksums of whole batches. */
     static Traces ofWholeBatches(long[] checksums) {
         return new Traces(
-                0, Arrays.stream(checksums).mapToInt(each -> (int) each).toArray(), EMPTY, 0, NEVER, NEVER);
+                0, Arrays.stream(checksums).mapToInt(each -> (int) each).toArray(), EMPTY, 0, NEVER, NEVER, 0, 0);
     }
 
     Traces with(ProducerBatch batch, long now) {
@@ -44,21 +47,50 @@ record Traces(int connection, int[] own, int[] earlier, long movedAt, long lates
         int via = Long.hashCode(batch.connection());
         int[] kept = isRecent(now) ? earlier : EMPTY;
         long doubted = isRecent(now) ? untraced : NEVER;
+        int lacking = isRecent(now) ? dropped : 0;
         if (via == connection) {
-            return new Traces(via, lastOf(own, trace, RECENT_BATCHES), kept, movedAt, newLatest, doubted);
+            return new Traces(
+                    via, lastOf(own, trace, RECENT_BATCHES), kept, movedAt, newLatest, doubted, lacking, refused);
         }
-        boolean overflows = kept.length + own.length > MAX_EARLIER;
-        return new Traces(via, trace, lastOf(kept, own, MAX_EARLIER), now, newLatest, overflows ? latest : doubted);
+        int excess = Math.max(0, kept.length + own.length - MAX_EARLIER);
+        return new Traces(
+                via,
+                trace,
+                lastOf(kept, own, MAX_EARLIER),
+                now,
+                newLatest,
+                excess > 0 ? latest : doubted,
+                lacking + excess,
+                refused);
     }
 
-    /** Returns whether a batch may begin with a record that is saved. */
-    boolean mayInclude(ProducerBatch batch, long now) {
+    /** Returns whether a batch may be one whose trace was dropped. */
+    boolean mayHaveDropped(ProducerBatch batch, long now) {
+        return dropped > 0 && isRecent(now) && firstTimestampOf(batch) <= untraced;
+    }
+
+    /** Counts such a batch, of which a producer can have had only so many under way. Its timestamps need not rise. */
+    Traces afterRefusing(ProducerBatch batch, int most) {
+        ChangeFormat last = new ChangeFormat();
+        for (ByteReader in = batch.changes().reader(); in.hasRemaining(); ) {
+            last.read(in);
+        }
+        return new Traces(
+                connection,
+                own,
+                earlier,
+                movedAt,
+                latest,
+                untraced,
+                Math.min(dropped, most) - 1,
+                last.encoded().checksum());
+    }
+
+    /** Returns whether a batch has a record that left a trace. */
+    boolean recognise(ProducerBatch batch) {
         ChangeFormat record = new ChangeFormat();
         ByteReader in = batch.changes().reader();
         record.read(in);
-        if (untraced != NEVER && isRecent(now) && timestampOf(record) <= untraced) {
-            return true;
-        }
         while (!has(record.encoded().checksum())) {
             if (!in.hasRemaining()) {
                 return has(batch.changes().checksum());
@@ -73,6 +105,11 @@ record Traces(int connection, int[] own, int[] earlier, long movedAt, long lates
         return own.length < RECENT_BATCHES || latest == NEVER ? Doubt.NONE : new Doubt(RECENT_BATCHES, latest, false);
     }
 
+    /** Earlier releases stored no timestamp. */
+    long latestOr(long unknown) {
+        return latest == NEVER ? unknown : latest;
+    }
+
     static long firstTimestampOf(ProducerBatch batch) {
         ChangeFormat record = new ChangeFormat();
         record.read(batch.changes().reader());
@@ -84,7 +121,8 @@ record Traces(int connection, int[] own, int[] earlier, long movedAt, long lates
     }
 
     private boolean has(int trace) {
-        return Arrays.stream(own).anyMatch(each -> each == trace)
+        return trace == refused
+                || Arrays.stream(own).anyMatch(each -> each == trace)
                 || Arrays.stream(earlier).anyMatch(each -> each == trace);
     }
 

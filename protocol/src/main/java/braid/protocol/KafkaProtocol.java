@@ -57,17 +57,9 @@ public final class KafkaProtocol implements Vocabulary.Protocol {
     public record Brokers(long cluster, List<Broker> bySection, long retentionMillis, Broker leader)
             implements Message {}
 
-    /**
-     * A node, and the address of its Kafka frontend, or empty if it has none.
-     *
-     * @param quietMicros if it was asked about a producer, how long ago that last wrote through it
-     */
+    /** A node, and the address of its Kafka frontend, or empty if it has none. */
     @Tag(212)
-    public record Broker(int node, String address, long quietMicros) implements Message {
-        public Broker(int node, String address) {
-            this(node, address, 0);
-        }
-    }
+    public record Broker(int node, String address) implements Message {}
 
     public enum Goal {
         /** The first change from which nothing has been trimmed, or will be in the next few seconds. */
@@ -169,6 +161,7 @@ public final class KafkaProtocol implements Vocabulary.Protocol {
      * @param changes {@code count} changes in {@link braid.model.ChangeFormat}
      * @param identity the table's, since a recovery of the catalog may give its id to another; or 0 for any
      * @param connection a random number for the connection that it came by
+     * @param followsFailure whether the last batch was saved in a request that failed for good, so that its number may come again
      */
     public record ProducerBatch(
             int table,
@@ -179,9 +172,10 @@ public final class KafkaProtocol implements Vocabulary.Protocol {
             int count,
             Bytes changes,
             long identity,
-            long connection) {
+            long connection,
+            boolean followsFailure) {
         public ProducerBatch(int table, int stream, long producer, int epoch, int sequence, int count, Bytes changes) {
-            this(table, stream, producer, epoch, sequence, count, changes, 0, 0);
+            this(table, stream, producer, epoch, sequence, count, changes, 0, 0, false);
         }
 
         /** Returns the room that such a batch takes in an intake, which adds partition ids and a producer's mark. */

@@ -69,6 +69,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     final Claims claims = new Claims();
+    final Rewinds rewinds = new Rewinds();
     final Errand errand;
     final WriteQueue writes;
     final Handover handover;

@@ -81,6 +81,7 @@ final class Production {
                 handedOver = production.handOver(topic.name(), data, answer, handedOver);
             }
         }
+        call.connection().beforeReply(() -> call.connection().rewinds.onReply(production.reply));
         return handedOver
                 .thenRun(() -> {
                     if (!call.caller().outbox.isCrowded()) {
@@ -207,7 +208,8 @@ final class Production {
                                 decoded.count(),
                                 decoded.changes(),
                                 table.identity(),
-                                call.connection().id))
+                                call.connection().id,
+                                call.connection().rewinds.areExpectedIn(table.name(), partition)))
                 .thenRun(assurance::onSaved);
     }
 

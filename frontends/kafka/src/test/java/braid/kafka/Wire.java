@@ -50,14 +50,24 @@ final class Wire implements AutoCloseable {
     }
 
     Errors produce(String topic, MemoryRecords records) throws IOException {
+        return produceEach(topic, records).get(0);
+    }
+
+    /** Sends one request, with a batch for each of the first partitions. */
+    List<Errors> produceEach(String topic, MemoryRecords... batches) throws IOException {
+        var data = new ProduceRequestData.TopicProduceData().setName(topic);
+        for (int i = 0; i < batches.length; i++) {
+            data.partitionData()
+                    .add(new ProduceRequestData.PartitionProduceData()
+                            .setIndex(i)
+                            .setRecords(batches[i]));
+        }
         ProduceRequestData request = new ProduceRequestData().setAcks((short) -1);
-        request.topicData()
-                .add(new ProduceRequestData.TopicProduceData()
-                        .setName(topic)
-                        .setPartitionData(List.of(new ProduceRequestData.PartitionProduceData().setRecords(records))));
+        request.topicData().add(data);
         var reply = (ProduceResponseData) call(request, 9);
-        return Errors.forCode(
-                reply.responses().iterator().next().partitionResponses().get(0).errorCode());
+        return reply.responses().iterator().next().partitionResponses().stream()
+                .map(answer -> Errors.forCode(answer.errorCode()))
+                .toList();
     }
 
     FetchResponseData.PartitionData fetch(String topic, long offset, int maxBytes) throws IOException {

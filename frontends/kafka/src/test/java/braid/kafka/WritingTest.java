@@ -23,6 +23,7 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.TransactionalIdAuthorizationException;
@@ -34,6 +35,7 @@ import org.apache.kafka.common.message.OffsetDeleteRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -175,6 +177,27 @@ class WritingTest extends ClusterFixture {
         assertThat(cluster.readAll("rewound"))
                 .hasSize(9 * 20)
                 .noneMatch(record -> record.value().startsWith("refused"));
+    }
+
+    /** kafkajs also takes back the numbers of the partitions in which a failed request was saved. */
+    @Test
+    void oneRefusalDoesNotSpreadToTheOtherPartitionsOfItsRequest() throws Exception {
+        cluster.createTable("wide", 2);
+        try (Wire wire = new Wire(cluster.nodes.kafkaAddress(1))) {
+            long producer = wire.newProducer();
+            var oversized = MemoryRecords.withIdempotentRecords(
+                    Compression.NONE, producer, (short) 0, 0, new SimpleRecord(new byte[(1 << 20) + 1]));
+
+            for (int send = 0; send < 300; send++) {
+                assertThat(wire.produceEach("wide", Wire.batch(producer, 0, 0, "beside" + send), oversized))
+                        .containsExactly(Errors.NONE, Errors.MESSAGE_TOO_LARGE);
+            }
+
+            assertThat(wire.produce("wide", Wire.batch(producer, 0, 0, "next"))).isEqualTo(Errors.NONE);
+            assertThat(wire.produce("wide", Wire.batch(producer, 0, 0, "unexplained")))
+                    .isEqualTo(Errors.INVALID_RECORD);
+        }
+        assertThat(cluster.readAll("wide")).hasSize(301 * 20);
     }
 
     /** While one kafkajs send waits to retry, others take its number. */

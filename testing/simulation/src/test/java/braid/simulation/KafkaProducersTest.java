@@ -169,6 +169,54 @@ class KafkaProducersTest {
         assertThat(valuesIn(0)).hasSize(sent + 1).doesNotHaveDuplicates();
     }
 
+    /** Five of the batches have left no trace, so only their timestamps are known. */
+    @Test
+    void producerWhoseTimestampsDoNotRiseGoesOnAfterManyConnections() {
+        start(1, 3);
+        for (int sent = 0; sent < 20; sent++) {
+            assertThat(produce(0, via(1 + sent / 5, timedBatch(1, 0, sent, 100 + sent))))
+                    .isEmpty();
+        }
+
+        int epoch = 1;
+        for (int untraced = 0; untraced < 5; untraced++) {
+            for (int lostRefusals = 0; lostRefusals < 3; lostRefusals++) {
+                assertThat(produce(0, timedBatch(1, epoch++, 0, 100 + untraced)))
+                        .contains(ErrorCode.WRITER_FORGOTTEN);
+            }
+        }
+
+        assertThat(produce(0, timedBatch(1, epoch, 0, 50))).isEmpty();
+        assertThat(valuesIn(0)).hasSize(21).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void retryIsRefusedHoweverManyProducersCameSinceAndNewOnesAreNot() {
+        start(1, 3);
+        long old = newProducer();
+        long quiet = newProducer();
+        assertThat(produce(0, timedBatch(old, 0, 0, 1_000))).isEmpty();
+        for (long others = 0; others < 64_000; others += 2_000) {
+            long timestamp = 2_000 + others;
+            world.await(frontend.call(new Produce(
+                    0,
+                    LongStream.range(others, others + 2_000)
+                            .mapToObj(other -> timedBatch(other, 0, 0, timestamp))
+                            .toList())));
+            world.runFor(Duration.ofMinutes(others % 8_000 == 6_000 ? 16 : 0));
+        }
+
+        assertThat(produce(0, timedBatch(old, 0, 0, 1_000))).contains(ErrorCode.WRITER_FORGOTTEN);
+        assertThat(produce(0, timedBatch(old, 1, 0, 1_000))).contains(ErrorCode.WRITER_FORGOTTEN);
+        assertThat(produce(0, timedBatch(quiet, 0, 0, 100_000)))
+                .as("a later record")
+                .isEmpty();
+        assertThat(produce(0, timedBatch(newProducer(), 0, 0, 5)))
+                .as("a new producer's backfill")
+                .isEmpty();
+        assertThat(valuesIn(0)).containsOnlyOnce("1000", "100000", "5");
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
     void batchIsNotSavedAgainThoughManyOfItsRefusalsAreLost(int recoveredShard) {
@@ -555,7 +603,8 @@ class KafkaProducersTest {
                 batch.count(),
                 batch.changes(),
                 0,
-                connection);
+                connection,
+                false);
     }
 
     private String keyIn(int shard) {

@@ -4,7 +4,6 @@ import static braid.simulation.ExpectedToFail.SYMPTOM;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.ReadOptions;
-import braid.config.NodeConfig.Policy;
 import braid.model.ChangeFormat;
 import braid.protocol.KafkaChecks.Room;
 import braid.protocol.KafkaProtocol;
@@ -13,13 +12,11 @@ import braid.protocol.KafkaProtocol.Produce;
 import braid.protocol.KafkaProtocol.Produced;
 import braid.protocol.KafkaProtocol.ProducerBatch;
 import braid.shard.Registers.Put;
-import braid.simulation.SimCluster.Plan;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.LongStream;
 
 /** The README's known issues that need simulated time or messages. The others are in testing/known-issues. */
 class KnownIssuesTest extends Story {
@@ -86,23 +83,6 @@ class KnownIssuesTest extends Story {
     }
 
     @ExpectedToFail
-    void aKafkaProducersRetryIsRecognisedHoweverManyCameSince() {
-        start(new Plan(3, 1, Policy.DEFAULT, tuning(1 << 20, 4, 64 << 10, 1 << 20)), 1, 1);
-        produce(1, 1, "retried");
-        for (long others = 2; others < 64_000; others += 8_000) {
-            produce(others, 8_000, "other");
-            pass(16 * 60);
-        }
-
-        produce(1, 1, "retried");
-
-        assertThat(read(ReadOptions.feed("changes").untilNow()))
-                .filteredOn(change -> change.valueText().equals("retried"))
-                .as(SYMPTOM)
-                .hasSize(1);
-    }
-
-    @ExpectedToFail
     void aKafkaBatchIsSavedOnceThoughItsProducersClockIsAheadByTheOutage() {
         start(6, 2, 20, 1);
         long producer = world.await(cluster.operator.call(new NewProducer())).id();
@@ -126,17 +106,6 @@ class KnownIssuesTest extends Story {
         }
 
         assertThat(read(ReadOptions.feed("changes").untilNow())).as(SYMPTOM).hasSize(1 + 6);
-    }
-
-    /** Another send, which hangs at the dead node, holds the number that kafkajs took back. */
-    @ExpectedToFail
-    void aKafkajsRetryThatComesWithTheNextNumberIsSavedOnce() {
-        start(3, 2, 20, 1);
-        world.await(produce(0, record(1, 0, 0, 0, 1_000)));
-
-        world.await(produce(0, record(1, 0, 1, 0, 2_000)));
-
-        assertThat(read(ReadOptions.feed("changes").untilNow())).as(SYMPTOM).hasSize(1);
     }
 
     @ExpectedToFail
@@ -197,17 +166,5 @@ class KnownIssuesTest extends Story {
         ByteWriter record = new ByteWriter();
         ChangeFormat.writeRecord(record, Bytes.utf8(keyIn(shard)), 0, Bytes.EMPTY, Bytes.EMPTY, Bytes.EMPTY, timestamp);
         return new ProducerBatch(orders.id(), 0, producer, epoch, sequence, 1, record.view());
-    }
-
-    /** Sends the first batches of some idempotent producers. */
-    private void produce(long firstId, int count, String value) {
-        ByteWriter record = new ByteWriter();
-        ChangeFormat.write(record, Bytes.utf8("key"), Bytes.utf8(value), List.of());
-        for (long id = firstId; id < firstId + count; id += 2_000) {
-            List<ProducerBatch> batches = LongStream.range(id, Math.min(id + 2_000, firstId + count))
-                    .mapToObj(producer -> new ProducerBatch(orders.id(), 0, producer, 0, 0, 1, record.view()))
-                    .toList();
-            world.await(cluster.operator.call(new Produce(0, batches)));
-        }
     }
 }
