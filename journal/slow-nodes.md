@@ -38,3 +38,4 @@ three under the cap, and for one under a disk of 1 MiB/s.
 On separate machines delay, a cap and a capped disk were over within 2 s. **Real loss of 5% was not found**: the p99 stayed at 50 to 117 ms,
 against 50 to 55, with a longest wait of about 300 ms each second. The fault switch charges 200 ms for every loss, but TCP mends most within a few
 round trips, so ten echoes a second seldom meet one. The kernel's count of retransmissions for each socket would show it. That is not built.
+The miss did not repeat on three nodes in network namespaces, with the kernel dropping 5% of one's packets. At 2,000 and at 50,000 writes a second, one run each, it was marked within 2 s.

@@ -78,7 +78,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [idle-time-counted-as-a-stall](idle-time-counted-as-a-stall.md) | A kept-alive connection's idle time counted as a stall |
 | [image-made-a-group](image-made-a-group.md) | A page of another origin could make a group with an image tag |
 | [journal-took-what-retention-freed](journal-took-what-retention-freed.md) | On a small full disk, the journal took all that retention freed |
-| [journal-without-room](journal-without-room.md) | While most journals have no room, the settings cannot be changed (open) |
+| [journal-without-room](journal-without-room.md) | While most journals had no room, the settings could not be changed (partly open) |
 | [kafka-earliest-skips-kept-changes](kafka-earliest-skips-kept-changes.md) | Under a limit of size, Kafka's earliest passed over changes that were kept |
 | [kafka-group-unaware-of-a-restore](kafka-group-unaware-of-a-restore.md) | A Kafka consumer that joined its group anew after a restore was not told |
 | [kafkajs-keyed-retry](kafkajs-keyed-retry.md) | Idempotent kafkajs producers saved records with keys twice, and both sends succeeded |
@@ -171,12 +171,14 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [slow-stream-lost-every-page](slow-stream-lost-every-page.md) | An HTTP worker's stream that was slow to open waited for a second |
 | [sound-offset-of-a-new-feed-refused](sound-offset-of-a-new-feed-refused.md) | A Kafka consumer was refused a sound offset after its feed was made anew |
 | [spread-key-unnoticed](spread-key-unnoticed.md) | A Kafka partitioner that spreads a key was not always caught |
+| [stall-during-a-stop](stall-during-a-stop.md) | A short stall during another node's orderly stop halted the cluster |
 | [stalled-node-safe-to-stop](stalled-node-safe-to-stop.md) | A needed node was called safe to stop as soon as it stalled |
 | [stamps-were-taken-for-times](stamps-were-taken-for-times.md) | Once the clocks had gone back, Kafka groups skipped records |
 | [stranger-outstayed-its-limit](stranger-outstayed-its-limit.md) | An HTTP connection without a token stayed for good if it stopped reading |
 | [strangers-took-all-places](strangers-took-all-places.md) | Connections without a token could take all places of a port |
 | [stream-needed-its-former-shards](stream-needed-its-former-shards.md) | A stream could not be opened at its end while a shard that it once had was down |
 | [streams-without-changelogs](streams-without-changelogs.md) | The manual led Kafka Streams joins to wrong results |
+| [stuck-disk-had-the-newest-entries](stuck-disk-had-the-newest-entries.md) | After a crash, a shard waited for a stuck disk that alone had its newest entries |
 | [successor-lost-its-disk](successor-lost-its-disk.md) | A new voter that lost its disk waited for the dead node that it replaced |
 | [tail-ended-early](tail-ended-early.md) | tail exited 0 with changes missing |
 | [tail-passed-a-hand-off](tail-passed-a-hand-off.md) | `tail --stream` passed a hand-off at once |

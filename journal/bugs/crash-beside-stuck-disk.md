@@ -15,7 +15,6 @@ either condition gives two leaders in a term. The model checks that service retu
 
 **Cost.** One field in a vote.
 
-**What is left.** If the stuck disk alone has the newest saved entries, the shard waits for it: they may be a commit that the restarted node has lost. That takes a
-disk that sticks just as the other fails. A hung disk shows only once something is written to it.
+**What is left.** A stuck disk that alone has the newest entries has [its own entry](stuck-disk-had-the-newest-entries.md). A hung disk shows only once something is written to it.
 
 **Tests.** `StuckVoterTest`, `ModelTest`, and `SafeToStopTest.aHungDiskIsNamedAndBothOtherNodesAreNeeded`.

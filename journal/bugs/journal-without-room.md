@@ -1,19 +1,16 @@
-# While most journals have no room, the settings cannot be changed (open)
+# While most journals had no room, the settings could not be changed (partly open)
 
-**Found by** a review. Writes are refused before the journal's spare files are used up, so a change of the retention normally works on full disks, also after restarts. But
-a node that is the only full one goes on following until its journal is full too. If that has happened to most of the catalog's nodes, or a disk is hardly larger than
-its journal, `cluster set` waits until somebody frees a few megabytes. Retention by the old settings still deletes ended files. Nothing is lost.
+**Found by** a review. A node that was the only full one went on following until its journal was full too. If the catalog needed such a node, `cluster set` waited until somebody freed a few megabytes.
 
-**Cause.** All shards and the catalog share one journal, so the catalog's entry waits behind a shard's that has no room.
+**Cause.** All shards and the catalog share one journal, so the catalog's entry waited behind a shard's that had no room.
 
-**Not fixed.** These were thought through, and none was built:
+**Fix.** A full follower [leaves room in the journal](journal-took-what-retention-freed.md): half a segment at the least, which only the catalog, terms and checkpoints may use.
 
-| Way | Obstacle |
-| --- | --- |
-| A full node takes no more entries for shards, and keeps its last spare file for the catalog | To reuse any file the journal must copy every entry since the last checkpoints, which a full disk holds up. That uses the same reserve. And the entries that end and trim files are a shard's too. |
-| Trim by settings that are not committed | A change that was never saved would delete data. |
-| A journal of its own for the catalog | A new format and a second sync. |
+**What is left.** A node learns within 0.25 s that another program has filled its disk, or sooner if it cannot make a spare file. Entries that it takes before that, and a leader's own, are not
+held to the reserve. If they exceed the spare files on most nodes at once, the wait is as before. To rule that out, every follower would have to wait for spare files on a sound disk too, and no entry could be
+larger than they are. Or the catalog would need a journal of its own, with a new format and a second sync. Neither was built.
 
-Likewise, a segment that history points into goes only when all its shards are trimmed past it or have left the node: to copy out of it needs room.
+A segment that history points into still goes only when all its shards are trimmed past it or have left the node: to copy out of it needs room. It holds history, so retention frees it.
 
-**Test.** `KnownIssuesTest.theRetentionCanBeLoweredThoughNoJournalHasRoom`, which is expected to fail.
+**Tests.** `FreeingRoomTest`: `theRetentionCanBeLoweredWithTheHelpOfADiskThatFilledUnderLoad` and `theRetentionCanBeLoweredThoughAnEntryFitsNoJournal`.
+`KnownIssuesTest.theRetentionCanBeLoweredThoughNoJournalHasRoom` shows the rest, and is expected to fail.
