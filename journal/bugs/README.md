@@ -8,6 +8,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [absence-not-recorded-in-time](absence-not-recorded-in-time.md) | A shard waited for a dead node although the next crash came 10 s later |
 | [absent-voter-beside-stuck-disk](absent-voter-beside-stuck-disk.md) | A leader gave up its only useful follower |
 | [acknowledged-after-its-part-was-lost](acknowledged-after-its-part-was-lost.md) | A write was acknowledged after a recovery had given up a part of it |
+| [added-topic-refused](added-topic-refused.md) | A Kafka consumer that was older than the retention could never read a topic that it added |
 | [all-clocks-misdated-later-changes](all-clocks-misdated-later-changes.md) | After all clocks had been ahead, every later change was misdated |
 | [another-clusters-file](another-clusters-file.md) | A command failed for the settings file of another local cluster |
 | [assigned-group-skipped-quiet-partitions](assigned-group-skipped-quiet-partitions.md) | A Kafka group that used assign() skipped what came to its quiet partitions |
@@ -166,7 +167,9 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [same-id-producers-changed-nodes](same-id-producers-changed-nodes.md) | After a drain, plain producers with one host and id were reordered |
 | [second-first-token](second-first-token.md) | A host that was added later had an admin token that was neither listed nor revoked |
 | [second-recovery-repeated-counts](second-recovery-repeated-counts.md) | A second recovery counted like a lost one, so its clients were not told |
+| [seek-left-a-topic-out](seek-left-a-topic-out.md) | A seek left out a Kafka group's quiet topic, and a rewind then made it skip |
 | [seek-to-a-lost-cursor](seek-to-a-lost-cursor.md) | `group seek` took a cursor of a lost history |
+| [silent-shard-hid-new-records](silent-shard-hid-new-records.md) | A new Kafka group skipped a new topic's records if their shard was silent at its join, and its clock behind |
 | [slow-consumer-starved-a-partition](slow-consumer-starved-a-partition.md) | A Kafka consumer that polled seldom got nothing of some partitions for minutes |
 | [slow-stream-lost-every-page](slow-stream-lost-every-page.md) | An HTTP worker's stream that was slow to open waited for a second |
 | [sound-offset-of-a-new-feed-refused](sound-offset-of-a-new-feed-refused.md) | A Kafka consumer was refused a sound offset after its feed was made anew |

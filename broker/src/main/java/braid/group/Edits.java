@@ -113,7 +113,8 @@ final class Edits {
             checkKind(present, name, Kind.KAFKA);
         }
         KafkaGroup now = present == null ? KafkaGroup.NONE : present.kafka();
-        KafkaGroup value = write.value().withKnownLoss(present == null || write.isAware() ? lastLoss : now.knownLoss());
+        KafkaGroup value =
+                write.value().after(now).withKnownLoss(present == null || write.isAware() ? lastLoss : now.knownLoss());
         if (present != null && now.equals(value.at(value.revision() == 0 ? now.revision() : value.revision() + 1))) {
             return present; // A repeat.
         }

@@ -37,12 +37,7 @@ final class KafkaWatch {
     /** The new revision makes a frontend that remembers the members read the group again. */
     GroupRecord removeIfOverdue(GroupRecord group) {
         KafkaGroup kafka = group.kafka();
-        return isOverdue(group)
-                ? GroupRecord.ofKafka(
-                        group.owner(),
-                        new KafkaGroup(
-                                kafka.revision() + 1, List.of(), kafka.offsets(), kafka.state(), kafka.knownLoss()))
-                : group;
+        return isOverdue(group) ? GroupRecord.ofKafka(group.owner(), kafka.next(List.of(), kafka.offsets())) : group;
     }
 
     private static long sessionOf(KafkaMember member) {

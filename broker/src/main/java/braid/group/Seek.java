@@ -70,8 +70,7 @@ final class Seek {
         Map<KafkaPartition, KafkaOffset> offsets = new LinkedHashMap<>();
         Stream.concat(group.offsets().stream(), moved.stream())
                 .forEach(offset -> offsets.put(new KafkaPartition(offset.feed(), offset.stream()), offset));
-        return new KafkaGroup(
-                group.revision() + 1, group.members(), List.copyOf(offsets.values()), group.state(), group.knownLoss());
+        return group.next(group.members(), List.copyOf(offsets.values()));
     }
 
     /**

@@ -19,7 +19,7 @@ final class Lines {
     private static final long PATIENCE_MICROS = 1_000_000;
 
     private final NodeContext context;
-    private CompletableFuture<Line> last = completedFuture(new Line(0));
+    private CompletableFuture<Line> last = completedFuture(new Line(0, 0));
     private @Nullable CompletableFuture<Line> next;
 
     Lines(NodeContext context) {
@@ -50,11 +50,18 @@ final class Lines {
             long millis = Stamps.toMillis(highest) + 1;
             List<CompletableFuture<Long>> closed = closeAll(Stamps.ofMillis(millis));
             return Futures.all(IntStream.range(0, stamps.size())
-                            .filter(shard -> stamps.get(shard) != Stamps.NONE)
-                            .mapToObj(closed::get)
+                            .mapToObj(shard ->
+                                    stamps.get(shard) == Stamps.NONE ? completedFuture(Stamps.NONE) : closed.get(shard))
                             .toList())
-                    .thenApply(done -> new Line(millis));
+                    .thenApply(answers -> new Line(millis, silentAmong(answers)));
         });
+    }
+
+    private static long silentAmong(List<Long> stamps) {
+        return IntStream.range(0, stamps.size())
+                .filter(shard -> stamps.get(shard) == Stamps.NONE)
+                .mapToLong(Line::bitOf)
+                .reduce(0, (one, other) -> one | other);
     }
 
     /** Returns each shard's stamp, or none if it is silent. */

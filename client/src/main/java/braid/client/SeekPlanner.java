@@ -15,6 +15,7 @@ import braid.protocol.GroupProtocol.GroupSummary;
 import braid.protocol.GroupProtocol.GroupTicket;
 import braid.protocol.GroupProtocol.KafkaOffset;
 import braid.protocol.GroupProtocol.Kind;
+import braid.protocol.GroupProtocol.ReadKafkaGroup;
 import braid.protocol.GroupProtocol.SeekGroup;
 import braid.protocol.KafkaProtocol.FindOffset;
 import braid.protocol.KafkaProtocol.Goal;
@@ -26,8 +27,10 @@ import braid.protocol.ReadProtocol.Locate;
 import braid.protocol.ReadProtocol.Located;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns what an operator asks of one seek into the checkpoints or Kafka offsets that the group is to have. */
@@ -63,7 +66,7 @@ final class SeekPlanner {
         require(
                 cursors.size() <= 1 || (stream == null && cursors.stream().allMatch(cursor -> cursor.stream() >= 0)),
                 "With several cursors, each must be of its own stream, and no stream may be named.");
-        return group.kind() == Kind.KAFKA ? planOffsets() : planCheckpoints();
+        return group.kind() == Kind.KAFKA ? topicsToMove().thenCompose(this::planOffsets) : planCheckpoints();
     }
 
     private CompletableFuture<SeekGroup> planCheckpoints() {
@@ -105,8 +108,22 @@ final class SeekPlanner {
         return new SeekGroup(group.name(), feed.identity(), all, moved, List.of(), cursors, preview, GroupTicket.NONE);
     }
 
-    private CompletableFuture<SeekGroup> planOffsets() {
-        List<String> topics = feedName != null ? List.of(feedName) : group.feeds();
+    /** A seek of all streams includes the topics that the group was given and has not committed in, if they still exist. */
+    private CompletableFuture<List<String>> topicsToMove() {
+        if (feedName != null || stream != null || !cursors.isEmpty()) {
+            return completedFuture(feedName != null ? List.of(feedName) : group.feeds());
+        }
+        return client.call(new ReadKafkaGroup(group.name()))
+                .thenCombine(
+                        client.admin().list(),
+                        (record, feeds) -> Stream.concat(
+                                        group.feeds().stream(),
+                                        feeds.stream().map(Feed::name).filter(Set.copyOf(record.begun())::contains))
+                                .distinct()
+                                .toList());
+    }
+
+    private CompletableFuture<SeekGroup> planOffsets(List<String> topics) {
         require(!topics.isEmpty(), "Group '%s' has committed no offset yet, so name its feed.", group.name());
         require(start != null || stream != null, "An offset belongs to one stream. Name it.");
         require(

@@ -309,23 +309,49 @@ public final class GroupProtocol implements Vocabulary.Protocol {
      * @param state whatever else the frontend needs. Its members do not count if {@code members} is empty.
      * @param knownLoss the checksum of the last recovery or restore of its shard that the group is aware of, or 0. The
      *     coordinator keeps it, whatever a frontend writes.
+     * @param begun the topics that it has been given, also those in which it has no offset
+     * @param hadProgress whether only earlier revisions had an offset above 0. The coordinator keeps that too.
      */
     @Tag(191)
     public record KafkaGroup(
-            long revision, List<KafkaMember> members, List<KafkaOffset> offsets, Bytes state, int knownLoss)
+            long revision,
+            List<KafkaMember> members,
+            List<KafkaOffset> offsets,
+            Bytes state,
+            int knownLoss,
+            List<String> begun,
+            boolean hadProgress)
             implements Message {
         public static final KafkaGroup NONE = new KafkaGroup(0, List.of(), List.of(), Bytes.EMPTY);
 
         public KafkaGroup(long revision, List<KafkaMember> members, List<KafkaOffset> offsets, Bytes state) {
-            this(revision, members, offsets, state, 0);
+            this(revision, members, offsets, state, 0, List.of(), false);
         }
 
         public KafkaGroup at(long newRevision) {
-            return new KafkaGroup(newRevision, members, offsets, state, knownLoss);
+            return new KafkaGroup(newRevision, members, offsets, state, knownLoss, begun, hadProgress);
+        }
+
+        /** Returns whether the group has committed more than 0 in any topic, also if it has been rewound since. */
+        public boolean hasProgress() {
+            return hadProgress || offsets.stream().anyMatch(each -> each.offset > 0);
+        }
+
+        /** Returns the next revision. */
+        public KafkaGroup next(List<KafkaMember> newMembers, List<KafkaOffset> newOffsets) {
+            return new KafkaGroup(revision + 1, newMembers, newOffsets, state, knownLoss, begun, false).after(this);
+        }
+
+        /** Takes over the progress of the revision before. A group without offsets is as good as new. */
+        public KafkaGroup after(KafkaGroup before) {
+            boolean had = before.hasProgress()
+                    && !offsets.isEmpty()
+                    && offsets.stream().allMatch(each -> each.offset <= 0);
+            return new KafkaGroup(revision, members, offsets, state, knownLoss, begun, had);
         }
 
         public KafkaGroup withKnownLoss(int checksum) {
-            return new KafkaGroup(revision, members, offsets, state, checksum);
+            return new KafkaGroup(revision, members, offsets, state, checksum, begun, hadProgress);
         }
 
         /** Dates the offsets of earlier releases by the record's last write. */
@@ -333,7 +359,7 @@ public final class GroupProtocol implements Vocabulary.Protocol {
             List<KafkaOffset> dated = offsets.stream()
                     .map(each -> each.uncheckedAt == 0 ? each.withUncheckedAt(millis) : each)
                     .toList();
-            return new KafkaGroup(revision, members, dated, state, knownLoss);
+            return new KafkaGroup(revision, members, dated, state, knownLoss, begun, hadProgress);
         }
     }
 

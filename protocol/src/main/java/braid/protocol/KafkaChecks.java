@@ -15,10 +15,17 @@ public final class KafkaChecks implements Vocabulary.Protocol {
 
     /**
      * Writes that were acknowledged before the request have stamps before this millisecond, and none that is sent after
-     * the reply. For a shard that did not answer within a second, that holds only as far as its clock is right.
+     * the reply.
+     *
+     * @param silentShards the {@linkplain #bitOf bits} of the shards that did not answer within a second, for which that may be untrue
      */
     @Tag(221)
-    public record Line(long millis) implements Message {}
+    public record Line(long millis, long silentShards) implements Message {
+        /** Shards that are 64 apart share a bit. */
+        public static long bitOf(int shard) {
+            return 1L << (shard % Long.SIZE);
+        }
+    }
 
     /** Asks whether a stream of a feed's first layout has had changes before a millisecond. It needs no leader. */
     @Tag(222)

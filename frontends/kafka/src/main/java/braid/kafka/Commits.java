@@ -267,11 +267,11 @@ final class Commits {
                 .forEach(offset -> stored.computeIfAbsent(offset.feed(), topic -> new LinkedHashMap<>())
                         .put(offset.stream(), offset));
         Generation last = Generation.decode(record.state());
-        boolean hasProgress = record.offsets().stream().anyMatch(offset -> offset.offset() > 0);
+        boolean hasProgress = record.hasProgress();
         Map<String, Past> pasts = new HashMap<>();
         last.beginnings()
                 .forEach(each -> pasts.put(
-                        each.topic(), new Past(each.millis(), each.generation() != last.number(), hasProgress)));
+                        each.topic(), new Past(each.moment(), each.generation() != last.number(), hasProgress)));
         Map<String, List<Integer>> asked = new LinkedHashMap<>();
         if (call.request().topics() == null) {
             stored.forEach((topic, offsets) -> asked.put(topic, List.copyOf(offsets.keySet())));

@@ -19,11 +19,25 @@ record Generation(
         List<Seat> seats,
         List<Beginning> beginnings,
         Bytes droppedBits) {
-    /** Earlier releases stored 0 for the time. */
-    record Seat(Member.Profile profile, Bytes assignment, long joinedAtMillis) {}
+    /** The numbers are those of a {@link Moment}. Earlier releases stored 0 for them. */
+    record Seat(Member.Profile profile, Bytes assignment, long joinedAtMillis, long namedAtMillis, long silentShards) {
+        static Seat of(Member member) {
+            Moment joined = member.joined;
+            return new Seat(
+                    member.profile, member.assignment, joined.millis(), joined.namedAtMillis(), joined.silentShards());
+        }
+    }
 
     /** When the consumer joined that was the first to be assigned a topic, or first committed in it, and in which generation. See {@link StartOffsets}. */
-    record Beginning(String topic, long millis, int generation) {}
+    record Beginning(String topic, long millis, int generation, long namedAtMillis, long silentShards) {
+        static Beginning of(String topic, Moment moment, int generation) {
+            return new Beginning(topic, moment.millis(), generation, moment.namedAtMillis(), moment.silentShards());
+        }
+
+        Moment moment() {
+            return new Moment(millis, namedAtMillis, silentShards);
+        }
+    }
 
     static Generation decode(Bytes state) {
         return state.length() == 0

@@ -81,7 +81,8 @@ final class Group {
         this.leader = last.leader();
         for (Seat seat : last.seats()) {
             long joinedAt = seat.joinedAtMillis() > 0 ? seat.joinedAtMillis() : loop.wallMicros() / 1000;
-            Member member = new Member(seat.profile(), joinedAt, loop);
+            Member member =
+                    new Member(seat.profile(), new Moment(joinedAt, seat.namedAtMillis(), seat.silentShards()), loop);
             member.assignment = seat.assignment();
             members.put(member.id(), member);
         }
@@ -134,13 +135,17 @@ final class Group {
         saveThen(() -> {});
     }
 
+    List<String> begun() {
+        return List.copyOf(beginnings.keySet());
+    }
+
     boolean hasBegun(String topic) {
         return beginnings.containsKey(topic);
     }
 
     /** Notes topics in which a consumer that is no member has committed. */
     void begin(Collection<String> topics, Line line) {
-        topics.forEach(topic -> beginnings.putIfAbsent(topic, new Beginning(topic, line.millis(), generation)));
+        topics.forEach(topic -> beginnings.putIfAbsent(topic, Beginning.of(topic, Moment.of(line), generation)));
         saveThen(() -> {});
     }
 
@@ -151,9 +156,8 @@ final class Group {
         return dropped;
     }
 
-    /** Takes in a consumer. Unless it is new, and so has a {@code line}, its id must be a member's. */
-    CompletableFuture<JoinGroupResponseData> join(Profile profile, String type, @Nullable Line line) {
-        boolean isNew = line != null;
+    /** Takes in a consumer. Unless it is new, its id must be a member's. */
+    CompletableFuture<JoinGroupResponseData> join(Profile profile, String type, Line line, boolean isNew) {
         Member member =
                 isNew && profile.instance() != null ? withInstance(profile.instance()) : members.get(profile.id());
         Errors error = isNew ? Errors.NONE : identify(profile.id(), profile.instance());
@@ -169,7 +173,8 @@ final class Group {
 
         boolean restarted = member != null && !member.id().equals(profile.id());
         boolean sameTopics = member != null && topicsOf(member.profile).equals(topicsOf(profile));
-        Member joiner = new Member(profile, line != null ? line.millis() : requireNonNull(member).joinedAtMillis, loop);
+        Member joiner =
+                new Member(profile, isNew ? Moment.of(line) : rejoined(requireNonNull(member), profile, line), loop);
         if (member != null) {
             joiner.assignment = member.assignment;
             members.remove(member.id());
@@ -263,6 +268,12 @@ final class Group {
         List.copyOf(members.values()).forEach(member -> member.refuse(why));
     }
 
+    private Moment rejoined(Member member, Profile profile, Line line) {
+        return topicsOf(member.profile).containsAll(topicsOf(profile))
+                ? member.joined
+                : member.joined.withTopicsNamedAt(line);
+    }
+
     private Errors hear(String id, @Nullable String instance, int ofGeneration) {
         Errors error = identify(id, instance);
         Member member = members.get(id);
@@ -324,8 +335,7 @@ final class Group {
     private void assign(Member member, Bytes assignment) {
         member.assignment = assignment;
         for (KafkaPartition partition : partitionsOf(member)) {
-            beginnings.computeIfAbsent(
-                    partition.feed(), topic -> new Beginning(topic, member.joinedAtMillis, generation));
+            beginnings.computeIfAbsent(partition.feed(), topic -> Beginning.of(topic, member.joined, generation));
         }
     }
 
@@ -377,9 +387,7 @@ final class Group {
     /** Stores the generation, and goes on unless a rebalance has begun meanwhile. A failure closes the group. */
     private void saveThen(Runnable next) {
         int saved = generation;
-        List<Seat> seats = members.values().stream()
-                .map(member -> new Seat(member.profile, member.assignment, member.joinedAtMillis))
-                .toList();
+        List<Seat> seats = members.values().stream().map(Seat::of).toList();
         Futures.whenDone(
                 loop,
                 store.apply(new Generation(

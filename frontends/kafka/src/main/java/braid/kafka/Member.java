@@ -48,8 +48,7 @@ final class Member {
     final Profile profile;
     Bytes assignment = Bytes.EMPTY;
 
-    /** By the stamps of changes, and not by this node's clock. */
-    final long joinedAtMillis;
+    final Moment joined;
 
     long heardAt;
 
@@ -59,9 +58,9 @@ final class Member {
     @Nullable
     CompletableFuture<SyncGroupResponseData> syncing;
 
-    Member(Profile profile, long joinedAtMillis, Loop loop) {
+    Member(Profile profile, Moment joined, Loop loop) {
         this.profile = profile;
-        this.joinedAtMillis = joinedAtMillis;
+        this.joined = joined;
         this.heardAt = loop.nowMicros();
     }
 

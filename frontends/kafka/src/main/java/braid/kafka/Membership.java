@@ -12,7 +12,6 @@ import braid.protocol.KafkaChecks.Line;
 import braid.wire.Bytes;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -83,16 +82,14 @@ final class Membership {
                         .map(protocol -> new Protocol(protocol.name(), Bytes.of(protocol.metadata())))
                         .toList());
         Function<Errors, JoinGroupResponseData> refuse = error -> Member.joinRefusal(request.memberId(), error);
-        CompletableFuture<Optional<Line>> line = isNew
-                ? call.caller().client.call(new DrawLine()).thenApply(Optional::of)
-                : completedFuture(Optional.empty());
+        CompletableFuture<Line> line = call.caller().client.call(new DrawLine());
         CompletableFuture<GroupTicket> ticket = call.caller().client.call(new GetGroupTicket(request.groupId()));
         return Refusals.orElse(
                 line.thenCompose(drawn -> ticket.thenCompose(now -> call.withGroup(
                         request.groupId(),
                         stored -> now.hasNews()
                                 ? tellOfLoss(call, stored).thenApply(refuse)
-                                : stored.join(profile, request.protocolType(), drawn.orElse(null)),
+                                : stored.join(profile, request.protocolType(), drawn, isNew),
                         refuse))),
                 why -> {
                     if (!why.isRetryable()) {

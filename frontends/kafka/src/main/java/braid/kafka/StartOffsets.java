@@ -39,11 +39,11 @@ record StartOffsets(
         boolean readADroppedFeed,
         Supplier<CompletableFuture<GroupTicket>> ticket) {
     /**
-     * @param sinceMillis when the group began to read the topic
+     * @param since when the group began to read the topic
      * @param hasRebalanced whether the generation is over that was first given the topic
      * @param hasProgress whether the group has committed more than 0 in any topic
      */
-    record Past(long sinceMillis, boolean hasRebalanced, boolean hasProgress) {}
+    record Past(Moment since, boolean hasRebalanced, boolean hasProgress) {}
 
     /** {@code isFirst} says that the group has nothing to read before the offset, which can then be stored as its own. */
     record Start(long offset, boolean isFirst) {
@@ -152,12 +152,20 @@ record StartOffsets(
         return caller.offset(feed, partition, Goal.LATEST, 0)
                 .thenCompose(end -> end.changes() == 0
                         ? completedFuture(Start.ZERO)
-                        : caller.offset(feed, partition, Goal.STAMP_TIME, past.sinceMillis)
+                        : firstSince(partition, past.since)
                                 .thenCompose(next -> withRecords(partition, past, end, next)))
                 // Offset 0 gets the error. A group without any offset does not resume, and so never expires.
                 .exceptionallyCompose(failure -> Futures.isRefusal(failure, ErrorCode.CURSOR_EXPIRED)
                         ? completedFuture(committed.isEmpty() && !past.hasProgress ? Start.NONE : Start.ZERO)
                         : CompletableFuture.failedFuture(failure));
+    }
+
+    private CompletableFuture<Offset> firstSince(int partition, Moment since) {
+        return caller.offset(feed, partition, Goal.STAMP_TIME, since.millis())
+                .exceptionallyCompose(
+                        failure -> since.namedAtMillis() > 0 && Futures.isRefusal(failure, ErrorCode.CURSOR_EXPIRED)
+                                ? caller.offset(feed, partition, Goal.STAMP_TIME, since.namedAtMillis())
+                                : CompletableFuture.failedFuture(failure));
     }
 
     /** Takes the first record since the group began. Older ones are given only to a group that shows that it resumes. */
@@ -166,7 +174,7 @@ record StartOffsets(
         long older = hasNews ? next.changes() : end.changes();
         return caller.offset(feed, partition, Goal.EARLIEST, 0).thenApply(first -> {
             boolean keepsOlder = first.changes() < older;
-            return keepsOlder && !resumes(past, hasNews)
+            return keepsOlder && !resumes(past, hasNews) && !isUnsure(partition, past)
                     ? Start.NONE
                     : new Start(Numbering.of(first).offsetAt(Math.min(first.changes(), older)), !keepsOlder);
         });
@@ -175,13 +183,19 @@ record StartOffsets(
     /** The surviving replicas cannot say where the oldest record is, so a group that needs that must wait. */
     private CompletableFuture<Start> withoutLeaders(int partition, Past past) {
         return caller.client
-                .call(new PeekHistory(feed.id(), partition, past.sinceMillis))
+                .call(new PeekHistory(feed.id(), partition, past.since.millis()))
                 .thenCompose(history -> {
                     if (!history.exists()) {
                         return completedFuture(Start.ZERO);
                     }
                     return resumes(past, true) ? Outages.refusal() : completedFuture(Start.NONE);
                 });
+    }
+
+    /** Records that seem older than the group may then be newer. */
+    private boolean isUnsure(int partition, Past past) {
+        return past.since.isUnsureIn(
+                feed.partitionsOf(partition, feed.layouts().get(0)).keySet());
     }
 
     private boolean resumes(Past past, boolean hasNews) {

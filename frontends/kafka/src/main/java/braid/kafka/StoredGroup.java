@@ -90,8 +90,8 @@ final class StoredGroup {
         weigh();
     }
 
-    CompletableFuture<JoinGroupResponseData> join(Member.Profile profile, String type, @Nullable Line line) {
-        CompletableFuture<JoinGroupResponseData> answer = group.join(profile, type, line);
+    CompletableFuture<JoinGroupResponseData> join(Member.Profile profile, String type, Line line, boolean isNew) {
+        CompletableFuture<JoinGroupResponseData> answer = group.join(profile, type, line, isNew);
         weigh();
         return answer;
     }
@@ -229,7 +229,7 @@ final class StoredGroup {
     }
 
     private KafkaGroup toRecord() {
-        return new KafkaGroup(revision, members, List.copyOf(offsets.values()), state);
+        return new KafkaGroup(revision, members, List.copyOf(offsets.values()), state, 0, group.begun(), false);
     }
 
     private long bytes() {

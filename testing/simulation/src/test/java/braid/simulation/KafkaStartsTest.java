@@ -2,6 +2,8 @@ package braid.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.client.SeekOptions;
+import braid.client.Start;
 import braid.group.Groups;
 import braid.protocol.GroupProtocol.GetGroupTicket;
 import braid.protocol.GroupProtocol.KafkaGroup;
@@ -15,6 +17,7 @@ import braid.wire.Bytes;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.Assignment;
 import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.Subscription;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
@@ -24,6 +27,8 @@ import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
 import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
+import org.apache.kafka.common.message.LeaveGroupResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
@@ -46,6 +51,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Where a Kafka group is told to start in the two partitions of a topic. "No offset" sends it to the end. */
 final class KafkaStartsTest extends Story {
     private static final String TOPIC = "changes";
+    private static final String ADDED = "added";
     private static final long NO_OFFSET = -1;
     private static final int SHARDS = 2;
 
@@ -227,6 +233,68 @@ final class KafkaStartsTest extends Story {
         assertThat(starts(TOPIC)).containsExactly(NO_OFFSET, NO_OFFSET);
     }
 
+    @Test
+    void shardThatWasSilentAtTheJoinHidesNoRecordsThoughItsClocksAreBehind() {
+        start(6, SHARDS, 20, 2);
+        connect();
+        stallSecondPartition();
+        cluster.replicasOf(1).forEach(node -> node.setClockOffset(Duration.ofMinutes(-2)));
+        join();
+        resume();
+        save(keyOfStream(1));
+
+        assertThat(starts(TOPIC)).containsExactly(0L, 0L);
+    }
+
+    @Test
+    void memberThatIsOlderThanTheRetentionCanAddATopic() {
+        start(new Plan(3, SHARDS, keeping(Duration.ofSeconds(20)), SMALL), 20, 2);
+        world.await(cluster.operator.admin().createFeed(ADDED, List.of("orders"), 2));
+        connect();
+        join();
+        save(2, this::keyOfStream);
+        commit(TOPIC, "", 1, 1);
+        pass(45);
+        save(2, this::keyOfStream);
+
+        join(TOPIC, ADDED);
+
+        assertThat(starts(ADDED)).containsExactly(NO_OFFSET, NO_OFFSET);
+    }
+
+    @Test
+    void seekMovesATopicWithoutCommitsToo() {
+        leaveWithAQuietTopic();
+
+        world.await(cluster.operator.groups().seek(group, Start.latest()));
+
+        assertThat(starts(ADDED)).containsExactly(2L, 2L);
+    }
+
+    @Test
+    void groupThatIsRewoundInOneTopicStillResumesInAQuietOne() {
+        leaveWithAQuietTopic();
+
+        world.await(cluster.operator
+                .groups()
+                .seek(group, SeekOptions.to(Start.earliest()).feed(TOPIC)));
+
+        assertThat(starts(TOPIC)).containsExactly(0L, 0L);
+        assertThat(starts(ADDED)).containsExactly(0L, 0L);
+    }
+
+    /** Each partition has one record from before the group, and one from after it has left. */
+    private void leaveWithAQuietTopic() {
+        start(3, SHARDS, 20, 2);
+        world.await(cluster.operator.admin().createFeed(ADDED, List.of("orders"), 2));
+        connect();
+        save(2, this::keyOfStream);
+        join(TOPIC, ADDED);
+        commit(TOPIC, "", 1, 1);
+        call(new LeaveGroupRequestData().setGroupId(group).setMemberId(member), 1, LeaveGroupResponseData.class);
+        save(2, this::keyOfStream);
+    }
+
     private void connect() {
         kafka = new SimKafkaClient(cluster, cluster.newHost("consumer"));
         var find = new FindCoordinatorRequestData().setKey(group);
@@ -253,17 +321,24 @@ final class KafkaStartsTest extends Story {
     }
 
     private void join() {
+        join(TOPIC);
+    }
+
+    private void join(String... topics) {
         var join = new JoinGroupRequestData()
+                .setMemberId(member)
                 .setGroupId(group)
                 .setProtocolType(ConsumerProtocol.PROTOCOL_TYPE)
                 .setSessionTimeoutMs(600_000)
                 .setRebalanceTimeoutMs(600_000);
-        var subscription = ConsumerProtocol.serializeSubscription(new Subscription(List.of(TOPIC)));
+        var subscription = ConsumerProtocol.serializeSubscription(new Subscription(List.of(topics)));
         join.protocols().add(new JoinGroupRequestProtocol().setName("all").setMetadata(Utils.toArray(subscription)));
         JoinGroupResponseData joined = call(join, 3, JoinGroupResponseData.class);
         member = joined.memberId();
         generation = joined.generationId();
-        var both = new Assignment(List.of(new TopicPartition(TOPIC, 0), new TopicPartition(TOPIC, 1)));
+        var both = new Assignment(Stream.of(topics)
+                .flatMap(topic -> Stream.of(new TopicPartition(topic, 0), new TopicPartition(topic, 1)))
+                .toList());
         var sync =
                 new SyncGroupRequestData().setGroupId(group).setMemberId(member).setGenerationId(generation);
         sync.assignments()
