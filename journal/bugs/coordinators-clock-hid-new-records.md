@@ -9,6 +9,6 @@
 **Fix.** A consumer's first join draws a line (`Lines`): every shard is closed just past the highest stamp, and that is the time of joining. It is stored with the member's seat.
 
 **Cost.** A new member waits two more round trips, or 1 s while a shard is down, and each shard gets two empty entries. Joins at the same time share them.
-For a shard that is down, the line is only as good as its next leader's clock.
+A shard that is down has [its own rule](silent-shard-hid-new-records.md).
 
 **Test.** `KafkaStartsTest.coordinatorsClockDoesNotDecideWhichRecordsAreNew`.

@@ -60,9 +60,21 @@ def note(prefix, notice):
         db.execute("update topics set columns = null, emptied = ?2 where topic = ?1", table)
 
 
+def stop_if_too_late(consumer, partitions):
+    """A copy cannot begin from a topic whose oldest records are gone. Only a new snapshot will do for its columns."""
+    new = {topic for topic, in db.execute("select topic from topics where columns is null and emptied = 0")}
+    ends = [(each, *consumer.get_watermark_offsets(each)) for each in partitions if each.topic in new]
+    if late := {each.topic for each, first, end in ends if first % 10**15}:
+        consumer.commit(offsets=[TopicPartition(each.topic, each.partition, end) for each, first, end in ends
+                                 if each.topic in late], asynchronous=False)
+        db.executemany("update topics set columns = 'of a lost snapshot' where topic = ?", [(topic,) for topic in late])
+        db.commit()
+        sys.exit(f"Retention has removed the first records of {', '.join(late)}. Take a new snapshot.")
+
+
 consumer = Consumer({
     "bootstrap.servers": servers, "group.id": file, "auto.offset.reset": "earliest", "enable.auto.commit": False})
-consumer.subscribe([*topics, *notifications])
+consumer.subscribe([*topics, *notifications], on_assign=stop_if_too_late)
 atexit.register(consumer.close)
 while True:
     messages = consumer.consume(1000, 0.2)

@@ -175,15 +175,7 @@ class DebeziumTest extends Peers {
         await("the copy's error", () -> !replica.process().isAlive());
         assertThat(replica.output()).contains(words, "Take a new snapshot");
 
-        connect.kill();
-        Files.deleteIfExists(folder.resolve("connect.offsets"));
-        await(
-                "the slot's release",
-                () -> postgres.query("select 1 from pg_replication_slots where active")
-                        .isEmpty());
-        postgres.query("select pg_drop_replication_slot('debezium')");
-        braid.await(braid.groups().seek("shop.db", Start.latest()));
-        Program again = startCopying();
+        Program again = takeANewSnapshot();
 
         postgres.execute("create index on orders (state); alter table orders alter state set default 'x'");
         postgres.execute("create table other (id int); drop table other; insert into orders (id) values (100)");
@@ -213,11 +205,43 @@ class DebeziumTest extends Peers {
                         where data like 'message:%' order by 1"""))).isEqualTo(tables);
     }
 
+    @Test
+    void copyThatBeginsAfterTheRetentionAsksForANewSnapshot() throws Exception {
+        postgres.execute("""
+                create table orders (id int primary key, state text);
+                insert into orders select n, 'old' from generate_series(1, 20) n""");
+        startConnect(NEVER);
+        awaitTable(ORDERS);
+        readUntil(braid.reader(ReadOptions.feed(ORDERS)), "1 r old", "20 r old");
+        expireEverything();
+
+        Program replica = startReplica();
+        await("the copy's error", () -> !replica.process().isAlive());
+        assertThat(replica.output()).contains("Retention has removed", "Take a new snapshot");
+
+        takeANewSnapshot();
+    }
+
+    private Program takeANewSnapshot() throws Exception {
+        connect.kill();
+        Files.deleteIfExists(folder.resolve("connect.offsets"));
+        await(
+                "the slot's release",
+                () -> postgres.query("select 1 from pg_replication_slots where active")
+                        .isEmpty());
+        postgres.query("select pg_drop_replication_slot('debezium')");
+        braid.await(braid.groups().seek("shop.db", Start.latest()));
+        return startCopying();
+    }
+
+    private Program startReplica() throws IOException {
+        return start(new ProcessBuilder(PYTHON, example("replica.py").toString(), kafkaServers(), "shop.db", ORDERS));
+    }
+
     private Program startCopying() throws Exception {
         startConnect(NEVER);
         awaitTable(ORDERS);
-        Program replica =
-                start(new ProcessBuilder(PYTHON, example("replica.py").toString(), kafkaServers(), "shop.db", ORDERS));
+        Program replica = startReplica();
         awaitEqualRows(replica);
         return replica;
     }

@@ -3,9 +3,6 @@ package braid.kafka.peers;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import braid.model.Feed;
-import braid.protocol.KafkaProtocol.FindOffset;
-import braid.protocol.KafkaProtocol.Goal;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -30,7 +27,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** MirrorMaker 2 between Braid and a real Kafka broker. By default it runs a worker on the source too, for heartbeats. */
 class MirrorMakerTest extends Peers {
-    private static final int SHARDS = 12;
     private static final Path MANUAL = Path.of("../../docs/kafka.md");
 
     private final List<Program> running = new ArrayList<>();
@@ -57,7 +53,8 @@ class MirrorMakerTest extends Peers {
 
         // Its progress is in the target, so it loses nothing with its topics in Braid, whether it is running or not.
         List<String> copied = new ArrayList<>(read(kafkaServers(), "orders", 1000));
-        expireEverything("mm2-configs.kafka.internal");
+        assertThat(countIn("mm2-configs.kafka.internal")).isPositive();
+        expireEverything();
         write(1000, 1100);
         read(kafka, "braid.orders", 1100);
         stop(mirror);
@@ -85,7 +82,8 @@ class MirrorMakerTest extends Peers {
         }
         read(kafkaServers(), "kafka.orders", 1);
         stop(mirror);
-        expireEverything("mm2-offsets.kafka.internal");
+        assertThat(countIn("mm2-offsets.kafka.internal")).isPositive();
+        expireEverything();
 
         Program again = startMirror(kafka, "kafka->braid", setting);
         await("an end or a second copy", () -> !again.process().isAlive() || countIn("kafka.orders") > 1);
@@ -111,7 +109,8 @@ class MirrorMakerTest extends Peers {
         awaitTopic(kafkaServers(), "kafka.audit");
         read(kafkaServers(), "kafka.audit", 1);
         stop(into);
-        expireEverything("mm2-offsets.kafka.internal");
+        assertThat(countIn("mm2-offsets.kafka.internal")).isPositive();
+        expireEverything();
 
         braid.await(braid.admin().createTable("documents", 1));
         braid.await(braid.writer().put("documents", "large", "x".repeat(1 << 20)));
@@ -152,30 +151,6 @@ class MirrorMakerTest extends Peers {
         running.remove(mirror);
         mirror.process().destroy();
         mirror.process().waitFor();
-    }
-
-    /** Shortens the retention until every shard has trimmed a table that was written last. */
-    private void expireEverything(String written) throws Exception {
-        assertThat(countIn(written)).isPositive();
-        Feed last = braid.await(braid.admin().createTable("last", 200, "", SHARDS));
-        for (int i = 0; i < 200; i++) {
-            var unused = braid.writer().put("last", "k" + i, "v");
-        }
-        braid.await(braid.writer().flush());
-        setRetention(Duration.ofSeconds(2));
-        for (int stream = 0; stream < SHARDS; stream++) {
-            var first = new FindOffset(last.id(), stream, Goal.OFFSET, 0);
-            await(
-                    "the trim",
-                    () -> braid.call(first)
-                            .handle((found, refusal) -> found == null)
-                            .join());
-        }
-        setRetention(Duration.ofDays(1));
-    }
-
-    private void setRetention(Duration retention) {
-        braid.await(braid.admin().changeSettings(braid.await(braid.admin().previewSettings(retention, null, null))));
     }
 
     /** Returns how many records a topic has ever had. */

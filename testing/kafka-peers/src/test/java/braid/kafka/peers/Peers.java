@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import braid.client.BraidClient;
 import braid.local.ClusterPlan;
 import braid.local.LocalCluster;
+import braid.model.Feed;
+import braid.protocol.KafkaProtocol.FindOffset;
+import braid.protocol.KafkaProtocol.Goal;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -29,6 +32,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Three node processes for each test. */
 abstract class Peers {
+    private static final int SHARDS = 12;
+
     static final Duration PATIENCE = Duration.ofMinutes(3);
 
     @TempDir
@@ -139,5 +144,28 @@ abstract class Peers {
             assertThat(deadline - System.nanoTime()).as("time left for " + what).isPositive();
             Thread.sleep(50);
         }
+    }
+
+    /** Shortens the retention until every shard has trimmed a table that was written last. */
+    void expireEverything() throws Exception {
+        Feed last = braid.await(braid.admin().createTable("last", 200, "", SHARDS));
+        for (int i = 0; i < 200; i++) {
+            var unused = braid.writer().put("last", "k" + i, "v");
+        }
+        braid.await(braid.writer().flush());
+        setRetention(Duration.ofSeconds(2));
+        for (int stream = 0; stream < SHARDS; stream++) {
+            var first = new FindOffset(last.id(), stream, Goal.OFFSET, 0);
+            await(
+                    "the trim",
+                    () -> braid.call(first)
+                            .handle((found, refusal) -> found == null)
+                            .join());
+        }
+        setRetention(Duration.ofDays(1));
+    }
+
+    private void setRetention(Duration retention) {
+        braid.await(braid.admin().changeSettings(braid.await(braid.admin().previewSettings(retention, null, null))));
     }
 }

@@ -1,0 +1,13 @@
+# A Debezium copy that began after the retention lacked most rows
+
+**Found by** a tester.
+
+**How it showed.** `replica.py` was started with a new file a day after the snapshot. It had 1 of 100 rows, and ran on with no error.
+
+**Cause.** A new group starts at the oldest record, and the program did not check that this was the topic's first.
+
+**Fix.** If it has seen nothing of a topic whose first records are gone, it passes over the rest and stops. From then on it takes only a new snapshot for that table.
+
+**Cost.** It asks for a snapshot even if a whole later one is still kept.
+
+**Test.** `DebeziumTest.copyThatBeginsAfterTheRetentionAsksForANewSnapshot`.
