@@ -64,3 +64,6 @@ the earlier form. What it put back is marked **Restored**, and has had no second
 | `HttpSecurityTest`, `WideTopicTest`, `PlacesTest`, `RaisedRetentionTest`, `DebeziumTest`, `MirrorMakerTest`, `SimKafkaMember`, and `SimCluster`'s health | More inputs or assertions. `PlacesTest` sends fewer requests, since it passed without its fix. | No | Yes, or stricter |
 
 Not reviewed yet: the four changes to the simulation in [its entry](simulation.md). That to `Relocation` is looser in one case.
+
+Nor these: `Outage` waits for [a slow disk's last job](bugs/absence-not-recorded-in-time.md). `StuckVoterTest` demands service where it demanded [a wait](bugs/stuck-disk-had-the-newest-entries.md).
+`SimReader` tells the checker of its cursor also when it is refused as it opens, which a cursor of a lost stream now is. The checker had taken that for a reader without one (seed 9100832).

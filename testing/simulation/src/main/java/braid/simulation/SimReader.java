@@ -237,6 +237,10 @@ final class SimReader {
         close();
         Loss loss = cluster.history.loss();
         if (why.code() == ErrorCode.CURSOR_UNSAFE && streams.size() == 1) {
+            if (reader
+                    == null) { // Refused as it opened. The verdict is judged by the cursor that it was to start from.
+                declareStart.accept(readingOf(streams.get(0)));
+            }
             readingOf(streams.get(0)).onUnsafe();
         } else if (why.code() == ErrorCode.CURSOR_UNSAFE) {
             check(loss != null, "A cursor was called unsafe though nothing is ever lost", this);
