@@ -80,7 +80,15 @@ final class Suspension {
     /** Returns why no token at all is served, or null. */
     @Nullable
     String outage() {
-        return state != null && state.accepted.isEmpty() ? "All tokens are " + state.explanation() : null;
+        return state != null && state.accepted.isEmpty() ? describe() : null;
+    }
+
+    @Nullable
+    String describe() {
+        return state == null
+                ? null
+                : (state.accepted.isEmpty() ? "All tokens are " : "All tokens but those accepted or made since are ")
+                        + state.explanation();
     }
 
     /** Returns why a token is not served, or null if it is. A client may wait for the operator, so it can retry. */

@@ -103,6 +103,11 @@ final class TokenGuard implements Access {
     }
 
     @Override
+    public @Nullable String suspension() {
+        return suspension.describe();
+    }
+
+    @Override
     public @Nullable String outage() {
         return lease.isHeld() || context.catalog().shards() == 0
                 ? suspension.outage()

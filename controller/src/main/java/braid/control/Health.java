@@ -60,13 +60,20 @@ final class Health {
 
     private ClusterStatus withOutage(ClusterStatus status) {
         String outage = context.dispatcher().outage();
-        if (outage == null) {
+        String problem = outage == null ? context.dispatcher().suspension() : "No client is served here. " + outage;
+        if (problem == null) {
             return status;
         }
         List<String> problems = new ArrayList<>(status.problems());
-        problems.add(0, "No client is served here. " + outage);
+        problems.add(0, problem);
         return new ClusterStatus(
-                status.cluster(), false, false, status.nodes(), status.shards(), problems, status.settings());
+                status.cluster(),
+                status.available() && outage == null,
+                status.healthy() && outage == null,
+                status.nodes(),
+                status.shards(),
+                problems,
+                status.settings());
     }
 
     private static ClusterStatus requireHealthy(ClusterStatus status) {

@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** Finds what is wrong with nodes and shards. It names causes: shards that wait for the same nodes are one finding. */
 final class ClusterDoctor {
@@ -50,8 +51,17 @@ final class ClusterDoctor {
         status.nodes().stream().filter(NodeStatus::diskFull).forEach(node -> full.add(node.id()));
     }
 
-    static List<Finding> examine(ClusterStatus status, Sighting sighting, Catalog catalog) {
+    static List<Finding> examine(
+            ClusterStatus status, Sighting sighting, Catalog catalog, @Nullable String suspension) {
         ClusterDoctor doctor = new ClusterDoctor(status);
+        if (suspension != null) {
+            doctor.add(
+                    CRITICAL,
+                    Ailment.TOKENS_SUSPENDED,
+                    "the cluster",
+                    suspension,
+                    "Accept an admin's token, revoke again each that was revoked since, and then accept *.");
+        }
         status.nodes().stream()
                 .collect(groupingBy(NodeStatus::zone, TreeMap::new, toList()))
                 .forEach(doctor::examineZone);

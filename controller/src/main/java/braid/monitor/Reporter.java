@@ -178,7 +178,8 @@ final class Reporter {
     }
 
     private List<Finding> examine(ClusterStatus cluster, Sighting seen, List<GroupProgress> measured) {
-        List<Finding> findings = new ArrayList<>(ClusterDoctor.examine(cluster, seen, context.catalog()));
+        List<Finding> findings = new ArrayList<>(ClusterDoctor.examine(
+                cluster, seen, context.catalog(), context.dispatcher().suspension()));
         Set<Finding> ofAbandoned = new HashSet<>();
         long nowMillis = context.stampMillis();
         for (GroupProgress group : measured) {

@@ -11,6 +11,9 @@ import braid.model.Right;
 import braid.model.Right.Level;
 import braid.model.Token;
 import braid.node.Node;
+import braid.protocol.MonitorProtocol.Ailment;
+import braid.protocol.MonitorProtocol.Diagnose;
+import braid.protocol.MonitorProtocol.Finding;
 import braid.testing.SimDisk;
 import braid.testing.SimHost;
 import braid.testing.World;
@@ -66,6 +69,29 @@ final class SuspendedTokensTest {
         assertThat(outcomeFor(stayer)).isEqualTo(SERVED);
         assertThat(outcomeFor(leaver)).contains("revoked");
         assertThat(host(1).disk().list("accept-tokens")).isEmpty();
+    }
+
+    @Test
+    void theDoctorAndTheStatusShowASuspensionUntilAllTokensAreAccepted() throws IOException {
+        restore(backUp());
+        String file = fileToWrite(world, admin);
+        assertThat(suspensionsFound()).singleElement().asString().contains(file);
+
+        write(world, "db1", file, "first");
+        assertThat(suspensionsFound()).singleElement().asString().contains(file);
+        assertThat(world.await(admin.admin().status()).problems()).anyMatch(problem -> problem.contains(file));
+
+        write(world, "db1", file, "*");
+        assertThat(suspensionsFound()).isEmpty();
+        assertThat(world.await(admin.admin().status()).problems()).isEmpty();
+    }
+
+    private List<String> suspensionsFound() {
+        world.runFor(Duration.ofSeconds(5));
+        return world.await(admin.call(new Diagnose())).findings().stream()
+                .filter(finding -> finding.ailment() == Ailment.TOKENS_SUSPENDED)
+                .map(Finding::cause)
+                .toList();
     }
 
     @Test

@@ -27,6 +27,11 @@ public final class Dispatcher {
             return null;
         }
 
+        /** Returns why some tokens or all must wait for an operator, and what ends that, or null. */
+        default @Nullable String suspension() {
+            return null;
+        }
+
         default void deliver(Link link, Message message, Consumer<Message> handler) {
             handler.accept(message);
         }
@@ -63,6 +68,11 @@ public final class Dispatcher {
     /** See {@link Guard#outage()}. */
     public @Nullable String outage() {
         return guard.outage();
+    }
+
+    /** See {@link Guard#suspension()}. */
+    public @Nullable String suspension() {
+        return guard.suspension();
     }
 
     void greet(Link link, Hello hello) {

@@ -147,6 +147,7 @@ public final class MonitorProtocol implements Vocabulary.Protocol {
         GROUP_BEHIND,
         LAG_UNKNOWN,
         KEYS_PLACED_APART,
-        HELD_BACK
+        HELD_BACK,
+        TOKENS_SUSPENDED
     }
 }
