@@ -46,7 +46,7 @@ final class Anchor {
         this.disk = host.disk();
         long[] record = RECORD.read(disk);
         this.number = record == null ? 0 : record[0];
-        this.isCopy = exists(RESTORED) || (record != null && !holds(record) && !exists(MOVED));
+        this.isCopy = exists(RESTORED) || (record != null && !holds(record) && !isSaidToHaveMoved());
     }
 
     /** Has the next look at a folder take it for a restored one. Blocks. */
@@ -113,10 +113,16 @@ final class Anchor {
 
     private boolean holds(long[] record) throws IOException {
         try {
-            return disk.identityOf(PREFIX + record[0]).isSameFileAs(new Disk.Identity(record[1], record[2], record[3]));
+            return disk.identityOf(PREFIX + record[0])
+                    .isSameFileAs(new Disk.Identity(record[1], record[2], record[3], 0));
         } catch (NoSuchFileException leftOut) {
             return false;
         }
+    }
+
+    /** A file that came with the copy was meant for the folder that was copied. */
+    private boolean isSaidToHaveMoved() throws IOException {
+        return exists(MOVED) && !disk.identityOf(MOVED).isOlderThanItself();
     }
 
     private boolean exists(String name) throws IOException {

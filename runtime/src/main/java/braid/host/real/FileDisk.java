@@ -76,11 +76,13 @@ public final class FileDisk implements Disk, Closeable {
 
     @Override
     public Identity identityOf(String name) throws IOException {
-        Map<String, Object> file = Files.readAttributes(folder.resolve(name), "unix:ino,creationTime,ctime");
+        Map<String, Object> file =
+                Files.readAttributes(folder.resolve(name), "unix:ino,creationTime,ctime,lastModifiedTime");
         return new Identity(
                 (Long) requireNonNull(file.get("ino")),
                 knowsBirths() ? nanosOf(file, "creationTime") : 0,
-                nanosOf(file, "ctime"));
+                nanosOf(file, "ctime"),
+                nanosOf(file, "lastModifiedTime"));
     }
 
     @Override

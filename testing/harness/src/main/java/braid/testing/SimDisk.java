@@ -78,6 +78,7 @@ public final class SimDisk implements Disk {
             }
             SimFile file = new SimFile();
             file.birth = ++births;
+            file.firstBirth = file.birth;
             changeFolder(folder -> folder.put(name, file));
         }
         return open(name);
@@ -90,8 +91,8 @@ public final class SimDisk implements Disk {
 
     @Override
     public Identity identityOf(String name) throws IOException {
-        long birth = existing(name).birth;
-        return new Identity(0, birth, birth);
+        SimFile file = existing(name);
+        return new Identity(0, file.birth, file.birth, file.firstBirth);
     }
 
     @Override
