@@ -112,6 +112,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [mirror-copied-all-again](mirror-copied-all-again.md) | With checkpoints off, a MirrorMaker whose progress had expired copied everything again |
 | [missing-locale](missing-locale.md) | One missing locale mangled arguments |
 | [needless-errors-after-a-recovery](needless-errors-after-a-recovery.md) | After a forced recovery, clients that had lost nothing got final errors |
+| [moved-file-in-a-backup](moved-file-in-a-backup.md) | A backup that had the file `moved` in it was restored unnoticed |
 | [neighbour-lifted-a-refusal](neighbour-lifted-a-refusal.md) | Another consumer on the host lifted the refusal of a Kafka offset beyond the end |
 | [new-epoch-saved-twice](new-epoch-saved-twice.md) | An idempotent Kafka producer's records were saved twice after a pause |
 | [new-table-with-a-lost-tables-changes](new-table-with-a-lost-tables-changes.md) | A new table had the changes of one that a recovered catalog had lost |
@@ -184,6 +185,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [streams-without-changelogs](streams-without-changelogs.md) | The manual led Kafka Streams joins to wrong results |
 | [stuck-disk-had-the-newest-entries](stuck-disk-had-the-newest-entries.md) | After a crash, a shard waited for a stuck disk that alone had its newest entries |
 | [successor-lost-its-disk](successor-lost-its-disk.md) | A new voter that lost its disk waited for the dead node that it replaced |
+| [suspension-not-shown](suspension-not-shown.md) | Suspended tokens were shown by no tool once one was accepted |
 | [tail-ended-early](tail-ended-early.md) | tail exited 0 with changes missing |
 | [tail-passed-a-hand-off](tail-passed-a-hand-off.md) | `tail --stream` passed a hand-off at once |
 | [tail-suppressed-its-own-error](tail-suppressed-its-own-error.md) | `tail --join` could end with INTERNAL instead of its error |

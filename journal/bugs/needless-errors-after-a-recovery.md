@@ -17,9 +17,15 @@ are the same in both, byte for byte, so only the client can tell them apart.
 | The library's reader or writer | Its epoch, or its last acknowledged batch for the shard. It is told only of a real loss. |
 | A numbered HTTP writer | A number, which may skip and does not say which shards earlier requests went to. Its next request is the same in both runs. |
 | A Kafka consumer past the safe point | An offset. A deposed leader's log may have other changes under it. |
-| An idempotent producer | A sequence number. That shows what the intake has lost, but not what the other shards have. The intake would have to keep its last part's number for every shard, and ask them all. That has not been tried. |
+| An idempotent producer | Its epoch and sequence number. A stock client takes a new epoch after a timeout, and begins it at 0, so its next batch is then the same in both runs. |
 
-So the HTTP writer and the consumer must get the error in both runs or in neither, and a silent loss is the worse.
+So these must get the error in both runs or in neither, and a silent loss is the worse. Two survivors that agree do not help, since one of their disks may be the one that has gone back.
+
+Two narrower cases could be spared, and neither has been built:
+
+- A producer that has kept its epoch, and comes with just the number that the intake expects. The intake would have to store its last part's number for every shard, and find that very part last in each, at or below its safe point.
+  Each shard would also have to refuse for good the parts of rounds that the intake has lost, or the retry would be saved twice. A round that was under way spoils the match, so only an idle intake would gain.
+- An HTTP writer whose previous number is the last that the recovered shard has of it. That fails whenever the previous request went to other shards, and a shard does not know whether it has a request's last part.
 
 **Cost.** None.
 

@@ -14,10 +14,24 @@ leader asks (`Restores`). One copy beside sound replicas marks nothing. No rule 
 **Cost.** After a restore nothing is served until every shard has a leader. A node syncs up to three times more every 10 s. A replica's state, a term's first entry and a
 checkpoint have a new field. A cluster that is moved by copying counts as restored unless a file `moved` says otherwise: its folders are the same, byte for byte, whether or not the originals ran on.
 
-**What cannot be noticed.** After all disks go back to a snapshot of their blocks, every byte and every inode is as after a power cut at that moment, so a node must do the same in
-both cases. A folder that was set aside by renaming and later renamed back is such a case, and so is one from before anchors. Only clients know more, and a Kafka offset has no room to say it.
-Taking every start of all nodes for a restore would cover it. But each restart would then fail all HTTP writers and workers, leave a gap in every
-partition, and stop retention, and a lone node could restart 9,000 times. So a file `restored` marks such a start.
+**What cannot be noticed.** Take two runs. In one, all nodes lose power and start a day later. In the other their blocks are copied at that moment, they run on, and the blocks are put back for the same
+start. Every byte, inode and clock is then the same. So is a folder that was renamed and later renamed back, or one from before anchors. Until a client comes, a node must act alike in
+both: it trims by the backup's retention, honours its tokens, and saves the Kafka writes that it held unfinished. A client is told if it has evidence:
 
-**Tests.** `RestoreTest`, Kafka's `RecoveryTest` on real files, and the simulation and the audit, which no longer excuse or announce such a restore.
+| Client | Told by | Not told, since the first run can bring the same request |
+| --- | --- | --- |
+| A cursor of 64 characters, a Java worker | Its epoch, or a stream that the feed lacks | |
+| A writer of the library | Its last acknowledged batch | |
+| An HTTP worker | The end of its group's log when it joined, which is in its id; or the cursors that it commits | One from before the snapshot that has committed every page |
+| A numbered HTTP writer | A cursor of the moment when it was made, which is in its id | One from before the snapshot. Its numbers may skip. |
+| A Kafka consumer | An offset beyond the end | One that returns once the partition has grown that far, or that joins anew |
+| A cursor of 48 characters | | Any. It has no epoch. |
+
+A frontend checks a writer's cursor once, against one shard, and waits 250 ms at most for that. If the shard is down, a later request is told.
+
+One client's evidence does not record a restore for all. Any token that may read could make it up, and the clients without evidence may come first. Kafka's leader epochs could tell newer clients, but librdkafka 2.0 and kafkajs do not use them; that was not built.
+Taking every start of all nodes for a restore would cover everything. But each restart would then fail all HTTP writers and workers, leave a gap in every
+partition, suspend all tokens and stop retention, and a lone node could restart 9,000 times. So a file `restored` marks such a start.
+
+**Tests.** `RestoreTest`, `RestoredGroupsTest`, Kafka's `RecoveryTest` on real files, and the simulation and the audit, which no longer excuse or announce such a restore.
 The known issue `rollback-unnoticed` is expected to fail.

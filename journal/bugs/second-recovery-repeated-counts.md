@@ -13,7 +13,7 @@ the first history then named a record of the second, an HTTP writer went on unaw
 - An HTTP worker's id has the same checksum, and the end of its group's log when it joined. Twelve bits of the checksum had missed one worker in 4,096.
 
 **Cost.** Offsets after such a recovery are no longer 10<sup>15</sup> plus the position. A checkpoint has one field more, and two messages have. A worker's id has 54 characters
-instead of 16, and after a recovery a writer's has 64. A writer from before another shard's recovery takes one more request to its own node for each write.
+instead of 16, and a writer's has 72 instead of 52. A writer from before another shard's recovery takes one more request to its own node for each write.
 
 **Left.** An idempotent Kafka producer's id has only the count; what it is told in this case was not tested.
 

@@ -16,7 +16,7 @@ Its first commit under a grant from before a restart of all replicas is checked 
 **Cost.** Two messages have a new field. After a restart of all nodes, a running Java worker waits until the catalog and all its streams' shards
 are up. An HTTP worker gets that error even if it had seen nothing that was lost.
 
-**Left.** An HTTP worker that has committed all its pages is told of a [rollback of whole disks](restore-is-not-noticed.md) only once that is recorded, since its requests are the same after a
+**Left.** An HTTP worker from before the snapshot that has committed all its pages is told of a [rollback of whole disks](restore-is-not-noticed.md) only once that is recorded, since its requests are the same after a
 restart. A lost cursor that a consumer commits without a worker makes its group unsafe until a seek.
 Kafka groups have [their own entry](kafka-group-unaware-of-a-restore.md).
 

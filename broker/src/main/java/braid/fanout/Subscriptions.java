@@ -5,6 +5,7 @@ import braid.catalog.Schema;
 import braid.link.Dispatcher;
 import braid.link.Futures;
 import braid.link.Link;
+import braid.link.LinkProtocol.Done;
 import braid.merge.Mergers;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -15,6 +16,7 @@ import braid.model.View;
 import braid.peer.IncomingSubscriptions;
 import braid.peer.NodeContext;
 import braid.peer.OutgoingSubscriptions;
+import braid.protocol.ReadProtocol.CheckCursor;
 import braid.protocol.ReadProtocol.Deliver;
 import braid.protocol.ReadProtocol.Describe;
 import braid.protocol.ReadProtocol.Described;
@@ -65,6 +67,7 @@ public final class Subscriptions {
         Dispatcher dispatcher = context.dispatcher();
         dispatcher.serve(Describe.class, (link, request) -> describe(request));
         dispatcher.serve(FindRecovery.class, (link, request) -> findRecovery(request.checksum()));
+        dispatcher.serve(CheckCursor.class, (link, request) -> check(request));
         dispatcher.on(Subscribe.class, this::subscribe);
         dispatcher.on(
                 Deliver.class,
@@ -99,6 +102,15 @@ public final class Subscriptions {
         return known >= 0
                 ? CompletableFuture.completedFuture(new FoundRecovery(known))
                 : catalog.refresh().thenApply(fresh -> new FoundRecovery(catalog.recoveriesThrough(checksum)));
+    }
+
+    private CompletableFuture<Done> check(CheckCursor request) {
+        return context.catalog()
+                .requireFeed(request.feed())
+                .thenCompose(feed -> feed.identity() == request.cursor().feedIdentity()
+                        ? flows.check.confirmAll(List.of(request.cursor()))
+                        : Futures.refused(ErrorCode.CURSOR_FOREIGN, "The cursor is from another feed."))
+                .thenApply(sound -> new Done());
     }
 
     private void subscribe(Link link, Subscribe request) {

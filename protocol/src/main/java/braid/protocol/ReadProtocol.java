@@ -1,7 +1,9 @@
 package braid.protocol;
 
+import braid.link.LinkProtocol.Done;
 import braid.link.LinkProtocol.Failure;
 import braid.link.Request;
+import braid.model.Cursor;
 import braid.model.Dates;
 import braid.model.Feed;
 import braid.model.Lineage;
@@ -62,6 +64,10 @@ public final class ReadProtocol implements Vocabulary.Protocol {
     /** How many recoveries there are up to that one, or -1 if it is of a history that the catalog has lost. */
     @Tag(44)
     public record FoundRecovery(int recoveries) implements Message {}
+
+    /** Fails with {@code CURSOR_UNSAFE} if a cursor of a feed is of a lost history. Retention has no say. */
+    @Tag(45)
+    public record CheckCursor(int feed, Cursor cursor) implements Request<Done> {}
 
     /** Asks where these streams (see {@link View#stream()}) are best read from a zone, or with none from anywhere. Any node can serve any of them. */
     @Tag(32)

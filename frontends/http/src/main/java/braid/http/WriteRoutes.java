@@ -9,10 +9,10 @@ import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Table;
+import braid.model.View;
 import braid.protocol.ReadProtocol.Describe;
 import braid.protocol.ReadProtocol.Described;
 import braid.protocol.ReadProtocol.Edge;
-import braid.protocol.ReadProtocol.FindRecovery;
 import braid.protocol.ReadProtocol.Locate;
 import braid.protocol.ReadProtocol.Located;
 import braid.server.BatchSender;
@@ -42,9 +42,11 @@ final class WriteRoutes {
     private record NewWriter(String writer) {}
 
     private final Site site;
+    private final WriterHistories histories;
 
     WriteRoutes(Site site) {
         this.site = site;
+        this.histories = new WriterHistories(site.loop);
     }
 
     void addTo(Routes routes) {
@@ -148,43 +150,28 @@ final class WriteRoutes {
             Exchange exchange, Errand errand, WriterId writer, int number, List<ChangeInput> changes) {
         BatchSender sender = wayOf(exchange).sender();
         long first = (long) number * BodyWrite.PARTS;
-        return AdminRoutes.describeTable(exchange).thenCompose(described -> {
-            Feed feed = described.feed();
-            return recoveriesKnownTo(writer, described, exchange)
-                    .thenComposeAsync(
-                            recoveries -> {
-                                if (feed.identity() != writer.table()) {
-                                    throw Exchange.invalid("The writer was made for another table. Make one for each.");
-                                }
-                                return new BodyWrite(site.context, feed, changes).save((part, index) -> {
-                                    var numbers = new Numbers(
-                                            writer.session(), writer.since(), first + index, first - 1, recoveries);
-                                    return sender.save(errand, part, numbers, PATIENCE_MICROS);
-                                });
-                            },
-                            site.loop);
-        });
-    }
-
-    /** The shards go by a count, which means nothing unless the catalog still has the recovery that the writer counted last. */
-    private static CompletableFuture<Integer> recoveriesKnownTo(
-            WriterId writer, Described described, Exchange exchange) {
-        if (writer.checksum() == 0) {
-            return CompletableFuture.completedFuture(writer.recoveries());
-        }
-        if (writer.checksum() == described.checksum()) {
-            return CompletableFuture.completedFuture(described.recoveries());
-        }
-        return exchange.client()
-                .call(new FindRecovery(described.feed().id(), writer.checksum()))
-                .thenApply(found -> {
-                    if (found.recoveries() < 0) {
-                        throw new BraidException(
-                                ErrorCode.WRITER_FORGOTTEN,
-                                "This writer began in a history that a restore or a forced recovery has given up, so its writes may be lost.");
-                    }
-                    return found.recoveries();
-                });
+        return AdminRoutes.describeTable(exchange)
+                .thenComposeAsync(
+                        described -> {
+                            if (described.feed().identity() != writer.table()) {
+                                throw Exchange.invalid("The writer was made for another table. Make one for each.");
+                            }
+                            BodyWrite write = new BodyWrite(site.context, described.feed(), changes);
+                            return histories
+                                    .recoveriesKnownTo(writer, described, exchange.client())
+                                    .thenComposeAsync(
+                                            recoveries -> write.save((part, index) -> {
+                                                var numbers = new Numbers(
+                                                        writer.session(),
+                                                        writer.since(),
+                                                        first + index,
+                                                        first - 1,
+                                                        recoveries);
+                                                return sender.save(errand, part, numbers, PATIENCE_MICROS);
+                                            }),
+                                            site.loop);
+                        },
+                        site.loop);
     }
 
     private static Bearers.Way wayOf(Exchange exchange) {
@@ -210,7 +197,8 @@ final class WriteRoutes {
                 HttpResponseStatus.CREATED,
                 AdminRoutes.describeTable(exchange)
                         .thenCompose(described -> exchange.client()
-                                .call(new Locate(described.feed().id(), List.of(), Edge.LATEST))
+                                .call(new Locate(
+                                        described.feed().id(), List.of(WriterId.WITNESS, View.WHOLE_FEED), Edge.LATEST))
                                 .thenApply(now -> new NewWriter(
                                         idOf(session, described, now).toString()))));
     }
@@ -219,7 +207,13 @@ final class WriteRoutes {
         if (now.recoveries() != described.recoveries()) {
             throw new BraidException(ErrorCode.UNAVAILABLE, "A recovery has just been recorded. Try again.", 100);
         }
-        return new WriterId(described.feed().identity(), session, now.stamp(), now.recoveries(), described.checksum());
+        return new WriterId(
+                described.feed().identity(),
+                session,
+                now.stamp(),
+                now.recoveries(),
+                described.checksum(),
+                now.leaderEpochs().get(0));
     }
 
     private static BraidException inDoubt(BraidException why) {

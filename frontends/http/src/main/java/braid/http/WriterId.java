@@ -1,6 +1,10 @@
 package braid.http;
 
+import braid.model.Cursor;
 import braid.model.Feed;
+import braid.model.Lineage;
+import braid.model.Position;
+import braid.model.View;
 import braid.wire.ByteReader;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
@@ -13,11 +17,15 @@ import java.util.regex.Pattern;
  * @param table the table's {@link Feed#identity()}
  * @param since a stamp below all of the writer's writes, and above every session that a shard had forgotten by then
  * @param recoveries how many forced recoveries the cluster had had by then
- * @param checksum of the last of those, since a history that was lost may have had as many; 0 if it is not known
+ * @param checksum of the last of those, since a history that was lost may have had as many
+ * @param epoch of the {@link #witness}, or {@link Lineage#UNKNOWN_EPOCH} if neither that nor the checksum is known
  */
-record WriterId(long table, long session, long since, int recoveries, int checksum) {
-    /** The count of recoveries and the checksum are left out while they are 0. */
-    private static final Pattern FORM = Pattern.compile("[0-9a-f]{52}([0-9a-f]{4}([0-9a-f]{8})?)?");
+record WriterId(long table, long session, long since, int recoveries, int checksum, int epoch) {
+    /** A rollback of whole disks takes back every shard, so one is enough to show it. */
+    static final int WITNESS = View.partition(0);
+
+    /** The ids of earlier releases end after the stamp or the count. */
+    private static final Pattern FORM = Pattern.compile("[0-9a-f]{52}([0-9a-f]{4}([0-9a-f]{16})?)?");
 
     static WriterId parse(String text) {
         if (FORM.matcher(text).matches()) {
@@ -25,11 +33,7 @@ record WriterId(long table, long session, long since, int recoveries, int checks
             int checked = bytes.length() - 4;
             ByteReader in = bytes.slice(0, checked).reader();
             WriterId id = new WriterId(
-                    in.readFixed(6),
-                    in.readFixed(8),
-                    in.readFixed(8),
-                    in.hasRemaining() ? (int) in.readFixed(2) : 0,
-                    in.hasRemaining() ? (int) in.readFixed(4) : 0);
+                    in.readFixed(6), in.readFixed(8), in.readFixed(8), orZero(in, 2), orZero(in, 4), orZero(in, 4));
             if ((int) bytes.slice(checked, 4).reader().readFixed(4)
                     == bytes.slice(0, checked).checksum()) {
                 return id;
@@ -38,19 +42,30 @@ record WriterId(long table, long session, long since, int recoveries, int checks
         throw Exchange.invalid("Not a writer's id. Pass it exactly as POST /v1/tables/{table}/writers returned it.");
     }
 
+    boolean hasWitness() {
+        return epoch != Lineage.UNKNOWN_EPOCH;
+    }
+
+    /** Returns a cursor of the moment at which the writer was made. */
+    Cursor witness() {
+        return new Cursor(
+                table, WITNESS, Position.passed(since), Lineage.of(recoveries).withEpoch(epoch));
+    }
+
     @Override
     public String toString() {
         ByteWriter out = new ByteWriter();
         out.writeFixed(table, 6);
         out.writeFixed(session, 8);
         out.writeFixed(since, 8);
-        if (recoveries > 0) {
-            out.writeFixed(recoveries, 2);
-            if (checksum != 0) {
-                out.writeFixed(checksum, 4);
-            }
-        }
+        out.writeFixed(recoveries, 2);
+        out.writeFixed(checksum, 4);
+        out.writeFixed(epoch, 4);
         out.writeFixed(out.view().checksum(), 4);
         return HexFormat.of().formatHex(out.toArray());
+    }
+
+    private static int orZero(ByteReader in, int bytes) {
+        return in.hasRemaining() ? (int) in.readFixed(bytes) : 0;
     }
 }

@@ -21,6 +21,7 @@ import braid.protocol.Numbering;
 import braid.replication.ReplicationProtocol.PeerMessage;
 import braid.testing.SimDisk;
 import braid.testing.SimHost;
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -243,6 +244,45 @@ final class RestoreTest extends Story {
     }
 
     @Test
+    void aBackupThatHasTheSignOfAMoveIsNoticedAllTheSame() throws IOException {
+        start(3, 2, 20, 1);
+        put(10);
+        for (SimNode node : cluster.nodes) {
+            node.host.disk().create("moved").close();
+            node.host.disk().syncFolder();
+        }
+        List<SimDisk.Image> backup = backUp();
+        long lost = put(20);
+
+        restore(backup, Duration.ZERO);
+        put(50);
+
+        assertUnsafe(lost);
+    }
+
+    @Test
+    void anHttpWriterThatBeganAfterASnapshotIsToldOfARollbackButNotOfARestart() {
+        start(3, 2, 20, 1);
+        SimHttp http = new SimHttp(cluster, "http");
+        List<SimDisk.Image> backup = backUp();
+        String write = "POST /v1/tables/orders/changes?writer="
+                + answerTo(http, "POST /v1/tables/orders/writers", "")
+                        .required("writer")
+                        .asText() + "&number=";
+        String change = "{\"key\":\"key\",\"value\":\"value\"}";
+        backUp();
+        assertThat(SimHttp.errorIn(answerTo(http, write + 1, change))).isNull();
+
+        cluster.nodes.forEach(node -> node.host.kill());
+        cluster.nodes.forEach(node -> node.host.disk().restore(backup.get(node.id())));
+        cluster.nodes.forEach(SimNode::restart);
+        awaitHealth();
+        put(10);
+
+        assertThat(SimHttp.errorIn(answerTo(http, write + 2, change))).isEqualTo(ErrorCode.WRITER_FORGOTTEN);
+    }
+
+    @Test
     void aSnapshotOfBlocksCountsAsARestoreIfAFileSaysSo() {
         start(3, 2, 20, 1);
         put(10);
@@ -304,6 +344,12 @@ final class RestoreTest extends Story {
             });
         }
         return changes;
+    }
+
+    private JsonNode answerTo(SimHttp http, String request, String body) {
+        CompletableFuture<JsonNode> answer = new CompletableFuture<>();
+        http.call(request, body, answer::complete);
+        return world.await(answer);
     }
 
     private void startWithFile(String name) {

@@ -1,0 +1,68 @@
+package braid.http;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import braid.client.BraidClient;
+import braid.host.Loop;
+import braid.link.Futures;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
+import braid.protocol.ReadProtocol.CheckCursor;
+import braid.protocol.ReadProtocol.Described;
+import braid.protocol.ReadProtocol.FindRecovery;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Refuses the numbered writers that began in a history which the cluster has lost. Owned by the loop. */
+final class WriterHistories {
+    private static final int MOST_REMEMBERED = 10_000;
+
+    /** A write to other shards must not depend on the witness's. The check goes on, and tells a later request. */
+    private static final long PATIENCE_MICROS = 250_000;
+
+    private final Loop loop;
+
+    /** Whether each writer's witness is lost. A rollback of whole disks restarts the node, so an answer stays true. */
+    private final Map<WriterId, CompletableFuture<Boolean>> answers = new LinkedHashMap<>();
+
+    WriterHistories(Loop loop) {
+        this.loop = loop;
+    }
+
+    /** Returns how many of the catalog's recoveries a writer knows of, by which the shards judge it. */
+    CompletableFuture<Integer> recoveriesKnownTo(WriterId writer, Described table, BraidClient client) {
+        if (!writer.hasWitness()) {
+            return completedFuture(writer.recoveries());
+        }
+        int feed = table.feed().id();
+        CompletableFuture<Integer> count = writer.checksum() == table.checksum()
+                ? isWitnessLost(writer, feed, client).thenApply(lost -> lost ? -1 : table.recoveries())
+                : client.call(new FindRecovery(feed, writer.checksum())).thenApply(found -> found.recoveries());
+        return count.thenApply(known -> {
+            if (known < 0) {
+                throw new BraidException(
+                        ErrorCode.WRITER_FORGOTTEN,
+                        "This writer began in a history that a restore or a forced recovery has given up, so its writes may be lost.");
+            }
+            return known;
+        });
+    }
+
+    private CompletableFuture<Boolean> isWitnessLost(WriterId writer, int feed, BraidClient client) {
+        CompletableFuture<Boolean> known = answers.get(writer);
+        if (known != null && !known.isCompletedExceptionally()) {
+            return known.isDone() ? known : completedFuture(false);
+        }
+        CompletableFuture<Boolean> answer = client.call(new CheckCursor(feed, writer.witness()))
+                .thenApply(sound -> false)
+                .exceptionallyCompose(failure -> Futures.isRefusal(failure, ErrorCode.CURSOR_UNSAFE)
+                        ? completedFuture(true)
+                        : CompletableFuture.failedFuture(failure));
+        answers.put(writer, answer);
+        if (answers.size() > MOST_REMEMBERED) {
+            answers.remove(answers.keySet().iterator().next());
+        }
+        return Futures.within(loop, PATIENCE_MICROS, answer, false);
+    }
+}
