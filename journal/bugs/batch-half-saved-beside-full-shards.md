@@ -15,4 +15,13 @@ rest waits for half of the request's timeout, and at most 15 s. `DISK_FULL` afte
 **Left.** A batch under which a disk fills and stays full is still saved in part, and its error says so. A shard cannot take back what readers have seen, and
 cannot promise room on its followers' disks. To finish the batch later would put it behind the producer's retry.
 
+These were reasoned about, and not built:
+
+| Option | Why not |
+| --- | --- |
+| Let the rest use the journal's spare files | They are what lets retention free a full disk, and they run out too. |
+| Answer with a timeout, so that the client retries | The saved part is then saved again, with no error, and perhaps over newer records. |
+| Send plain batches through an intake | The rest is then saved whenever there is room, behind the retry and newer writes. |
+| Hide every part until all are stored | Exact, but it needs a commit across shards, in which one full shard holds up the readers of the others. |
+
 **Test.** `KafkaFullDisksTest`.

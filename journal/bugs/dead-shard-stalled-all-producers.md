@@ -18,4 +18,13 @@ round in flight, not two. If two full rounds are set aside, only batches of up t
 it would need its marks, which are in that shard. And a shard whose nodes have all restarted waits up to 30 s for its intakes. Its disks may have been rolled back without a trace,
 and an intake's old parts would then land over newer writes. The library's writer was not affected: its buffer leaves room for the other shards.
 
+**Why no rule avoids these waits.** In each row the living shards hold the same bytes in both runs.
+
+| Wait | One run | The other run |
+| --- | --- | --- |
+| For an intake's shard | It committed a batch and died before forwarding it. The next batch must wait for that one. | It never got the batch, and the retry must be saved. Another intake would have to guess. |
+| After a restart | A power cut, and the intake holds nothing. Writes could go on. | The disks went back, and the intake holds a part that was acknowledged since. It must precede new writes. |
+
+An intake for each shard would narrow the first to a partition's own shard. It would move every stored mark, and producers with keys need all shards anyway. It was not built.
+
 **Test.** `StalledShardTest`: `idempotentProducerOfHealthyShardsGoesOn` and `batchThatFollowsAnUnsavedOneIsNotAcknowledgedEvenByTheIntakesNextLeader`.

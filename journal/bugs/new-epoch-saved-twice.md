@@ -20,8 +20,7 @@ records equal its old ones in every byte, timestamp included, must be made anew.
 with traces, as in 0.4.0. If the marks themselves are lost, five batches are refused, and then up to five for each further node, since a Java producer may have so many
 under way. Those pass only with a timestamp between the recovery and now (`Doubt`). A producer with a backlog, or with timestamps that are not the time, gets that many more errors.
 
-**Left.** If such a producer's clock is ahead by about the length of the outage, its sixth batch looks new. To refuse five for each node whatever their timestamps would be exact,
-but would fail 240 batches in every partition of every producer on 48 nodes.
+**What was left.** That trusted the producer's clock, and [no longer does](clock-ahead-saved-a-batch-twice.md) for Java's client.
 
 **Tests.** `KafkaProducersTest`: `restOfASavedBatchIsNotSavedAgainInANewEpoch`, `batchAtAPausedNodeIsNotSavedAgainInANewEpoch`, `batchIsNotSavedAgainThoughManyOfItsRefusalsAreLost`,
 `batchesThatWereUnderWayAtSeveralNodesAreNotSavedAgainAfterTheirMarkIsLost`.

@@ -350,9 +350,12 @@ final class Producers {
         return fence(key, batch, tracesOf(key), Math.max(fences, 1), doubt, now);
     }
 
-    /** A producer may have had five batches under way at each node. The first five are refused whatever any clock says. */
+    /** A producer may have had five batches under way at each node. So many are refused whatever any clock says if it is known to, and else five. */
     private BraidException fenceWithoutAMark(String key, ProducerBatch batch, Register loss, long now) {
         int others = RECENT_BATCHES * (context.catalog().nodes() - 1);
+        if (batch.spansNodes()) {
+            return fenceBlindly(key, batch, RECENT_BATCHES + others, Doubt.NONE, now);
+        }
         return fenceBlindly(
                 key,
                 batch,

@@ -209,7 +209,8 @@ final class Production {
                                 decoded.changes(),
                                 table.identity(),
                                 call.connection().id,
-                                call.connection().rewinds.areExpectedIn(table.name(), partition)))
+                                call.connection().rewinds.areExpectedIn(table.name(), partition),
+                                call.isFromJava()))
                 .thenRun(assurance::onSaved);
     }
 

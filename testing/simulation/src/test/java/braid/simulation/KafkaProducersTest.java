@@ -254,6 +254,33 @@ class KafkaProducersTest {
         assertThat(valuesIn(0)).hasSize(12).doesNotHaveDuplicates();
     }
 
+    /** Its old batches bear timestamps from after the recovery, as new ones would. */
+    @Test
+    void javasBatchesAreNotSavedAgainThoughItsClockIsAheadByTheOutage() {
+        start(1, 6);
+        assertThat(produce(1, newProducer(), 0, "makes the intake")).isEmpty();
+        world.runFor(Duration.ofSeconds(1));
+        long producer = newProducer();
+        SimNode survivor = followerOf(1);
+        world.network().isolate(survivor.name());
+        long ahead = cluster.nodes.get(0).host.loop().wallMicros() / 1000 + 60_000;
+        for (int sent = 0; sent < 30; sent++) {
+            assertThat(produce(1, via(sent / 5, true, timedBatch(producer, 0, sent, ahead + sent))))
+                    .isEmpty();
+        }
+        recoverFrom(survivor, 1);
+        world.runFor(Duration.ofSeconds(70));
+
+        for (int epoch = 0; epoch < 30; epoch++) {
+            assertThat(produce(1, via(9, true, timedBatch(producer, epoch, 0, ahead + epoch))))
+                    .contains(ErrorCode.WRITER_FORGOTTEN);
+        }
+
+        assertThat(produce(1, via(9, true, timedBatch(producer, 30, 0, ahead + 30))))
+                .isEmpty();
+        assertThat(valuesIn(0)).hasSize(1 + 30 + 1).doesNotHaveDuplicates();
+    }
+
     @Test
     void newEpochWithNewRecordsIsTakenThoughItsTimestampsDoNotRise() {
         start(1, 3);
@@ -594,6 +621,10 @@ class KafkaProducersTest {
     }
 
     private static ProducerBatch via(long connection, ProducerBatch batch) {
+        return via(connection, false, batch);
+    }
+
+    private static ProducerBatch via(long connection, boolean fromJava, ProducerBatch batch) {
         return new ProducerBatch(
                 batch.table(),
                 batch.stream(),
@@ -604,7 +635,8 @@ class KafkaProducersTest {
                 batch.changes(),
                 0,
                 connection,
-                false);
+                false,
+                fromJava);
     }
 
     private String keyIn(int shard) {

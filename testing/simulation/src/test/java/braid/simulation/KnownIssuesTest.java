@@ -7,7 +7,6 @@ import braid.client.ReadOptions;
 import braid.model.ChangeFormat;
 import braid.protocol.KafkaChecks.Room;
 import braid.protocol.KafkaProtocol;
-import braid.protocol.KafkaProtocol.NewProducer;
 import braid.protocol.KafkaProtocol.Produce;
 import braid.protocol.KafkaProtocol.Produced;
 import braid.protocol.KafkaProtocol.ProducerBatch;
@@ -80,32 +79,6 @@ class KnownIssuesTest extends Story {
         pass(30);
 
         assertThat(changed).as(SYMPTOM).isCompleted();
-    }
-
-    @ExpectedToFail
-    void aKafkaBatchIsSavedOnceThoughItsProducersClockIsAheadByTheOutage() {
-        start(6, 2, 20, 1);
-        long producer = world.await(cluster.operator.call(new NewProducer())).id();
-        world.await(produce(1, record(producer + 1, 0, 0, 0, 0)));
-        pass(1);
-        long ahead = node(0).host.loop().wallMicros() / 1000 + 20_000;
-        SimNode survivor = followerOf(1);
-        network.isolate(survivor.name());
-        for (int sent = 0; sent < 6; sent++) {
-            world.await(produce(1, record(producer, 0, sent, 0, ahead + sent)));
-        }
-        cluster.replicasOf(1).stream().filter(node -> node != survivor).forEach(node -> node.host.crash());
-        network.blackHoleConnections(survivor.name());
-        network.heal();
-        pass(3);
-        world.await(cluster.operator.admin().recover(1));
-        pass(30);
-
-        for (int epoch = 0; epoch < 6; epoch++) {
-            world.await(produce(1, record(producer, epoch, 0, 0, ahead + epoch)));
-        }
-
-        assertThat(read(ReadOptions.feed("changes").untilNow())).as(SYMPTOM).hasSize(1 + 6);
     }
 
     @ExpectedToFail
