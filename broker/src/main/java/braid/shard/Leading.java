@@ -29,7 +29,7 @@ final class Leading {
     final StampClock clock;
     final DateCheck dateCheck;
 
-    private final NodeContext context;
+    final NodeContext context;
     private final Gather gather;
 
     private final Set<Proposer> due = new LinkedHashSet<>();

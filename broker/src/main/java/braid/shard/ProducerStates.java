@@ -130,6 +130,18 @@ final class ProducerStates {
         return refusal;
     }
 
+    /** Returns the stamp at which an HTTP writer's repeated batch was saved, if only its sequence numbers are forgotten. */
+    long stampOfStripped(Batch batch) {
+        ProducerSession session = byId.get(batch.session());
+        Receipt receipt = session == null ? null : session.receipts.find(batch.number());
+        boolean isStripped = receipt != null
+                && receipt.sequences.length == 0
+                && receipt.checksum == batch.changes().checksum();
+        return receipt != null && isStripped && batch.sparse() && !Batch.isPermanent(batch.session())
+                ? receipt.stamp
+                : Stamps.NONE;
+    }
+
     /**
      * Returns whether a batch follows one of its session that is in the log but not yet applied, and may be saved too.
      */

@@ -1,5 +1,6 @@
 package braid.shard;
 
+import braid.link.Futures;
 import braid.link.Link;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
@@ -193,18 +194,15 @@ final class Proposer {
         int saved = 0;
         for (Write write : proposal.writes) {
             Batch batch = write.batch;
-            answer(
-                    write,
-                    write.fresh
-                            ? new Ack(
-                                            batch.shard(),
-                                            batch.session(),
-                                            batch.number(),
-                                            entry.stamp(),
-                                            sequencer.sequencesOf(saved++),
-                                            null)
-                                    .at(now)
-                            : answerToUnsaved(write).at(now));
+            if (write.fresh) {
+                long[] sequences = sequencer.sequencesOf(saved++);
+                answer(
+                        write,
+                        new Ack(batch.shard(), batch.session(), batch.number(), entry.stamp(), sequences, null)
+                                .at(now));
+            } else {
+                answerUnsaved(write, now);
+            }
             if (write.fresh && pending.get(batch.session()) == batch.number()) {
                 pending.remove(batch.session());
             }
@@ -233,6 +231,22 @@ final class Proposer {
         return last != NO_NUMBER
                 ? shard.sessions().follows(batch, last)
                 : shard.sessions().answerWithoutSaving(batch) == null;
+    }
+
+    private void answerUnsaved(Write write, LeaderTime now) {
+        Ack known = answerToUnsaved(write);
+        long stamp = write.refusal != null || known.failure() == null
+                ? Stamps.NONE
+                : shard.sessions().stampOfStripped(write.batch);
+        if (stamp == Stamps.NONE) {
+            answer(write, known.at(now));
+            return;
+        }
+        Futures.whenDone(
+                leading.context.loop(),
+                Recollection.answer(shard, leading.context.host().worker("recollection"), write.batch, stamp, known),
+                found -> answer(write, found.at(now)),
+                leading.context.loop()::fail);
     }
 
     private Ack answerToUnsaved(Write write) {
