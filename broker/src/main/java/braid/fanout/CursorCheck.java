@@ -75,7 +75,7 @@ public final class CursorCheck {
     void requireOutsideRecoveries(Feed feed, View view, Position position, Lineage lineage) {
         List<Catalog.Recovery> all = catalog.recoveries();
         if (lineage.recoveries() > all.size()) {
-            throw Lineages.unsafe(position.stamp()); // The catalog itself has gone back.
+            throw Lineages.unsafe(position.stamp(), catalog); // The catalog itself has gone back.
         }
         for (Catalog.Recovery recovery : all.subList(lineage.recoveries(), all.size())) {
             // A restore of all shards changes the epoch of every stream.
@@ -90,7 +90,7 @@ public final class CursorCheck {
                                         recovery.isRestore()
                                                 ? "The cluster was restored"
                                                 : "Shard " + recovery.shard() + " was recovered by force",
-                                        Stamps.toInstant(recovery.stamp())));
+                                        catalog.dates().timeOf(recovery.stamp())));
             }
         }
     }
@@ -109,7 +109,9 @@ public final class CursorCheck {
         long closed = lineage.hasEpoch() ? stamp : Stamps.NONE;
         return catalog.requireFeed(view.feed()).thenCompose(feed -> {
             if (view.followsLayouts() && feed.oldestKept() > 0 && stamp <= feed.horizonOf(view.stream())) {
-                return completedFuture(null); // The layout is gone, with all of its changes.
+                // The layout is gone, with all of its changes, so the epoch cannot be checked.
+                requireOutsideRecoveries(feed, view, position, lineage.withEpoch(Lineage.UNKNOWN_EPOCH));
+                return completedFuture(null);
             }
             return Futures.all(view.partitionsAt(feed, stamp).entrySet().stream()
                             .map(part -> leaders.call(new ReadEpoch(
@@ -121,7 +123,7 @@ public final class CursorCheck {
                         int sum =
                                 Lineage.sum(epochs.stream().mapToInt(Epoch::id).toArray());
                         if (Lineage.conflict(view.epochAt(handOffs.of(feed), position, sum), lineage.leaderEpoch())) {
-                            throw Lineages.unsafe(stamp);
+                            throw Lineages.unsafe(stamp, catalog);
                         }
                         if (sum == Lineage.UNKNOWN_EPOCH) { // A shard has forgotten it, so the cursor's vouches for
                             // nothing.

@@ -12,15 +12,18 @@ import braid.model.Layout;
 import braid.model.PartitionSet;
 import braid.model.Position;
 import braid.model.Stamps;
+import braid.model.View;
 import braid.peer.NodeContext;
 import braid.protocol.GroupProtocol.GroupStatus;
 import braid.protocol.GroupProtocol.Lag;
 import braid.protocol.GroupProtocol.StreamStatus;
 import braid.protocol.Numbering;
 import braid.shard.ShardProtocol.Count;
+import braid.shard.ShardProtocol.CountMatching;
 import braid.shard.ShardProtocol.Counted;
 import braid.shard.ShardProtocol.Earliest;
 import braid.shard.ShardProtocol.Stamped;
+import braid.shard.ShardProtocol.Stretch;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -107,8 +110,9 @@ final class LagMeter {
             return Futures.refused(ErrorCode.NOT_FOUND, "The group's feed was dropped.");
         }
         Position done = cursor.position();
-        if (done.completeStamp() < feed.horizonOf(cursor.stream())) {
-            return CompletableFuture.failedFuture(feed.behindHorizon(cursor.stream()));
+        if (feed.isTooLate(cursor.stream(), done)) {
+            return CompletableFuture.failedFuture(
+                    feed.behindHorizon(cursor.stream(), context.catalog().dates()));
         }
         List<Layout> layouts = feed.keptLayouts();
         long earliestAt = cursor.lineage().earliestAt();
@@ -118,10 +122,12 @@ final class LagMeter {
                 Layout layout = layouts.get(i);
                 long end = Math.min(
                         through, i + 1 < layouts.size() ? layouts.get(i + 1).since() : NOW);
-                Position from = done.stamp() > layout.since() ? done : Position.endOf(layout.since());
+                Position from = done.stamp() > layout.since() ? done : Position.passed(layout.since());
                 if (from.completeStamp() < end) {
+                    Stretch stretch = new Stretch(View.of(feed, cursor.stream()), layout.version(), end);
                     feed.partitionsOf(cursor.stream(), layout)
-                            .forEach((shard, set) -> parts.add(countBetween(shard, set, from, end, earliestAt)));
+                            .forEach((shard, set) -> parts.add(countOwn(
+                                    new CountMatching(shard, set, feed.prefixes(), from, earliestAt, stretch))));
                 }
             }
             return sum(parts);
@@ -239,6 +245,22 @@ final class LagMeter {
         CompletableFuture<Long> before = from.changesIn(set, (part, stamp) -> count(shard, part, stamp, earliestAt));
         return before.thenCompose(
                 done -> count(shard, set, through, earliestAt).thenApply(all -> Math.max(0, all - done)));
+    }
+
+    /** Sequence numbers also count the keys of other prefixes, and fail for a trimmed change that was not the stream's. */
+    private CompletableFuture<Long> countOwn(CountMatching own) {
+        CompletableFuture<Long> all = countBetween(
+                own.shard(), own.partitions(), own.after(), own.stretch().end(), own.earliestAt());
+        return all.handle((changes, error) -> error == null
+                        ? changes > 0 && !own.prefixes().isEmpty()
+                        : Futures.isRefusal(error, ErrorCode.CURSOR_EXPIRED))
+                .thenCompose(
+                        mayBeOthers -> mayBeOthers ? context.leaders().call(own).thenApply(Counted::changes) : all)
+                // The metrics know an expiry by the first refusal.
+                .exceptionallyCompose(
+                        error -> all.isCompletedExceptionally() && Futures.isRefusal(error, ErrorCode.CURSOR_EXPIRED)
+                                ? all
+                                : CompletableFuture.failedFuture(error));
     }
 
     private CompletableFuture<Long> count(int shard, PartitionSet set, long stamp, long earliestAt) {

@@ -4,16 +4,17 @@ import braid.catalog.Catalog;
 import braid.group.GroupRecord.Seat;
 import braid.model.BraidException;
 import braid.model.Cursor;
+import braid.model.Dates;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.HandOff;
 import braid.model.Position;
-import braid.model.Stamps;
 import braid.protocol.GroupProtocol.KafkaGroup;
 import braid.protocol.GroupProtocol.KafkaOffset;
 import braid.protocol.GroupProtocol.KafkaPartition;
 import braid.protocol.GroupProtocol.Kind;
 import braid.protocol.GroupProtocol.SeekGroup;
+import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,7 +54,7 @@ final class Seek {
         }
         if (!whole) {
             requireKeysInOrder(
-                    seats, seek.cursors().stream().map(Cursor::stream).toList(), feed);
+                    seats, seek.cursors().stream().map(Cursor::stream).toList(), feed, catalog.dates());
         }
         return moved.withSeats(seats);
     }
@@ -77,7 +78,7 @@ final class Seek {
      * A stream that is past a hand-off no longer waits for the streams that gave it partitions. If one of those stood
      * before the hand-off, the group would get old changes of a key after newer ones.
      */
-    private static void requireKeysInOrder(List<Seat> seats, List<Integer> moved, Feed feed) {
+    private static void requireKeysInOrder(List<Seat> seats, List<Integer> moved, Feed feed, Dates dates) {
         long hindmost =
                 seats.stream().mapToLong(seat -> seat.position().stamp()).min().orElseThrow();
         for (int taker = 0; taker < seats.size(); taker++) {
@@ -88,18 +89,18 @@ final class Seek {
                 for (int giver : handOff.givers()) {
                     if ((moved.contains(giver) || moved.contains(taker))
                             && seats.get(giver).position().isBefore(Position.endOf(handOff.stamp()))) {
-                        throw outOfOrder(giver, taker, handOff);
+                        throw outOfOrder(giver, taker, dates.timeOf(handOff.stamp()));
                     }
                 }
             }
         }
     }
 
-    private static BraidException outOfOrder(int giver, int taker, HandOff handOff) {
+    private static BraidException outOfOrder(int giver, int taker, Instant time) {
         return new BraidException(
                 ErrorCode.CONFLICT,
                 ("Stream %d gave partitions to stream %d at %s. With the first before that point and the second past it,"
                                 + " their keys' changes would come out of order. Stay on this side of it, or move all streams.")
-                        .formatted(giver, taker, Stamps.toInstant(handOff.stamp())));
+                        .formatted(giver, taker, time));
     }
 }

@@ -45,7 +45,9 @@ final class Statuses {
                     group.checkpoint(stream),
                     -1,
                     feed != null && stream >= feed.streams(),
-                    handOff == null || givers.isEmpty() ? null : new Wait(handOff.stamp(), givers),
+                    handOff == null || givers.isEmpty()
+                            ? null
+                            : new Wait(handOff.stamp(), givers, catalog.dates().millisOf(handOff.stamp())),
                     Lag.NONE));
         }
         return new GroupStatus(group.summary(name), streams);

@@ -173,13 +173,15 @@ public final class Merger implements PageSource {
     private void startStretch() {
         dropSubscriptions();
         merged = position.completeStamp();
-        if (view.followsLayouts() && merged < feed.horizonOf(view.stream())) {
+        if (view.followsLayouts() && feed.isTooLate(view.stream(), position)) {
             handOff = null;
-            context.loop().execute(() -> fail(feed.behindHorizon(view.stream())));
+            context.loop()
+                    .execute(() -> fail(
+                            feed.behindHorizon(view.stream(), context.catalog().dates())));
             return;
         }
         handOff = view.followsLayouts() ? mergers.handOffs.of(feed).next(view.stream(), position) : null;
-        if (isAtHandOff()) {
+        if (isAtHandOff() || isBeforeHorizon()) {
             advanceSoon();
             return;
         }
@@ -234,6 +236,10 @@ public final class Merger implements PageSource {
                     startStretch();
                 }
                 return;
+            }
+            if (subscriptions.isEmpty() && isBeforeHorizon()) {
+                emit(Page.of(position, Position.endOf(end()), lineage.withEpoch(Lineage.UNKNOWN_EPOCH), List.of()));
+                continue;
             }
             if (ready.isEmpty() && !merge()) {
                 return;
@@ -364,6 +370,11 @@ public final class Merger implements PageSource {
     /** Returns the last stamp of this stretch. */
     private long end() {
         return handOff == null ? Long.MAX_VALUE : handOff.stamp();
+    }
+
+    /** The stream had no change up to its next hand-off then, and which shards it had is forgotten. */
+    private boolean isBeforeHorizon() {
+        return handOff != null && handOff.stamp() <= feed.horizonOf(view.stream());
     }
 
     private boolean isAtHandOff() {

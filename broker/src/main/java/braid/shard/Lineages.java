@@ -20,11 +20,11 @@ public final class Lineages {
     private Lineages() {}
 
     /** Returns the refusal for a cursor whose history is not the shards'. */
-    public static BraidException unsafe(long stamp) {
+    public static BraidException unsafe(long stamp, Catalog catalog) {
         return new BraidException(
                 ErrorCode.CURSOR_UNSAFE,
                 "Cannot read on from %s: a restore or a forced recovery has given up changes before it, which this reader may have seen. Check your copy, then read from an earlier cursor or time."
-                        .formatted(Stamps.toInstant(stamp)));
+                        .formatted(catalog.dates().timeOf(stamp)));
     }
 
     static void serve(Shards shards, Catalog catalog) {
@@ -44,7 +44,7 @@ public final class Lineages {
                 (shard, read) -> closedUnlessAt(shard, read.claimed(), Stamps.NONE)
                         .thenApply(closed -> {
                             if (closed < read.claimed()) {
-                                throw unsafe(read.stamp());
+                                throw unsafe(read.stamp(), catalog);
                             }
                             return epochAt(shard, read.stamp());
                         }));

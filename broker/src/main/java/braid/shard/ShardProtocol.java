@@ -126,6 +126,12 @@ public final class ShardProtocol implements Vocabulary.Protocol {
         }
     }
 
+    /** Asks how many changes of some partitions, from a position to the end of a stretch, have a key with one of some prefixes. */
+    @Tag(383)
+    public record CountMatching(
+            int shard, PartitionSet partitions, List<String> prefixes, Position after, long earliestAt, Stretch stretch)
+            implements ToShard<Counted> {}
+
     /** The sum of the sequence numbers at the end of {@code stamp}; with cuts, also before the first and after each. */
     @Tag(67)
     public record Counted(long changes, long stamp, long[] sums) implements Message {
@@ -133,6 +139,16 @@ public final class ShardProtocol implements Vocabulary.Protocol {
             this(changes, stamp, WHOLE);
         }
     }
+
+    /** Asks for the last change of each of a feed's streams up to a layout, of which and before which the shard keeps none. */
+    @Tag(384)
+    public record NoteEmptied(int shard, int feed, long layout, long since) implements ToShard<LastChanges> {}
+
+    /** No stream's last change is known to be before the floor. */
+    @Tag(385)
+    public record LastChanges(Position floor, List<LastChange> lasts) implements Message {}
+
+    public record LastChange(int stream, Position position) {}
 
     /** Asks for what a new session's batches must carry. */
     @Tag(73)

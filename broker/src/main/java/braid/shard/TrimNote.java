@@ -4,7 +4,9 @@ import braid.catalog.Catalog;
 import braid.model.Position;
 import braid.model.Stamps;
 import braid.model.View;
+import braid.shard.ShardProtocol.LastChange;
 import braid.shard.ShardProtocol.OpenWatch;
+import braid.shard.ShardProtocol.Stretch;
 import braid.wire.Records;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -20,10 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param layout the version of the last layout that is taken into account
  * @param floor no stream's last change is known to be before this
  */
-record TrimNote(long feedIdentity, int recoveries, long layout, long through, Position floor, List<Last> lasts) {
+record TrimNote(long feedIdentity, int recoveries, long layout, long through, Position floor, List<LastChange> lasts) {
     private static final String PREFIX = "trimmed/";
-
-    record Last(int stream, Position position) {}
 
     /** Returns a shard's note on a feed, unless it is of another history. */
     static @Nullable TrimNote in(Shard shard, int feed, long feedIdentity, int recoveries) {
@@ -35,16 +35,18 @@ record TrimNote(long feedIdentity, int recoveries, long layout, long through, Po
 
     /** Returns a stamp up to which a watch has no change after a position, or {@link Stamps#NONE}. */
     static long nothingThrough(Shard shard, OpenWatch watch, Position after) {
-        View view = watch.stretch().view();
-        TrimNote note = in(shard, view.feed(), view.identity(), watch.recoveries());
-        if (note == null
-                || after.isBefore(note.floor)
-                || (view.followsLayouts() && note.layout < watch.stretch().layout())) {
+        return nothingThrough(shard, watch.stretch(), watch.recoveries(), after);
+    }
+
+    static long nothingThrough(Shard shard, Stretch stretch, int recoveries, Position after) {
+        View view = stretch.view();
+        TrimNote note = in(shard, view.feed(), view.identity(), recoveries);
+        if (note == null || after.isBefore(note.floor) || (view.followsLayouts() && note.layout < stretch.layout())) {
             return Stamps.NONE;
         }
         boolean missed = note.lasts.stream()
                 .anyMatch(last ->
-                        (!view.followsLayouts() || last.stream == view.stream()) && after.isBefore(last.position));
+                        (!view.followsLayouts() || last.stream() == view.stream()) && after.isBefore(last.position()));
         return missed ? Stamps.NONE : note.through;
     }
 

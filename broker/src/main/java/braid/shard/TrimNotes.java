@@ -12,6 +12,9 @@ import braid.model.RunIndex;
 import braid.model.Stamps;
 import braid.model.View;
 import braid.peer.NodeContext;
+import braid.shard.ShardProtocol.LastChange;
+import braid.shard.ShardProtocol.LastChanges;
+import braid.shard.ShardProtocol.NoteEmptied;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +33,7 @@ public final class TrimNotes {
     public TrimNotes(NodeContext context, Shards shards) {
         this.context = context;
         DropSweeper.start(context, shards, shard -> TrimNote.sweep(shard, context.catalog()));
+        shards.serve(NoteEmptied.class, this::noteEmptied);
     }
 
     /** Notes the changes up to a stamp, one feed after the other. A feed whose changes cannot be read is left out. */
@@ -38,13 +42,29 @@ public final class TrimNotes {
         for (Feed feed : context.catalog().feeds()) {
             long end = feed.prefixes().isEmpty() ? feed.layoutAt(through + 1).since() : through;
             if (end > Stamps.NONE && end <= through) {
-                done = done.thenCompose(earlier -> note(shard, feed, end).exceptionally(unreadable -> null));
+                done = done.thenCompose(earlier -> note(shard, feed, end, false).exceptionally(unreadable -> null));
             }
         }
         return done;
     }
 
-    private CompletableFuture<Long> note(Shard shard, Feed feed, long end) {
+    /** Once the layouts are dropped, nothing could say any more which stream a trimmed change was in. */
+    private CompletableFuture<LastChanges> noteEmptied(Shard shard, NoteEmptied request) {
+        LastChanges unknown = new LastChanges(Position.endOf(request.since()), List.of());
+        Feed feed = context.catalog().feed(request.feed());
+        if (feed == null || feed.layoutAt(request.since() + 1).version() != request.layout()) {
+            return completedFuture(unknown);
+        }
+        int recoveries = context.catalog().recoveries().size();
+        return note(shard, feed, request.since(), true).thenApply(stamp -> {
+            TrimNote note = TrimNote.in(shard, feed.id(), feed.identity(), recoveries);
+            return note == null || note.through() < request.since() || note.layout() < request.layout()
+                    ? unknown
+                    : new LastChanges(note.floor(), note.lasts());
+        });
+    }
+
+    private CompletableFuture<Long> note(Shard shard, Feed feed, long end, boolean isEmptied) {
         int recoveries = context.catalog().recoveries().size();
         TrimNote before = TrimNote.in(shard, feed.id(), feed.identity(), recoveries);
         if (before != null && before.through() >= end) {
@@ -58,8 +78,8 @@ public final class TrimNotes {
         History history = shard.logs().history();
         Sketch sketch = new Sketch(feed, before);
         return history.withLastTrimmed(partitions, sketch::takeTrimmed)
-                .thenCompose(after -> history.survey(partitions, after, end, sketch::take))
-                .thenCompose(surveyed -> sketch.hasNews
+                .thenCompose(after -> history.survey(partitions, isEmptied ? end : after, end, sketch::take))
+                .thenCompose(surveyed -> sketch.hasNews || isEmptied
                         ? shard.update(List.of(sketch.toNote(recoveries, end).put(feed.id())))
                         : completedFuture(Stamps.NONE));
     }
@@ -99,7 +119,7 @@ public final class TrimNotes {
                 }
             }
             Layout layout = feed.layoutAt(through);
-            if (layout.since() > known) {
+            if (through > known && layout.since() > known) {
                 floor = LATER.apply(floor, Position.endOf(layout.since()));
             }
             return through;
@@ -122,7 +142,7 @@ public final class TrimNotes {
                     through,
                     floor,
                     lasts.entrySet().stream()
-                            .map(last -> new TrimNote.Last(last.getKey(), last.getValue()))
+                            .map(last -> new LastChange(last.getKey(), last.getValue()))
                             .toList());
         }
 

@@ -30,6 +30,7 @@ import braid.shard.ShardProtocol.GivenUp;
 import braid.shard.ShardProtocol.LastingEarliest;
 import braid.shard.ShardProtocol.Stamped;
 import braid.topic.TopicProtocol.FindTimestamp;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -186,6 +187,10 @@ final class Offsets {
         return earliest().thenCompose(first -> latest().thenCompose(last -> search.apply(first, last)));
     }
 
+    private Instant timeOf(long stamp) {
+        return context.catalog().dates().timeOf(stamp);
+    }
+
     private long firstStampAt(long millis) {
         return context.catalog().dates().firstStampAt(millis, context.loop().wallMicros() / 1000);
     }
@@ -196,7 +201,7 @@ final class Offsets {
             return Futures.refused(
                     ErrorCode.CURSOR_EXPIRED,
                     "Cannot start at %s: retention has removed changes up to %s. Seek to the beginning, or to a later time."
-                            .formatted(Stamps.toInstant(before + 1), Stamps.toInstant(first.stamp())));
+                            .formatted(timeOf(before + 1), timeOf(first.stamp())));
         }
         long stamp = Math.min(before, last.stamp());
         return at(stamp).thenApply(found -> found.changes() < last.changes() ? found : new Point(Offset.NONE, stamp));
@@ -207,7 +212,7 @@ final class Offsets {
             return Futures.refused(
                     ErrorCode.CURSOR_EXPIRED,
                     "Cannot resume at %s: retention has removed changes up to %s. Seek to earliest, or to a later point."
-                            .formatted(Stamps.toInstant(position.stamp()), Stamps.toInstant(first.stamp())));
+                            .formatted(timeOf(position.stamp()), timeOf(first.stamp())));
         }
         // Counting closes a stamp, and one in the future would carry the shards' clocks there.
         if (position.stamp() > last.stamp()) {

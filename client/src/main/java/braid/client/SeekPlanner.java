@@ -9,7 +9,6 @@ import braid.model.Cursor;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Lineage;
-import braid.model.Stamps;
 import braid.model.View;
 import braid.protocol.GroupProtocol.GroupSummary;
 import braid.protocol.GroupProtocol.GroupTicket;
@@ -163,7 +162,7 @@ final class SeekPlanner {
                     feed.name());
         }
         return Futures.all(cursorsFor(feed, partitions).stream()
-                .map(cursor -> offsetAfter(feed, cursor).thenApply(found -> offset(feed, cursor.stream(), found)))
+                .map(cursor -> offsetAfter(described, cursor).thenApply(found -> offset(feed, cursor.stream(), found)))
                 .toList());
     }
 
@@ -199,15 +198,16 @@ final class SeekPlanner {
     }
 
     /** An offset cannot carry what a cursor knows of its history, so nothing could refuse it later. */
-    private CompletableFuture<Long> offsetAfter(Feed feed, Cursor cursor) {
-        return client.call(FindOffset.after(feed.id(), cursor.stream(), cursor.position()))
+    private CompletableFuture<Long> offsetAfter(Described described, Cursor cursor) {
+        return client.call(FindOffset.after(described.feed().id(), cursor.stream(), cursor.position()))
                 .thenApply(found -> {
                     if (found.recoveries() != cursor.recoveries()) {
                         throw new BraidException(
                                 ErrorCode.CURSOR_UNSAFE,
                                 "There has been a forced recovery since this cursor of %s was made. Read the change again for a new one."
-                                        .formatted(Stamps.toInstant(
-                                                cursor.position().stamp())));
+                                        .formatted(described
+                                                .dates()
+                                                .timeOf(cursor.position().stamp())));
                     }
                     return offsetAt(found);
                 });

@@ -102,7 +102,8 @@ final class Mover {
             Feed feed, Reshape request, List<Grain> measured, Layout layout, Transition transition) {
         String subject = Orders.feed(feed.name());
         if (request.preview() || transition.changesNothing()) {
-            Reshaped same = new Reshaped(feed, Stamps.NONE, transition.partitionsMoved(), transition.streams(measured));
+            Reshaped same =
+                    new Reshaped(feed, Stamps.NONE, transition.partitionsMoved(), transition.streams(measured), 0);
             return request.preview()
                     ? completedFuture(same)
                     : editor.order(subject, request.ticket(), draft -> requireLast(feed))
@@ -278,7 +279,11 @@ final class Mover {
                 Layout before = layouts.get(i - 1);
                 return calculate(() -> new Transition(feed, before, layout))
                         .thenApply(transition -> new Reshaped(
-                                feed, layout.since(), transition.partitionsMoved(), transition.streams(measured)));
+                                feed,
+                                layout.since(),
+                                transition.partitionsMoved(),
+                                transition.streams(measured),
+                                catalog.dates().millisOf(layout.since())));
             }
         }
         return null;

@@ -10,6 +10,7 @@ import braid.link.Futures;
 import braid.model.Feed;
 import braid.model.Layout;
 import braid.model.PartitionSet;
+import braid.model.Position;
 import braid.model.Stamps;
 import braid.model.View;
 import braid.peer.Leaders;
@@ -19,14 +20,21 @@ import braid.shard.Fences;
 import braid.shard.ShardProtocol.Close;
 import braid.shard.ShardProtocol.Count;
 import braid.shard.ShardProtocol.Earliest;
+import braid.shard.ShardProtocol.LastChanges;
+import braid.shard.ShardProtocol.NoteEmptied;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BinaryOperator;
+import java.util.function.IntFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * On the catalog's leader: drops the old layouts of which retention has left no change, and their fences. That expires
- * the cursors of idle streams from before them, so it is done only once the catalog has grown large.
+ * On the catalog's leader: drops the old layouts of which retention has left no change, and their fences. That can expire
+ * the cursors of idle streams with many hand-offs, so it is done only once the catalog has grown large.
  */
 final class Pruner {
     private static final Logger LOG = LoggerFactory.getLogger(Pruner.class);
@@ -84,8 +92,8 @@ final class Pruner {
                         .thenApply(earliest -> new Part(each.getKey(), each.getValue(), earliest.stamp())))
                 .toList();
         return Futures.all(parts)
-                .thenCompose(all -> countEmptied(feed, all, countOld(feed, all)))
-                .thenCompose(count -> count == 0 ? completedFuture(null) : drop(feed, count));
+                .thenCompose(all -> countEmptied(feed, all, countOld(feed, all))
+                        .thenCompose(count -> count == 0 ? completedFuture(null) : drop(feed, all, count)));
     }
 
     /**
@@ -126,15 +134,30 @@ final class Pruner {
                         (all, gone) -> all.stamp() != stamp || all.changes() != gone.changes());
     }
 
-    private CompletableFuture<Void> drop(Feed feed, int count) {
+    private CompletableFuture<Void> drop(Feed feed, List<Part> parts, int count) {
         long oldestKept = feed.keptLayouts().get(count).version();
+        long since = feed.keptLayouts().get(count).since();
         return Futures.all(feed.homes().stream()
                         .distinct()
                         .map(home -> Fences.mergeThrough(leaders, home, feed.id(), oldestKept))
                         .toList())
-                .thenCompose(merged -> context.host().worker(Planner.WORKER).submit(() -> Pruning.drop(feed, count)))
+                .thenCompose(merged -> Futures.all(parts.stream()
+                        .filter(part -> part.trimmed != Stamps.NONE)
+                        .map(part -> leaders.call(new NoteEmptied(part.shard, feed.id(), oldestKept, since)))
+                        .toList()))
+                .thenCompose(notes -> context.host()
+                        .worker(Planner.WORKER)
+                        .submit(() -> Pruning.drop(feed, count, lastChangesIn(notes))))
                 .thenCompose(pruned -> editor.edit(draft -> record(draft, feed, pruned)))
                 .thenRun(() -> LOG.info("Feed {} keeps its layouts from number {} on", feed.name(), oldestKept));
+    }
+
+    private static IntFunction<Position> lastChangesIn(List<LastChanges> notes) {
+        BinaryOperator<Position> later = BinaryOperator.maxBy(Comparator.naturalOrder());
+        Position floor = notes.stream().map(LastChanges::floor).reduce(Position.START, later);
+        Map<Integer, Position> lasts = new HashMap<>();
+        notes.forEach(note -> note.lasts().forEach(last -> lasts.merge(last.stream(), last.position(), later)));
+        return stream -> later.apply(floor, lasts.getOrDefault(stream, floor));
     }
 
     private void record(Draft draft, Feed basis, Feed pruned) {

@@ -131,10 +131,11 @@ final class RecoveryPlanner {
                             .formatted(Words.shards(List.of(shard)), survivor, missing));
         }
         // The rest of its log is kept too, but a deposed leader's may differ from what the others committed.
+        long safe = best == null ? Stamps.NONE : safePoint(best, found);
         return new Recovered(
                 shard,
                 survivor,
-                best == null ? Stamps.NONE : safePoint(best, found),
+                safe,
                 List.copyOf(missing),
                 streamsByShard.getOrDefault(shard, List.of()),
                 best == null ? 0 : best.lastTerm(),
@@ -151,7 +152,8 @@ final class RecoveryPlanner {
                         .filter(node -> !census.isUp(node))
                         .map(catalog::addressOf)
                         .filter(Objects::nonNull)
-                        .toList());
+                        .toList(),
+                catalog.dates().millisOf(safe));
     }
 
     /**

@@ -119,8 +119,9 @@ final class Restores {
             if (!request.preview() && !isRecorded(request.ticket())) {
                 record(draft, starts, true, request.ticket());
             }
-            return new Restored(
-                    starts.stream().mapToLong(LastStart::coldStartAfter).max().orElseThrow());
+            long kept =
+                    starts.stream().mapToLong(LastStart::coldStartAfter).max().orElseThrow();
+            return new Restored(kept, catalog.dates().millisOf(kept));
         }));
         return request.preview()
                 ? recorded
@@ -178,7 +179,9 @@ final class Restores {
             long shift = Recovery.randomShift(context.loop());
             Recovery restore = Recovery.ofAll(kept, recordedAt, noticedIn, shift)
                     .at(context.loop().wallMicros() / 1000);
-            LOG.warn("Recording a restore, which keeps all up to {}", Stamps.toInstant(restore.stamp()));
+            LOG.warn(
+                    "Recording a restore, which keeps all up to {}",
+                    catalog.dates().timeOf(restore.stamp()));
             draft.put(
                     new Forced(0, restore, context.self(), List.of(), ticket),
                     catalog.recoveries().size());

@@ -108,15 +108,15 @@ final class GroupDoctor {
 
     private void examineHandOffs(long nowMillis) {
         Set<Integer> givers = new TreeSet<>();
-        long oldest = Long.MAX_VALUE;
+        Wait oldest = null;
         for (Stream stream : progress.streams()) {
             Wait wait = stream.status().waiting();
             if (wait != null) {
                 givers.addAll(wait.givers());
-                oldest = Math.min(oldest, wait.stamp());
+                oldest = oldest == null || wait.stamp() < oldest.stamp() ? wait : oldest;
             }
         }
-        if (givers.isEmpty()) {
+        if (oldest == null) {
             return;
         }
         List<Stream> held = streams(stream -> stream.status().waiting() != null);
@@ -127,10 +127,10 @@ final class GroupDoctor {
             culprits = awaited; // They have arrived, but their workers have not finished what came before.
         }
         add(
-                nowMillis - Stamps.toMillis(oldest) < HELD_MILLIS ? NOTE : WARNING,
+                nowMillis - Stamps.toMillis(oldest.stamp()) < HELD_MILLIS ? NOTE : WARNING,
                 Ailment.HAND_OFF_HELD,
                 "The hand-off of %s holds %s until the group has processed %s up to it. %s"
-                        .formatted(Stamps.toInstant(oldest), nameOf(held), named("stream", givers), stateOf(culprits)),
+                        .formatted(oldest.time(), nameOf(held), named("stream", givers), stateOf(culprits)),
                 remedyFor(culprits) + " The hand-off then passes by itself.");
     }
 

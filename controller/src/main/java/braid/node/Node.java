@@ -33,6 +33,7 @@ import braid.proxy.RelayAssigner;
 import braid.proxy.Router;
 import braid.shard.DropSweeper;
 import braid.shard.Fences;
+import braid.shard.PrefixCounts;
 import braid.shard.ShardProtocol.ReadClosedStamp;
 import braid.shard.Shards;
 import braid.topic.TopicService;
@@ -86,13 +87,14 @@ public final class Node {
         context.leaders().serve(dispatcher);
         reach = new Reach(context, ReadClosedStamp::new);
         router = new Router(context);
-        Storage storage = new Storage(host, config.tuning().windowsPerFile());
+        Storage storage = new Storage(host, config.tuning().windowsPerFile(), catalog::dates);
         Upkeep upkeep = new Upkeep(context);
         OutgoingSubscriptions outgoingSubscriptions =
                 new OutgoingSubscriptions(dispatcher, context.counters().tenants(), host.heapBytes());
         IncomingSubscriptions incomingSubscriptions = new IncomingSubscriptions(context);
         new Locator(context);
         shards = new Shards(context, storage, upkeep, outgoingSubscriptions);
+        new PrefixCounts(context, shards);
         Proxy proxy = new Proxy(context, router, shards);
         proxy.start();
         TopicService.start(context, shards, proxy, reach);

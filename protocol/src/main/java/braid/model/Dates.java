@@ -1,5 +1,6 @@
 package braid.model;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -48,6 +49,11 @@ public record Dates(List<Shift> shifts) {
     /** Returns the time at which a stamp was given. */
     public long millisOf(long stamp) {
         return Stamps.toMillis(stamp) - leadAt(stamp);
+    }
+
+    /** Returns the same for people and programs to read. */
+    public Instant timeOf(long stamp) {
+        return Instant.ofEpochMilli(millisOf(stamp));
     }
 
     /** Returns how long ago a stamp was given. One that is dated in the future is as old as the clocks' going back. */

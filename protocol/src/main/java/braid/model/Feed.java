@@ -41,8 +41,23 @@ public record Feed(
     /** What Kafka allows in a topic's name, less what a command line would take for an option. */
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9_][A-Za-z0-9_.-]{0,127}");
 
-    /** A stream can be read from this hand-off on. The layouts that it had before are gone, and so are their changes. */
-    public record Horizon(int stream, HandOff handOff) {}
+    /**
+     * The layouts that a stream had before this hand-off are gone, and so are their changes.
+     *
+     * @param idleSince the stream had no change from there to the hand-off. Earlier releases did not say
+     * @param earlier its other hand-offs since then, oldest first
+     */
+    public record Horizon(
+            int stream, HandOff handOff, @Nullable Position idleSince, List<HandOff> earlier) {
+        /** Returns the first position from which the stream can be read. */
+        public Position start() {
+            return idleSince == null ? Position.endOf(handOff.stamp()) : idleSince;
+        }
+
+        public List<HandOff> handOffs() {
+            return Stream.concat(earlier.stream(), Stream.of(handOff)).toList();
+        }
+    }
 
     /** Throws unless a table or feed may have this name. */
     public static void checkName(String name) {
@@ -105,17 +120,22 @@ public record Feed(
         return version > 0 && version < oldestKept;
     }
 
-    /** Returns the stamp of a stream's horizon, or {@link Stamps#NONE}. A reader that has not reached it is too late. */
+    /** Returns the stamp of a stream's horizon, or {@link Stamps#NONE}. */
     public long horizonOf(int stream) {
-        return handOffAtHorizon(stream).mapToLong(HandOff::stamp).max().orElse(Stamps.NONE);
+        return droppedHandOffs(stream).mapToLong(HandOff::stamp).max().orElse(Stamps.NONE);
     }
 
-    /** Returns the refusal for a cursor from before a stream's horizon. */
-    public BraidException behindHorizon(int stream) {
+    /** Returns whether a reader at this position may have missed a change or a hand-off of a dropped layout. */
+    public boolean isTooLate(int stream, Position position) {
+        return horizons.stream().anyMatch(horizon -> horizon.stream == stream && position.isBefore(horizon.start()));
+    }
+
+    /** Returns the refusal for a cursor that is too late. */
+    public BraidException behindHorizon(int stream, Dates dates) {
         return new BraidException(
                 ErrorCode.CURSOR_EXPIRED,
                 "Cannot read on in stream %d: retention has removed its layouts and changes up to %s. Reload your copy, then read from earliest."
-                        .formatted(stream, Stamps.toInstant(horizonOf(stream))));
+                        .formatted(stream, dates.timeOf(horizonOf(stream))));
     }
 
     /** Returns the layout that governs a change with this stamp, if retention has kept the change. */
@@ -150,7 +170,7 @@ public record Feed(
     /** Does the same, but looks only at the layouts that may have changed the stream, by their place among the kept. */
     @Nullable
     HandOff nextHandOff(int stream, Position position, IntPredicate mayChange) {
-        HandOff next = handOffAtHorizon(stream)
+        HandOff next = droppedHandOffs(stream)
                 .filter(handOff -> position.isBefore(Position.passed(handOff.stamp())))
                 .findFirst()
                 .orElse(null);
@@ -270,8 +290,10 @@ public record Feed(
         return byShard;
     }
 
-    private Stream<HandOff> handOffAtHorizon(int stream) {
-        return horizons.stream().filter(horizon -> horizon.stream == stream).map(Horizon::handOff);
+    private Stream<HandOff> droppedHandOffs(int stream) {
+        return horizons.stream()
+                .filter(horizon -> horizon.stream == stream)
+                .flatMap(horizon -> horizon.handOffs().stream());
     }
 
     /** Takes some slots of one shard. */

@@ -7,6 +7,7 @@ import braid.model.Feed;
 import braid.wire.Message;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;
+import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -80,8 +81,13 @@ public final class AdminProtocol implements Vocabulary.Protocol {
      * @param streams every stream that exists before or after
      */
     @Tag(129)
-    public record Reshaped(Feed feed, long stamp, long partitionsMoved, List<StreamChange> streams)
-            implements Message {}
+    public record Reshaped(Feed feed, long stamp, long partitionsMoved, List<StreamChange> streams, long millis)
+            implements Message {
+        /** Returns when the stamp was given. */
+        public Instant time() {
+            return Instant.ofEpochMilli(millis);
+        }
+    }
 
     /** One stream before and after. The changes are those in a rebalance's window, and otherwise 0. */
     public record StreamChange(
@@ -203,7 +209,13 @@ public final class AdminProtocol implements Vocabulary.Protocol {
             List<Integer> voters,
             @Nullable OtherSurvivor other,
             int recoveries,
-            List<String> silent) {}
+            List<String> silent,
+            long millis) {
+        /** Returns when the stamp was given. */
+        public Instant time() {
+            return Instant.ofEpochMilli(millis);
+        }
+    }
 
     /**
      * The voter with the second best log. Every acknowledged change is in the better of two, unless a disk has lost data.
@@ -252,7 +264,12 @@ public final class AdminProtocol implements Vocabulary.Protocol {
 
     /** The last stamp that the restored disks held. */
     @Tag(141)
-    public record Restored(long stamp) implements Message {}
+    public record Restored(long stamp, long millis) implements Message {
+        /** Returns when the stamp was given. */
+        public Instant time() {
+            return Instant.ofEpochMilli(millis);
+        }
+    }
 
     /** Ends the doubt about unknown groups, up to the recovery with a checksum. With 0 it only asks. */
     @Tag(143)

@@ -9,6 +9,7 @@ import braid.wire.Bytes;
 import braid.wire.Message;
 import braid.wire.Tag;
 import braid.wire.Vocabulary;
+import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -258,7 +259,11 @@ public final class GroupProtocol implements Vocabulary.Protocol {
     }
 
     /** A stream is held at the hand-off with this stamp, until the group has processed these streams up to it. */
-    public record Wait(long stamp, List<Integer> givers) {}
+    public record Wait(long stamp, List<Integer> givers, long millis) {
+        public Instant time() {
+            return Instant.ofEpochMilli(millis);
+        }
+    }
 
     /**
      * The changes that are saved but not processed, and the age of the oldest of them.

@@ -7,6 +7,7 @@ import braid.host.Host;
 import braid.host.Loop;
 import braid.host.Worker;
 import braid.link.Futures;
+import braid.model.Dates;
 import braid.model.ErrorCode;
 import braid.readiness.Visits;
 import java.io.IOException;
@@ -17,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** What the histories of all a node's shards share: the disk, the workers, the caches and the counters. */
 public final class Archive {
@@ -29,6 +31,7 @@ public final class Archive {
     private static final int MAX_WAITING_READS = 4096;
 
     private final Host host;
+    private final Supplier<Dates> dates;
     private final RunningClock clock;
     private final int windowsPerFile;
     private final LongAdder bytesRead = new LongAdder();
@@ -39,9 +42,10 @@ public final class Archive {
     private long editions;
     private int lastSegmentWithDeletions;
 
-    public Archive(Host host, Visits visits, int windowsPerFile, long readAheadBytes) {
+    public Archive(Host host, Visits visits, int windowsPerFile, long readAheadBytes, Supplier<Dates> dates) {
         check(windowsPerFile >= 1 && windowsPerFile <= MAX_WINDOWS_PER_FILE, "windows per file", windowsPerFile);
         this.host = host;
+        this.dates = dates;
         this.clock = new RunningClock(host);
         this.windowsPerFile = windowsPerFile;
         for (int i = 0; i < READERS; i++) {
@@ -94,6 +98,10 @@ public final class Archive {
 
     Loop loop() {
         return host.loop();
+    }
+
+    Dates dates() {
+        return dates.get();
     }
 
     Disk disk() {

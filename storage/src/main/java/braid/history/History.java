@@ -307,7 +307,11 @@ public final class History {
     }
 
     private <T> CompletableFuture<T> ask(BiFunction<HistoryReader, HistoryView, T> question) {
-        return guarded(historyView -> archive.read(shard, reader -> question.apply(reader, historyView)));
+        return guarded(historyView -> archive.read(shard, reader -> question.apply(reader, historyView)))
+                .exceptionallyCompose(error -> CompletableFuture.failedFuture(
+                        Futures.cause(error) instanceof TrimmedException trimmed
+                                ? trimmed.refusal(archive.dates())
+                                : error));
     }
 
     HistoryView historyView() {

@@ -1,10 +1,7 @@
 package braid.history;
 
 import braid.host.Disk;
-import braid.model.BraidException;
-import braid.model.ErrorCode;
 import braid.model.Moment;
-import braid.model.PartitionIds;
 import braid.model.PartitionSet;
 import braid.model.Piece;
 import braid.model.Position;
@@ -202,7 +199,7 @@ final class HistoryReader {
         }
         List<Position> endPositions = lastTrimmed(historyView, partitions);
         if (!endPositions.isEmpty() && after.isBefore(endPositions.get(endPositions.size() - 1))) {
-            throw expired(after, endPositions.get(endPositions.size() - 1));
+            throw new TrimmedException(after, endPositions.get(endPositions.size() - 1));
         }
         return Position.endOf(historyView.firstStart());
     }
@@ -256,16 +253,5 @@ final class HistoryReader {
 
     private <T> T use(HistoryView historyView, long start, HistoryFile.Use<T> use) {
         return HistoryFile.use(disk, historyView.shard(), start, bytesRead::add, use);
-    }
-
-    private static BraidException expired(Position after, Position trimmed) {
-        return new BraidException(
-                ErrorCode.CURSOR_EXPIRED,
-                ("Cannot read on from %s: retention has removed later changes, such as one of partition %d from %s. "
-                                + "Reload your copy, then read from earliest. A longer retention prevents this.")
-                        .formatted(
-                                Stamps.toInstant(after.stamp()),
-                                PartitionIds.partition(trimmed.partition()),
-                                Stamps.toInstant(trimmed.stamp())));
     }
 }

@@ -4,10 +4,12 @@ import braid.history.Archive;
 import braid.history.Manifest;
 import braid.history.RunningClock;
 import braid.host.Host;
+import braid.model.Dates;
 import braid.readiness.Visits;
 import braid.wire.Bytes;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The partition logs of all a node's replicas. */
@@ -18,8 +20,13 @@ public final class Storage {
     private final Archive archive;
 
     /** All the nodes of a cluster must use the same number of windows for each file, from 1 to 64. Blocks. */
+    public Storage(Host host, int windowsPerFile, Supplier<Dates> dates) {
+        archive = new Archive(host, visits, windowsPerFile, READ_AHEAD_BYTES, dates);
+    }
+
+    /** Is for storage outside a cluster, whose stamps are their own dates. */
     public Storage(Host host, int windowsPerFile) {
-        archive = new Archive(host, visits, windowsPerFile, READ_AHEAD_BYTES);
+        this(host, windowsPerFile, () -> Dates.NONE);
     }
 
     /** Opens a shard's logs, empty or from the result of a {@link PartitionLogs#seal}. Does not wait for the disk. */

@@ -20,6 +20,7 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.time.Instant;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -43,7 +44,7 @@ public final class HttpFrontend implements Frontend {
         channel.finishAndReleaseAll();
         try {
             ChangeLines.readAll(Bytes.utf8("{\"key\": \"a\", \"value\": \"b\"}"), 1);
-            Json.mapper().readTree(Json.write(List.of(new Receipt("", 0, 0, ChangeWriter.time(0)))));
+            Json.mapper().readTree(Json.write(List.of(new Receipt("", 0, 0, ChangeWriter.time(Instant.EPOCH)))));
             new ChangeWriter(OutputStream.nullOutputStream()).generator().close();
         } catch (IOException e) {
             throw new UncheckedIOException(e);

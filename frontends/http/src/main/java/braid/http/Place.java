@@ -7,7 +7,6 @@ import braid.model.Cursor;
 import braid.model.Dates;
 import braid.model.HandOff;
 import com.fasterxml.jackson.annotation.JsonInclude;
-import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -40,8 +39,7 @@ record Place(
     }
 
     View view(boolean finished, Dates dates) {
-        String time = ChangeWriter.time(
-                Instant.ofEpochMilli(dates.millisOf(cursor.position().completeStamp())));
+        String time = ChangeWriter.time(dates.timeOf(cursor.position().completeStamp()));
         return new View(cursor.toString(), time, finished, handOff == null ? null : viewOf(handOff));
     }
 

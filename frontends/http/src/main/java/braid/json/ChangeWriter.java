@@ -6,7 +6,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import braid.client.Scan;
 import braid.model.ChangeFormat;
 import braid.model.Header;
-import braid.model.Stamps;
 import braid.wire.Bytes;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.SerializableString;
@@ -87,11 +86,7 @@ public final class ChangeWriter {
         json.writeEndObject();
     }
 
-    /** Returns a stamp's time in RFC 3339, with milliseconds. */
-    public static String time(long stamp) {
-        return time(Stamps.toInstant(stamp));
-    }
-
+    /** Returns a time in RFC 3339, with milliseconds. */
     public static String time(Instant time) {
         return RFC_3339.format(time);
     }

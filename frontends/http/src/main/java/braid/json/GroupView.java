@@ -1,7 +1,6 @@
 package braid.json;
 
 import braid.model.Cursor;
-import braid.model.Stamps;
 import braid.protocol.GroupProtocol.GroupStatus;
 import braid.protocol.GroupProtocol.GroupSummary;
 import braid.protocol.GroupProtocol.StreamStatus;
@@ -53,9 +52,7 @@ public record GroupView(
                     status.retired(),
                     known ? status.lag().changes() : null,
                     known ? status.lag().millis() : null,
-                    wait == null
-                            ? null
-                            : new Waiting(Stamps.toInstant(wait.stamp()).toString(), wait.givers()),
+                    wait == null ? null : new Waiting(wait.time().toString(), wait.givers()),
                     known ? null : status.lag().problem());
         }
     }

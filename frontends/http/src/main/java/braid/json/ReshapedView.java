@@ -21,7 +21,7 @@ public record ReshapedView(
         return new ReshapedView(
                 FeedView.of(feed),
                 applied,
-                applied ? ChangeWriter.time(reshaped.stamp()) : null,
+                applied ? ChangeWriter.time(reshaped.time()) : null,
                 reshaped.partitionsMoved(),
                 feed.prefixes().isEmpty() ? feed.layouts().get(0).streams() : null,
                 reshaped.streams());

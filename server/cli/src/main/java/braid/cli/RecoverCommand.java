@@ -1,7 +1,6 @@
 package braid.cli;
 
 import braid.client.BraidClient;
-import braid.model.Stamps;
 import braid.protocol.AdminProtocol.OtherSurvivor;
 import braid.protocol.AdminProtocol.Recovered;
 import braid.protocol.AdminProtocol.Restored;
@@ -75,7 +74,7 @@ final class RecoverCommand extends ClientCommand {
     private void recordRestore(BraidClient client) {
         Restored outcome = client.await(
                 force ? client.admin().recordRestore() : client.admin().previewRestore());
-        String keptUntil = Stamps.toInstant(outcome.stamp()).toString();
+        String keptUntil = outcome.time().toString();
         output().print(
                         new Restore(force, keptUntil),
                         "When all nodes last started, their logs ended at %s. Kafka consumers that were further, and HTTP writers and workers from before, %s an error.%s"
@@ -111,7 +110,7 @@ final class RecoverCommand extends ClientCommand {
                 step.shard(),
                 force,
                 step.survivor(),
-                Stamps.toInstant(step.stamp()).toString(),
+                step.time().toString(),
                 step.missing(),
                 step.streams(),
                 step.other());

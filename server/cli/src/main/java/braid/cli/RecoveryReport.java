@@ -1,11 +1,11 @@
 package braid.cli;
 
+import static java.util.Comparator.comparingLong;
 import static java.util.stream.Collectors.flatMapping;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toCollection;
 import static java.util.stream.Collectors.toList;
 
-import braid.model.Stamps;
 import braid.model.Words;
 import braid.protocol.AdminProtocol.OtherSurvivor;
 import braid.protocol.AdminProtocol.Recovered;
@@ -27,7 +27,7 @@ final class RecoveryReport {
             return new Story(
                     step.survivor(),
                     step.missing(),
-                    !Stamps.toInstant(step.stamp()).equals(Instant.EPOCH),
+                    !step.time().equals(Instant.EPOCH),
                     other == null ? NOBODY : other.node(),
                     other != null && other.agrees());
         }
@@ -73,15 +73,17 @@ final class RecoveryReport {
     }
 
     private static String origin(Story story, List<Recovered> steps, boolean applied) {
-        long certain = steps.stream().mapToLong(Recovered::stamp).min().orElseThrow();
+        Instant certain = steps.stream()
+                .min(comparingLong(Recovered::stamp))
+                .orElseThrow()
+                .time();
         return "%s %s from node %d, whose log %s.\n"
                 .formatted(
                         applied ? "Recovered" : "This would recover",
                         Words.shards(steps.stream().map(Recovered::shard).toList()),
                         story.survivor,
                         story.certain
-                                ? "is certain up to " + Stamps.toInstant(certain)
-                                        + (steps.size() > 1 ? " at least" : "")
+                                ? "is certain up to " + certain + (steps.size() > 1 ? " at least" : "")
                                 : "has no changes that are certain");
     }
 

@@ -193,7 +193,7 @@ final class TailCommand extends ClientCommand {
                                     + " up to there, go on with --from %s. Or use a group, or --pass-hand-offs if the order of a key does not matter.")
                             .formatted(
                                     batch.stream(),
-                                    ChangeWriter.time(handOff.stamp()),
+                                    ChangeWriter.time(reader.dates().timeOf(handOff.stamp())),
                                     handOff.givers(),
                                     batch.cursor().pastHandOff()));
         }

@@ -34,7 +34,7 @@ class RecoveryReportTest {
 
     @Test
     void aShardWithNoLogIsSaidToLoseItsGroups() {
-        Recovered empty = new Recovered(7, 1, 0, List.of(3, 4, 5), List.of(), 0, 0, List.of(1), null, 0, List.of());
+        Recovered empty = new Recovered(7, 1, 0, List.of(3, 4, 5), List.of(), 0, 0, List.of(1), null, 0, List.of(), 0);
 
         assertThat(RecoveryReport.of(List.of(step(0, 9, null), empty), false))
                 .contains("No log is left of shard 7, so the groups that were kept there are lost");
@@ -44,6 +44,18 @@ class RecoveryReportTest {
     private static Recovered step(int shard, int second, OtherSurvivor other) {
         long stamp = Stamps.ofMillis(second * 1_000L);
         List<Stalled> streams = List.of(new Stalled("orders", List.of(shard)));
-        return new Recovered(shard, 1, stamp, List.of(0), streams, 1, stamp, List.of(1), other, 0, List.of());
+        return new Recovered(
+                shard,
+                1,
+                stamp,
+                List.of(0),
+                streams,
+                1,
+                stamp,
+                List.of(1),
+                other,
+                0,
+                List.of(),
+                Stamps.toMillis(stamp));
     }
 }

@@ -4,16 +4,20 @@ import static braid.simulation.ExpectedToFail.SYMPTOM;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.ReadOptions;
+import braid.client.Start;
 import braid.model.ChangeFormat;
+import braid.model.Cursor;
 import braid.protocol.KafkaChecks.Room;
 import braid.protocol.KafkaProtocol;
 import braid.protocol.KafkaProtocol.Produce;
 import braid.protocol.KafkaProtocol.Produced;
 import braid.protocol.KafkaProtocol.ProducerBatch;
 import braid.shard.Registers.Put;
+import braid.simulation.SimCluster.Plan;
 import braid.wire.ByteWriter;
 import braid.wire.Bytes;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -63,6 +67,39 @@ class KnownIssuesTest extends Story {
         assertThat(world.await(node(0).node().monitor().readiness()).reasons())
                 .as(SYMPTOM)
                 .isEmpty();
+    }
+
+    @ExpectedToFail
+    void aStartInTheFutureGivesNothingAfterTheClocksWereAhead() {
+        start(1, 2, 20, 1);
+        for (Duration offset : List.of(Duration.ofDays(1), Duration.ZERO)) {
+            node(0).setClockOffset(offset);
+            pass(3);
+            save(keyIn(0));
+        }
+        Instant soon = Instant.ofEpochMilli(cluster.operatorHost.loop().wallMicros() / 1000 + 60_000);
+
+        assertThat(read(ReadOptions.feed("changes").from(Start.at(soon)).untilNow()))
+                .as(SYMPTOM)
+                .noneMatch(change -> change.time().isBefore(soon));
+    }
+
+    @ExpectedToFail
+    void anIdleCursorResumesAfterAnyNumberOfDroppedHandOffs() {
+        start(
+                new Plan(3, 2, keeping(Duration.ofSeconds(10)), Simulation.tuning(4_096, 4, 1_024, 64 << 10, 0, 0)),
+                20,
+                2);
+        Cursor cursor = readToEnd(reader(1)).lastCursor();
+        String key = keyOfStream(0);
+        for (int moves = 1; moves <= 50; moves++) {
+            world.await(move(key, moves % 2));
+        }
+        save(key);
+        await(() -> cluster.prunedThrough(changes.id()) > 0);
+        pass(1);
+
+        assertThat(readToEnd(reader(1).after(cursor)).failure()).as(SYMPTOM).isNull();
     }
 
     @ExpectedToFail

@@ -3,6 +3,7 @@ package braid.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.Batch;
+import braid.client.Change;
 import braid.client.GroupOptions;
 import braid.client.GroupWorker;
 import braid.client.Start;
@@ -15,6 +16,7 @@ import braid.simulation.check.Write;
 import braid.testing.SimHost;
 import braid.upkeep.UpkeepProtocol.Wish;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -38,11 +40,13 @@ class PruningTest extends Story {
     void theCatalogAndTheFencesDoNotGrowWithTheNumberOfMoves() {
         SimReader team = team().open();
         moveBackAndForth(70);
+        save(keyOfStream(1));
         pruneAll();
         long bytes = node(5).counter("catalog_bytes");
         int fences = fences();
 
         moveBackAndForth(100);
+        save(keyOfStream(1)); // Or its two hand-offs of the last time would be kept, as some of stream 0's are.
         pruneAll();
 
         assertThat(node(5).counter("catalog_bytes")).isBetween(bytes - 20, bytes + 20);
@@ -77,6 +81,76 @@ class PruningTest extends Story {
         assertThat(readToEnd(reader(0).firstLayout().after(ofTopic)).changes).containsExactly(fresh.get(1));
         Cursor atHorizon = new Cursor(changes.identity(), 0, Position.endOf(stamp), 0);
         assertThat(readToEnd(reader(0).after(atHorizon)).changes).containsExactly(fresh.get(1));
+    }
+
+    @Test
+    void aCursorThatHasMissedNoChangeResumesWithEveryHandOff() {
+        save(keyOfStream(3));
+        Cursor cursor = readToEnd(reader(3)).lastCursor();
+        for (int prunings = 0; prunings < 3; prunings++) {
+            world.await(move(visitor, 3));
+            world.await(move(visitor, 0));
+            save(visitor);
+            pruneAll();
+        }
+        cluster.nodes.forEach(SimNode::restart);
+        awaitHealth();
+        Write fresh = save(keyOfStream(3));
+
+        for (SimNode node : cluster.nodes) {
+            SimReader resumed = readToEnd(reader(3).after(cursor).via(node));
+            assertThat(resumed.changes).containsExactly(fresh);
+        }
+    }
+
+    @Test
+    void soDoesOneJustAfterTheLastChangeOfADroppedLayoutButNoneBeforeIt() {
+        world.await(move(visitor, 3));
+        save(2, i -> visitor);
+        Cursor before = readToEnd(reader(3).limit(1)).lastCursor();
+        Cursor after = readToEnd(reader(3).limit(2)).lastCursor();
+        world.await(move(visitor, 0));
+        save(visitor);
+        pruneAll();
+        Write fresh = save(keyOfStream(3));
+
+        assertThat(readToEnd(reader(3).after(before)).failure().code()).isEqualTo(ErrorCode.CURSOR_EXPIRED);
+        assertThat(readToEnd(reader(3).after(after)).changes).containsExactly(fresh);
+    }
+
+    @Test
+    void aStoppedGroupGoesOnAndStillWaitsForItsGivers() {
+        world.await(cluster.operator.groups().checkpoints("search", "changes", Start.latest()));
+        world.await(move(visitor, 3));
+        world.await(move(visitor, 1));
+        pruneAll();
+        save(visitor);
+        assertThat(world.await(cluster.operator.groups().show("search"))
+                        .streams()
+                        .get(1)
+                        .lag()
+                        .changes())
+                .isEqualTo(1);
+        List<Change> got = new ArrayList<>();
+
+        work(1, got);
+        work(2, got);
+        work(3, got);
+        pass(3);
+        assertThat(got).isEmpty();
+        work(0, got);
+        await(() -> got.size() == 1);
+    }
+
+    private void work(int stream, List<Change> got) {
+        GroupOptions options = GroupOptions.of("search", "changes").streams(stream);
+        GroupWorker worker =
+                world.await(cluster.client(cluster.newHost("worker")).joinAsync(options));
+        worker.onReady(() -> {
+            for (Batch batch = worker.poll(); batch != null; batch = worker.poll()) {
+                got.addAll(batch.changes());
+            }
+        });
     }
 
     @Test

@@ -13,6 +13,7 @@ import braid.protocol.KafkaProtocol.FindOffset;
 import braid.protocol.KafkaProtocol.Goal;
 import braid.protocol.KafkaProtocol.Offset;
 import braid.shard.ShardProtocol.ClockRead;
+import braid.simulation.SimCluster.Plan;
 import braid.simulation.check.Write;
 import java.time.Duration;
 import java.time.Instant;
@@ -254,6 +255,36 @@ class WrongClocksTest extends Story {
                         .lag()
                         .millis())
                 .isBetween(savedMeanwhile ? 10_000L : 17_500L, savedMeanwhile ? 15_000L : 20_000L);
+    }
+
+    @Test
+    void movesRecoveriesAndErrorsAreDatedRightlyOnceTheClocksAre() {
+        start(new Plan(3, 2, keeping(Duration.ofSeconds(20)), SMALL), 20, 2);
+        for (Duration offset : List.of(YEAR, Duration.ZERO)) {
+            setAllClocks(offset, false);
+            pass(3);
+            save(keyIn(0));
+        }
+        String thisYear = now().toString().substring(0, 5);
+        Write missed = save(keyOfStream(0));
+
+        assertThat(world.await(move(keyOfStream(0), 1)).time()).isBetween(now().minusSeconds(2), now().plusSeconds(1));
+        backUp();
+        assertThat(world.await(cluster.operator.admin().previewRestore()).time())
+                .isBetween(now().minusSeconds(30), now());
+        pass(40);
+        assertThat(readToEnd(reader().afterStamp(missed.position().stamp() - 1)).failure())
+                .hasMessageContainingAll("Cannot read on from " + thisYear, " from " + thisYear);
+        followerOf(0).host.kill();
+        cluster.nodes.stream()
+                .filter(SimNode::isRunning)
+                .findFirst()
+                .orElseThrow()
+                .host
+                .kill();
+        pass(5);
+        assertThat(world.await(cluster.operator.admin().previewRecovery(0)).time())
+                .isBetween(now().minusSeconds(120), now());
     }
 
     private void setAllClocks(Duration offset, boolean restarting) {

@@ -44,9 +44,11 @@ record OldLayouts(Recorder recorder, LocalCluster cluster) {
             client.await(admin.reshape(TABLE, new Shape.Resize(3)));
             Mark beforeMoves = latest(client, 1);
             Mark ofBystander = latest(client, 2);
-            for (int move = 1; move <= MOVES; move++) {
-                client.await(admin.reshape(TABLE, new Shape.Move(TABLE, List.of(new Span(0, 0)), move % 2)));
-                Scene.sleep(500);
+            move(client, 1);
+            client.await(client.writer().put(TABLE, "missed", ""));
+            Mark afterLastChange = latest(client, 1);
+            for (int move = 2; move <= MOVES; move++) {
+                move(client, move % 2);
             }
             // Only a trimmed change shows that the layouts before it are old.
             Mark ofWholeFeed = Probe.save(client, TABLE, "first");
@@ -63,10 +65,16 @@ record OldLayouts(Recorder recorder, LocalCluster cluster) {
                 if (probe.frontend() != Frontend.KAFKA) {
                     expect(probe + " after the moves", "[second]", probe.readAfter(afterMoves, login));
                     expect(probe + " of a stream that took no part", "[]", probe.readAfter(ofBystander, login));
+                    expect(probe + " of an idle stream, before moves", "[]", probe.readAfter(afterLastChange, login));
                     expect(probe + " before the moves", Retention.EXPIRED, probe.readAfter(beforeMoves, login));
                 }
             }
         }
+    }
+
+    private static void move(BraidClient client, int stream) {
+        client.await(client.admin().reshape(TABLE, new Shape.Move(TABLE, List.of(new Span(0, 0)), stream)));
+        Scene.sleep(500);
     }
 
     /** Lengthens retention too, so that the next change outlasts the reads. */
