@@ -62,6 +62,8 @@ the earlier form. What it put back is marked **Restored**, and has had no second
 | `RequestsTest`, quiet lines | It asks in HTTP/1.1, since 1.0 now gets chunks too. | Outdated | Yes. `SiteTest` and `ProxyTest` ask in 1.0. |
 | `UpgradeTest`, `EventfulUpgradeTest` | `tail` gets `--pass-hand-offs`. | Outdated | Yes |
 | `HttpSecurityTest`, `WideTopicTest`, `PlacesTest`, `RaisedRetentionTest`, `DebeziumTest`, `MirrorMakerTest`, `SimKafkaMember`, and `SimCluster`'s health | More inputs or assertions. `PlacesTest` sends fewer requests, since it passed without its fix. | No | Yes, or stricter |
+| `PruningTest`, the catalog's growth | Stream 1 gets a change before each pruning. | Outdated. An idle stream now keeps a bounded number of hand-offs. | Not reviewed yet. The limit is the same, and stream 0 is idle through all moves. |
+| The audit's old layouts and uneven history, and `UnevenTrimsTest` | The cursor that must expire has missed a change, and an idle one must resume. Kafka must get an error. The flood goes on until it is trimmed. | Yes. They demanded or excused the bugs. | Not reviewed yet |
 
 Not reviewed yet: the four changes to the simulation in [its entry](simulation.md). That to `Relocation` is looser in one case.
 

@@ -131,12 +131,13 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [open-files-did-not-mend-each-other](open-files-did-not-mend-each-other.md) | Replicas that were damaged in different places of the open file did not mend each other |
 | [openapi-required-stream](openapi-required-stream.md) | The OpenAPI file required a field that the default read leaves out |
 | [other-setting-lifted-the-doubt](other-setting-lifted-the-doubt.md) | After a restore, a change of another setting confirmed the backup's retention |
+| [overshoot-hid-rightly-dated-changes](overshoot-hid-rightly-dated-changes.md) | After the clocks were corrected too far, a start by time skipped rightly dated changes |
 | [page-for-each-hand-off](page-for-each-hand-off.md) | After a resize of a wide feed, an HTTP worker waited for seconds |
 | [paused-node-stalls-kafka-clients](paused-node-stalls-kafka-clients.md) | A paused node stalls its Kafka clients |
 | [peek-skipped-a-new-stream](peek-skipped-a-new-stream.md) | tail --group left out the first changes of a new stream |
 | [postgres-copy-stalled-or-died](postgres-copy-stalled-or-died.md) | The example PostgresCopy stalled behind a paused worker, and died of a long key |
 | [prefix-group-stuck-at-a-hand-off](prefix-group-stuck-at-a-hand-off.md) | A group on a prefix feed hung at a hand-off |
-| [prefix-lag-too-high](prefix-lag-too-high.md) | A prefix feed's lag counts other keys |
+| [prefix-lag-too-high](prefix-lag-too-high.md) | A prefix feed's lag counted other keys |
 | [put-ignored-its-timeout](put-ignored-its-timeout.md) | put and delete gave up after 15 s, whatever --timeout said |
 | [quiet-producer-not-told](quiet-producer-not-told.md) | A Kafka producer that was quiet for 15 minutes was not told of a loss, and its late retry was saved twice |
 | [raised-files-came-too-late](raised-files-came-too-late.md) | Every file asked for a longer retention, and the first nodes to start trimmed by the old one |
@@ -172,6 +173,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [second-recovery-repeated-counts](second-recovery-repeated-counts.md) | A second recovery counted like a lost one, so its clients were not told |
 | [seek-left-a-topic-out](seek-left-a-topic-out.md) | A seek left out a Kafka group's quiet topic, and a rewind then made it skip |
 | [seek-to-a-lost-cursor](seek-to-a-lost-cursor.md) | `group seek` took a cursor of a lost history |
+| [shift-redated-saved-changes](shift-redated-saved-changes.md) | A shift redated the changes of shards that were out of reach |
 | [silent-shard-hid-new-records](silent-shard-hid-new-records.md) | A new Kafka group skipped a new topic's records if their shard was silent at its join, and its clock behind |
 | [slow-consumer-starved-a-partition](slow-consumer-starved-a-partition.md) | A Kafka consumer that polled seldom got nothing of some partitions for minutes |
 | [slow-stream-lost-every-page](slow-stream-lost-every-page.md) | An HTTP worker's stream that was slow to open waited for a second |

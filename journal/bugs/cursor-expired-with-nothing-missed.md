@@ -13,8 +13,11 @@ refuses goes on if its position is past that. A note names the layout and the re
 **Cost.** A prefix feed's partitions are read once more, when they are trimmed. Other feeds are read only for a trim that passes a move. Like the
 scrub's, those reads are not in the metrics of partition reads. A trim by size can come a second later. There is a register for each such feed and shard.
 
-**Left.** A dropped layout still expires an idle stream's cursor. The note shows that it missed no change. But its epoch is a sum over the shards of
-its layout, so without that layout a cursor of a lost history could not be refused, and its group would not get the hand-offs that it must wait at. Keeping
-both for each move is keeping the layouts, which fills the catalog. A group's lag does not use the notes, so until its checkpoint moves, the doctor can still call it expired.
+**Dropped layouts.** Before they go, each shard brings its note up to date, and the catalog keeps each stream's hand-offs since its last change. A merger leads a cursor from there through them
+without asking any shard, and a group still waits for its givers. Such a cursor's epoch cannot be checked, so the list of recoveries decides, as when a shard has forgotten it.
+That costs up to about a kilobyte of catalog for each idle stream, and 200 KB for a feed.
 
-**Test.** The simulation's `ExpiryTest`, and its checker, which now allows expiry only for a change of the reader's own stream. What is left has a known issue's test.
+**Left.** A stream that is idle through more hand-offs than that still expires its cursor. A reader is owed every hand-off, and any number can come, so a catalog of bounded size cannot keep them all.
+To leave some out would let a group's stream pass a giver that has not finished.
+
+**Test.** The simulation's `ExpiryTest` and `PruningTest`, and its checker, which allows expiry only for a change of the reader's own stream, or a dropped hand-off. What is left is in `KnownIssuesTest`.

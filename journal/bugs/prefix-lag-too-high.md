@@ -1,12 +1,14 @@
-# A prefix feed's lag counts other keys
+# A prefix feed's lag counted other keys
 
-**Found by** a review of the manual. **Open.**
+**Found by** a review of the manual.
 
-**How it shows.** A group on a prefix feed has one change to do, and its partition has ten of another prefix. The lag is 11. It is never too low.
+**How it showed.** A group on a prefix feed had one change to do, and its partition had ten of another prefix. The lag was 11. The doctor called a group expired for a trimmed change that was not its stream's.
 
-**Cause.** Lag is a difference of sequence numbers, which count all of a partition's changes.
+**Cause.** Lag was a difference of sequence numbers, which count all of a partition's changes.
 
-**Why it is open.** No fix was tried. An exact figure needs the keys. Either each measurement expands the group's whole backlog, for every round of the metrics,
-or shards keep a count for each prefix with every window, which a feed that is made later would lack for the history before it.
+**Fix.** Where that difference is not 0 on a prefix feed, or is refused as expired on any feed, the shard's leader reads the changes and counts the stream's own (`PrefixCounts`).
+It uses the notes of trims as a reader does. It remembers its counts for spans of a megabyte, so a stopped group's backlog is read once.
 
-**Test.** The known issue `prefix-lag-too-high`.
+**Cost.** That read, again under each new leader, and one request for each such shard and measurement. A count that takes more than a few seconds is shown as unknown, and the next measurement goes on with it.
+
+**Test.** `PrefixLagTest`.
