@@ -112,8 +112,8 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [migration-not-noticed](migration-not-noticed.md) | The Debezium recipe's copy was wrong after a change of precision or of an enum |
 | [mirror-copied-all-again](mirror-copied-all-again.md) | With checkpoints off, a MirrorMaker whose progress had expired copied everything again |
 | [missing-locale](missing-locale.md) | One missing locale mangled arguments |
-| [needless-errors-after-a-recovery](needless-errors-after-a-recovery.md) | After a forced recovery, clients that had lost nothing got final errors |
 | [moved-file-in-a-backup](moved-file-in-a-backup.md) | A backup that had the file `moved` in it was restored unnoticed |
+| [needless-errors-after-a-recovery](needless-errors-after-a-recovery.md) | After a forced recovery, clients that had lost nothing got final errors |
 | [neighbour-lifted-a-refusal](neighbour-lifted-a-refusal.md) | Another consumer on the host lifted the refusal of a Kafka offset beyond the end |
 | [new-epoch-saved-twice](new-epoch-saved-twice.md) | An idempotent Kafka producer's records were saved twice after a pause |
 | [new-table-with-a-lost-tables-changes](new-table-with-a-lost-tables-changes.md) | A new table had the changes of one that a recovered catalog had lost |
@@ -193,6 +193,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [tail-passed-a-hand-off](tail-passed-a-hand-off.md) | `tail --stream` passed a hand-off at once |
 | [tail-suppressed-its-own-error](tail-suppressed-its-own-error.md) | `tail --join` could end with INTERNAL instead of its error |
 | [timestamp-before-1970](timestamp-before-1970.md) | A Kafka record from before 1970 ended every node that served it |
+| [tiny-changes-filled-the-heap](tiny-changes-filled-the-heap.md) | One writer's flood of tiny changes ended a node of 256 MB |
 | [trial-folder-accepted](trial-folder-accepted.md) | A node with the folder of a one-node cluster served that cluster |
 | [trimmed-by-stale-settings](trimmed-by-stale-settings.md) | Nodes that were cut off from the catalog trimmed by the old retention |
 | [trimmed-values-stayed-in-the-journal](trimmed-values-stayed-in-the-journal.md) | Values that were trimmed early, or drained away, stayed in the journal for hours |

@@ -2,14 +2,17 @@ package braid.readiness;
 
 import braid.model.Piece;
 import braid.model.Position;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * A shard's recent runs, numbered as they arrive. They arrive in stream order, so sorting by number merges partitions.
  * Each run names the previous one of its partition, which threads all the partitions' logs through one buffer.
  *
  * <p>Runs are rows of numbers, not objects: they live for seconds, and the garbage collector would copy each one.
- * Their changes stay in the pieces in which they came.
+ * Their changes stay in the pieces in which they came. The rows lie in small blocks: tiny changes make a hundred thousand
+ * runs a window, and one array for them, with its spare room and its copy, would take three times as much.
  */
 final class RunBuffer {
     /** Below every run's number. */
@@ -24,9 +27,16 @@ final class RunBuffer {
     private static final int PREVIOUS_STAMP = 6;
     private static final int ROW = 7;
 
-    private long[] rows = new long[0];
-    private Piece[] pieces = new Piece[0];
-    /** The number of the run in row 0, of the first that is kept, and of the next to come. */
+    private static final int BLOCK_BITS = 7;
+    private static final int BLOCK_RUNS = 1 << BLOCK_BITS;
+
+    private static final class Block {
+        final long[] rows = new long[BLOCK_RUNS * ROW];
+        final Piece[] pieces = new Piece[BLOCK_RUNS];
+    }
+
+    private final List<Block> blocks = new ArrayList<>();
+    /** The number of the first block's first run, of the first that is kept, and of the next to come. */
     private long base;
 
     private long first;
@@ -34,9 +44,10 @@ final class RunBuffer {
 
     /** Adds the run that comes next in a partition's log, and returns its number. Its piece must be set soon. */
     long add(PartitionLog log, long stamp, int count, int placeInPiece) {
-        if (index(end) == pieces.length) {
-            reallocate();
+        if (index(end) == 0) {
+            blocks.add(new Block());
         }
+        long[] rows = blockOf(end).rows;
         int row = index(end) * ROW;
         rows[row + STAMP] = stamp;
         rows[row + PARTITION] = log.partition;
@@ -50,11 +61,12 @@ final class RunBuffer {
 
     /** Says which piece begins with a run. */
     void setPiece(long firstRun, Piece piece) {
-        pieces[index(firstRun)] = piece;
+        blockOf(firstRun).pieces[index(firstRun)] = piece;
     }
 
     Piece pieceOf(long run) {
-        return pieces[index(firstInPieceOf(run))];
+        long firstRun = firstInPieceOf(run);
+        return blockOf(firstRun).pieces[index(firstRun)];
     }
 
     long firstInPieceOf(long run) {
@@ -115,27 +127,23 @@ final class RunBuffer {
     }
 
     void dropBefore(long run) {
-        Arrays.fill(pieces, index(first), index(run), null);
+        blocks.subList(0, (int) ((run - base) >> BLOCK_BITS)).clear();
         first = run;
-        if (first - base >= end - first) {
-            reallocate();
+        base = run - index(run);
+        if (!blocks.isEmpty()) {
+            Arrays.fill(blocks.get(0).pieces, 0, index(run), null);
         }
     }
 
-    /** Moves the kept runs to the front of new pieces, with room for as many again. */
-    private void reallocate() {
-        int from = index(first);
-        int to = from + 2 * (int) (end - first) + 8;
-        rows = Arrays.copyOfRange(rows, from * ROW, to * ROW);
-        pieces = Arrays.copyOfRange(pieces, from, to);
-        base = first;
-    }
-
     private long field(long run, int field) {
-        return rows[index(run) * ROW + field];
+        return blockOf(run).rows[index(run) * ROW + field];
     }
 
-    private int index(long run) {
-        return (int) (run - base);
+    private Block blockOf(long run) {
+        return blocks.get((int) ((run - base) >> BLOCK_BITS));
+    }
+
+    private static int index(long run) {
+        return (int) run & (BLOCK_RUNS - 1);
     }
 }
