@@ -1,8 +1,7 @@
 package braid.examples;
 
+import braid.local.Ports;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -36,10 +35,7 @@ record Postgres(Path binaries, Path folder, int port) {
                     folder,
                     folder.getFileSystem().getUserPrincipalLookupService().lookupPrincipalByName("postgres"));
         }
-        Postgres server;
-        try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            server = new Postgres(binaries, folder, free.getLocalPort());
-        }
+        Postgres server = new Postgres(binaries, folder, Ports.reserveOne());
         server.run("initdb", "--no-sync", "--auth=trust", "--username=braid");
         String options = "-h 127.0.0.1 -p " + server.port + " -k " + folder;
         server.run("pg_ctl", "--wait", "--log=" + folder.resolve("server.log"), "-o", options, "start");

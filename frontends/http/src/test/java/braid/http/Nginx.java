@@ -3,10 +3,9 @@ package braid.http;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import braid.local.Ports;
 import braid.local.Tools;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
@@ -38,7 +37,7 @@ record Nginx(Process process, String address) implements AutoCloseable {
     static Nginx with(String location, Path folder) throws IOException, InterruptedException {
         assumeTrue(Tools.has("nginx"));
         Path home = Files.createTempDirectory(folder, "nginx");
-        String address = "127.0.0.1:" + freePort();
+        String address = "127.0.0.1:" + Ports.reserveOne();
         Files.writeString(home.resolve("nginx.conf"), CONFIGURATION.formatted(address, location));
         Process process = new ProcessBuilder("nginx", "-p", home.toString(), "-c", "nginx.conf", "-e", "stderr")
                 .redirectErrorStream(true)
@@ -56,11 +55,5 @@ record Nginx(Process process, String address) implements AutoCloseable {
     @Override
     public void close() {
         process.destroyForcibly().onExit().join();
-    }
-
-    private static int freePort() throws IOException {
-        try (ServerSocket probe = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            return probe.getLocalPort();
-        }
     }
 }

@@ -7,10 +7,9 @@ import braid.client.BraidClient;
 import braid.client.Change;
 import braid.client.ReadOptions;
 import braid.client.Reader;
+import braid.local.Ports;
 import braid.protocol.AdminProtocol.NodeStatus;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -167,8 +166,6 @@ final class OrchestratedTest {
     }
 
     private static String freeAddress() throws IOException {
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            return "127.0.0.1:" + socket.getLocalPort();
-        }
+        return "127.0.0.1:" + Ports.reserveOne();
     }
 }

@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The loopback ports of a cluster: three for each node, in a row. */
-final class Ports {
+public final class Ports {
     static final String HOST = "127.0.0.1";
     static final int PER_NODE = 3;
 
@@ -46,12 +46,20 @@ final class Ports {
                 .collect(Collectors.joining(","));
     }
 
+    /** Returns a port for a program that runs beside a cluster, and binds it only later. */
+    public static int reserveOne() throws IOException {
+        return draw(1);
+    }
+
     /**
      * Returns the first of enough free ports for these nodes, and for a few that may be added. No other process of
      * this user draws them while this one lives.
      */
     static int findFree(int nodes) throws IOException {
-        int count = (nodes + SPARE_NODES) * PER_NODE;
+        return draw((nodes + SPARE_NODES) * PER_NODE);
+    }
+
+    private static int draw(int count) throws IOException {
         for (int draw = 1; ; draw++) {
             int first = ThreadLocalRandom.current().nextInt(LEAST_DRAWN, MOST_DRAWN - count);
             try {
