@@ -138,7 +138,9 @@ final class GroupCommand {
                         .orElse("-");
                 rows.add(List.of(label(after, moved), was, count(moved.lagChanges()), note(moved)));
             }
-            rows.add(List.of("all", count(before.lagChanges()), count(after.lagChanges()), ""));
+            if (after.streams().stream().noneMatch(moved -> moved.stream() == View.WHOLE_FEED)) {
+                rows.add(List.of("all", count(before.lagChanges()), count(after.lagChanges()), ""));
+            }
             String verdict =
                     force ? "Moved group '" + name + "'." : "Nothing has changed. Add --force to move the group.";
             output().print(seek, Output.table(List.of("STREAM", "LAG BEFORE", "LAG AFTER", ""), rows) + "\n" + verdict);

@@ -9,6 +9,7 @@ import braid.client.Start;
 import braid.local.ClusterPlan;
 import braid.local.LocalCluster;
 import braid.model.ErrorCode;
+import braid.model.View;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -46,6 +47,27 @@ class GroupCommandTest {
 
             shell.run("group", "drop", "search", "--force").succeeded();
             shell.run("group", "show", "search").failedWith(ErrorCode.NOT_FOUND, "search");
+        }
+    }
+
+    @Test
+    void aSeekOfAGroupOfTheWholeFeedPrintsOneRow(@TempDir Path folder) {
+        try (LocalCluster cluster = LocalCluster.up(folder, ClusterPlan.of(1));
+                BraidClient client = BraidClient.connect(cluster.servers())) {
+            Shell shell = new Shell(cluster.servers());
+            client.admin().createTable("orders", 16).join();
+            shell.run("put", "orders", "before", "1").succeeded();
+            client.groups()
+                    .checkpoint("search", "orders", View.WHOLE_FEED, Start.latest())
+                    .join();
+
+            assertThat(shell.run("group", "seek", "search", "--to", "earliest")
+                            .succeeded()
+                            .lines())
+                    .filteredOn(line -> line.startsWith("all"))
+                    .singleElement()
+                    .asString()
+                    .matches("all +0 +1 *");
         }
     }
 
