@@ -3,6 +3,7 @@ package braid.kafka;
 import braid.host.Loop;
 import braid.host.real.MemoryBudget;
 import braid.kafka.Claims.Claim;
+import braid.model.PageReader;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -31,6 +32,9 @@ final class Cache {
     final Loop loop;
     final Encoder encoder = new Encoder();
     final ReadAheads readAheads;
+
+    /** Where all fillers expand their pages. A reader's own buffer would keep the size of its largest page. */
+    final PageReader pages = new PageReader();
 
     private final MemoryBudget budget;
     private final Map<Key, Partition> partitions = new LinkedHashMap<>();

@@ -234,7 +234,7 @@ final class Filler {
             Batch batch = queue.remove();
             bytes += sizeOf(batch);
             queuedBytes -= sizeOf(batch);
-            for (Scan scan = batch.scan(); scan.next(); position++) {
+            for (Scan scan = batch.scan(partition.cache.pages, batch.after()); scan.next(); position++) {
                 cached = cached != null && cached.end() == position ? partition.chunkAfter(position) : cached;
                 boolean skips = position < openedFor || (cached != null && cached.start() <= position);
                 if (skips || encoder.size() >= CHUNK_BYTES || partition.numbering.beginsEra(position)) {

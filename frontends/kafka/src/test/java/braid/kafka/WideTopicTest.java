@@ -7,10 +7,13 @@ import braid.protocol.StatsProtocol.GetStats;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -18,16 +21,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 class WideTopicTest {
     private static final int PARTITIONS = 100;
     private static final int RECORDS = 2_000;
-    private static final List<TopicPartition> ALL = IntStream.range(0, PARTITIONS)
-            .mapToObj(partition -> new TopicPartition("wide", partition))
-            .toList();
+    private static final List<TopicPartition> ALL = partitionsUpTo(PARTITIONS);
 
     /** The node's heap has places for 16 partitions that are behind. A merger may outlast its place for a moment. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void thePartitionsOfAConsumerThatIsBehindTakeTurnsAndAllAreRead(boolean rested, @TempDir Path folder) {
-        try (TestCluster cluster =
-                        new TestCluster(folder, ClusterPlan.of(1).withJavaOptions(List.of("-Xms256m", "-Xmx256m")));
+        try (TestCluster cluster = smallNode(folder);
                 var consumer = cluster.consumer("fetch.max.bytes", 1 << 20)) {
             cluster.createTable("wide", PARTITIONS);
             consumer.assign(ALL);
@@ -57,6 +57,39 @@ class WideTopicTest {
                 return read[0] == RECORDS;
             });
         }
+    }
+
+    /** The last pages of all partitions, once expanded, are more than the node's heap. */
+    @Test
+    void partitionsThatHaveCaughtUpKeepNothingOfWhatTheyRead(@TempDir Path folder) {
+        int partitions = 300;
+        int records = 600;
+        try (TestCluster cluster = smallNode(folder);
+                var consumer = cluster.consumer()) {
+            cluster.createTable("wide", partitions);
+            String value = "v".repeat(900_000);
+            for (int i = 0; i < records; i++) {
+                cluster.braid.await(cluster.braid.writer().put("wide", "k" + i, value));
+            }
+            consumer.assign(partitionsUpTo(partitions));
+            consumer.seekToBeginning(List.of());
+
+            Set<String> keys = new HashSet<>();
+            TestCluster.await("all records", () -> {
+                consumer.poll(Duration.ofMillis(100)).forEach(record -> keys.add(record.key()));
+                return keys.size() == records;
+            });
+        }
+    }
+
+    private static TestCluster smallNode(Path folder) {
+        return new TestCluster(folder, ClusterPlan.of(1).withJavaOptions(List.of("-Xms256m", "-Xmx256m")));
+    }
+
+    private static List<TopicPartition> partitionsUpTo(int count) {
+        return IntStream.range(0, count)
+                .mapToObj(partition -> new TopicPartition("wide", partition))
+                .toList();
     }
 
     private static void writeBacklog(TestCluster cluster) {
