@@ -3,6 +3,7 @@ package braid.kafka;
 import static braid.protocol.KafkaProtocol.ERA_OFFSETS;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.EARLIEST_TIMESTAMP;
+import static org.apache.kafka.common.requests.ListOffsetsRequest.LATEST_TIMESTAMP;
 
 import braid.link.Futures;
 import braid.model.BraidException;
@@ -82,13 +83,18 @@ final class Claims {
 
     /** Returns the offset to store, or refuses one that does not exist. */
     CompletableFuture<Long> toCommit(Call<?> call, Feed feed, TopicPartition name, long offset) {
+        // These two are how kafkajs resets a group. Stored as they are, consumers would take them for no offset.
         if (offset == EARLIEST_TIMESTAMP) {
-            // This is how kafkajs resets a group. Stored as it is, consumers would take it for no offset.
             return call.caller()
                     .offset(feed, name.partition(), Goal.EARLIEST, 0)
                     .thenApply(Offset::beginning);
         }
-        if (offset < StartOffsets.NO_OFFSET) {
+        if (offset == LATEST_TIMESTAMP) {
+            return call.caller()
+                    .offset(feed, name.partition(), Goal.LATEST, 0)
+                    .thenApply(end -> Numbering.of(end).offsetAt(end.changes()));
+        }
+        if (offset < 0) {
             return Futures.refused(ErrorCode.CURSOR_FOREIGN, "Offset " + offset + " is negative.");
         }
         return completedFuture(committed.get(name))

@@ -34,6 +34,11 @@ record Generation(
             return new Beginning(topic, moment.millis(), generation, moment.namedAtMillis(), moment.silentShards());
         }
 
+        /** Returns it as of no generation. A static member that restarts has lost its positions, as in a rebalance. */
+        Beginning ended() {
+            return of(topic, moment(), -1);
+        }
+
         Moment moment() {
             return new Moment(millis, namedAtMillis, silentShards);
         }

@@ -188,6 +188,9 @@ final class Group {
                 && sameTopics
                 && phase == Phase.STABLE
                 && profile.metadataFor(protocol).isPresent()) {
+            partitionsOf(joiner)
+                    .forEach(partition ->
+                            beginnings.computeIfPresent(partition.feed(), (topic, first) -> first.ended()));
             // The answer names the leader by its old id, so even a restarted leader only asks for its share.
             saveThen(() -> joiner.answerJoin(joined(joiner)));
         } else {

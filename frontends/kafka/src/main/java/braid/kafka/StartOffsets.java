@@ -40,7 +40,8 @@ record StartOffsets(
         Supplier<CompletableFuture<GroupTicket>> ticket) {
     /**
      * @param since when the group began to read the topic
-     * @param hasRebalanced whether the generation is over that was first given the topic
+     * @param hasRebalanced whether the generation is over that was first given the topic, or a static member that was
+     *     given it has restarted
      * @param hasProgress whether the group has committed more than 0 in any topic
      */
     record Past(Moment since, boolean hasRebalanced, boolean hasProgress) {}
@@ -58,16 +59,17 @@ record StartOffsets(
 
     CompletableFuture<Start> of(int partition) {
         return byRecord(partition)
-                .thenCompose(start -> committed.containsKey(partition) || start.equals(Start.ZERO) || !exists(partition)
-                        ? completedFuture(start)
-                        : ticket.get()
-                                .thenCompose(now -> now.mayBeOfALostGroup()
-                                        ? caller.outages.either(
-                                                feed,
-                                                partition,
-                                                () -> afterALoss(partition, start, now.lostAfter()),
-                                                Outages::refusal)
-                                        : completedFuture(start)));
+                .thenCompose(start ->
+                        isUsable(committed.get(partition)) || start.equals(Start.ZERO) || !exists(partition)
+                                ? completedFuture(start)
+                                : ticket.get()
+                                        .thenCompose(now -> now.mayBeOfALostGroup()
+                                                ? caller.outages.either(
+                                                        feed,
+                                                        partition,
+                                                        () -> afterALoss(partition, start, now.lostAfter()),
+                                                        Outages::refusal)
+                                                : completedFuture(start)));
     }
 
     /** The group may have had an offset here that is lost. Offset 0 gets the error if a record since then is gone. */
@@ -85,6 +87,11 @@ record StartOffsets(
                         : CompletableFuture.failedFuture(failure));
     }
 
+    /** Earlier releases stored the negative numbers with which kafkajs resets a group. */
+    private static boolean isUsable(@Nullable KafkaOffset offset) {
+        return offset != null && offset.offset() >= 0;
+    }
+
     private boolean exists(int partition) {
         return partition >= 0 && partition < Topics.partitionsOf(feed);
     }
@@ -95,9 +102,9 @@ record StartOffsets(
         if (offset != null && offset.identity() != feed.identity()) {
             return completedFuture(Start.ZERO);
         }
-        if (offset != null) {
+        if (offset != null && isUsable(offset)) {
             Start stored = new Start(offset.offset(), false);
-            return offset.uncheckedAt() == KafkaOffset.CHECKED || offset.offset() <= 0
+            return offset.uncheckedAt() == KafkaOffset.CHECKED || offset.offset() == 0
                     ? completedFuture(stored)
                     : caller.outages.either(
                             feed, partition, () -> check(offset, stored), () -> completedFuture(stored));

@@ -120,14 +120,19 @@ class ResumingTest extends ClusterFixture {
     @Test
     void groupThatKafkajsResetsToTheEarliestStartsThere() throws Exception {
         tableWithTenRecords("rewound");
-        String reset = """
-                const admin = new (require("kafkajs").Kafka)({ brokers: process.argv[1].split(",") }).admin();
-                admin.resetOffsets({ groupId: "rewound", topic: "rewound", earliest: true }).then(() => process.exit());
-                """;
-        assertThat(Finished.run(Programs.node("-e", reset, cluster.servers())).status())
-                .isZero();
+        resetWithKafkajs("rewound", true);
         try (var consumer = member("rewound", "rewound")) {
             assertThat(offsets(consumer, 10)).isEqualTo(range(0, 10));
+        }
+    }
+
+    @Test
+    void groupThatKafkajsResetsToTheLatestGetsWhatComesAfterTheReset() throws Exception {
+        tableWithTenRecords("forwarded");
+        resetWithKafkajs("forwarded", false);
+        cluster.write("forwarded", 10, 30);
+        try (var consumer = member("forwarded", "forwarded")) {
+            assertThat(offsets(consumer, 20)).isEqualTo(range(10, 30));
         }
     }
 
@@ -289,6 +294,25 @@ class ResumingTest extends ClusterFixture {
         }
     }
 
+    @Test
+    void staticMemberThatRestartsGetsWhatCameMeanwhileToATopicWithoutACommit() {
+        TopicPartition busy = tableWithTenRecords("busy");
+        tableWithTenRecords("idle");
+        int generation;
+        try (var consumer = member("static", "busy", "group.instance.id", "only")) {
+            consumer.subscribe(List.of("busy", "idle"));
+            awaitPositions(consumer, 2);
+            consumer.commitSync(Map.of(busy, new OffsetAndMetadata(10)));
+            generation = consumer.groupMetadata().generationId();
+        }
+        cluster.write("idle", 10, 30);
+        try (var restarted = member("static", "busy", "group.instance.id", "only")) {
+            restarted.subscribe(List.of("busy", "idle"));
+            assertThat(offsets(restarted, 30)).isEqualTo(range(0, 30));
+            assertThat(restarted.groupMetadata().generationId()).isEqualTo(generation);
+        }
+    }
+
     /** librdkafka and kafkajs commit nothing for a partition that gave them no record. */
     @Test
     void groupGetsWhatWasWrittenWhileItWasAwayToPartitionsWithoutACommit() {
@@ -424,6 +448,15 @@ class ResumingTest extends ClusterFixture {
             error = Errors.forCode(wire.fetch(topic, offset, 1).errorCode());
         } while (error == Errors.UNKNOWN_TOPIC_OR_PARTITION);
         return error;
+    }
+
+    private void resetWithKafkajs(String groupAndTopic, boolean earliest) throws Exception {
+        String reset = """
+                const admin = new (require("kafkajs").Kafka)({ brokers: process.argv[1].split(",") }).admin();
+                admin.resetOffsets({ groupId: "%1$s", topic: "%1$s", earliest: %2$b }).then(() => process.exit());
+                """.formatted(groupAndTopic, earliest);
+        assertThat(Finished.run(Programs.node("-e", reset, cluster.servers())).status())
+                .isZero();
     }
 
     private TopicPartition tableWithTenRecords(String name) {

@@ -212,6 +212,31 @@ final class KafkaStartsTest extends Story {
     }
 
     @Test
+    void commitOfMinusOneIsTheEndOfThatMoment() {
+        start(3, SHARDS, 20, 2);
+        connect();
+        save(keyOfStream(0));
+        commit(TOPIC, "", -1, -1);
+        save(2, this::keyOfStream);
+
+        assertThat(starts(TOPIC)).containsExactly(1L, 0L);
+    }
+
+    @Test
+    void negativeOffsetOfAnEarlierReleaseCountsAsNoCommit() {
+        start(3, SHARDS, 20, 2);
+        connect();
+        save(2, this::keyOfStream);
+        var offsets = List.of(
+                new KafkaOffset(TOPIC, 0, 1, "", changes.identity(), 0),
+                new KafkaOffset(TOPIC, 1, -1, "", changes.identity(), 0));
+        var record = new KafkaGroup(0, List.of(), offsets, Bytes.EMPTY);
+        world.await(cluster.operator.groups().change(group, ticket -> new WriteKafkaGroup(group, record, ticket)));
+
+        assertThat(starts(TOPIC)).containsExactly(1L, 0L);
+    }
+
+    @Test
     void offsetsOfDroppedFeedsMakeRoomAndTheirSuccessorsStillStartAtTheBeginning() {
         start(3, SHARDS, 20, 2);
         connect();
