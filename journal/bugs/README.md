@@ -69,6 +69,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [grant-epochs-came-twice](grant-epochs-came-twice.md) | After a restore, a stream was granted under an epoch that had been used before |
 | [group-list-outgrows-a-frame](group-list-outgrows-a-frame.md) | Very many groups broke the list of groups, and the connection that asked for it |
 | [group-skipped-in-an-emptied-partition](group-skipped-in-an-emptied-partition.md) | A Kafka group skipped records in a partition that retention had emptied |
+| [group-started-behind-kept-records](group-started-behind-kept-records.md) | Under a limit of size, a new Kafka group was started behind kept records |
 | [group-without-a-commit-skipped](group-without-a-commit-skipped.md) | A Kafka group without a commit skipped a new topic's first records, or expired ones |
 | [groups-open-to-any-token](groups-open-to-any-token.md) | A token with no right on a feed could see, seize or take the name of a group |
 | [head-start-lost-with-the-leader](head-start-lost-with-the-leader.md) | A start at `earliest` expired at once if a leader changed |
@@ -197,6 +198,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [tail-suppressed-its-own-error](tail-suppressed-its-own-error.md) | `tail --join` could end with INTERNAL instead of its error |
 | [timestamp-before-1970](timestamp-before-1970.md) | A Kafka record from before 1970 ended every node that served it |
 | [tiny-changes-filled-the-heap](tiny-changes-filled-the-heap.md) | One writer's flood of tiny changes ended a node of 256 MB |
+| [told-group-taken-for-returned](told-group-taken-for-returned.md) | A lost Kafka group that had only been refused skipped once new groups were accepted |
 | [trial-folder-accepted](trial-folder-accepted.md) | A node with the folder of a one-node cluster served that cluster |
 | [trimmed-by-stale-settings](trimmed-by-stale-settings.md) | Nodes that were cut off from the catalog trimmed by the old retention |
 | [trimmed-values-stayed-in-the-journal](trimmed-values-stayed-in-the-journal.md) | Values that were trimmed early, or drained away, stayed in the journal for hours |

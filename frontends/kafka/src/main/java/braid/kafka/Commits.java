@@ -271,7 +271,8 @@ final class Commits {
         Map<String, Past> pasts = new HashMap<>();
         last.beginnings()
                 .forEach(each -> pasts.put(
-                        each.topic(), new Past(each.moment(), each.generation() != last.number(), hasProgress)));
+                        each.topic(),
+                        new Past(each.moment(), each.generation() != last.number(), hasProgress, each.lostAfter())));
         Map<String, List<Integer>> asked = new LinkedHashMap<>();
         if (call.request().topics() == null) {
             stored.forEach((topic, offsets) -> asked.put(topic, List.copyOf(offsets.keySet())));

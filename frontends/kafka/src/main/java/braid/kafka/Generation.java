@@ -1,5 +1,6 @@
 package braid.kafka;
 
+import braid.protocol.GroupProtocol.GroupTicket;
 import braid.wire.Bytes;
 import braid.wire.Records;
 import java.util.List;
@@ -20,27 +21,37 @@ record Generation(
         List<Beginning> beginnings,
         Bytes droppedBits) {
     /** The numbers are those of a {@link Moment}. Earlier releases stored 0 for them. */
-    record Seat(Member.Profile profile, Bytes assignment, long joinedAtMillis, long namedAtMillis, long silentShards) {
+    record Seat(Member.Profile profile, Bytes assignment, long joinedAtMillis, long lastJoinMillis, long silentShards) {
         static Seat of(Member member) {
             Moment joined = member.joined;
             return new Seat(
-                    member.profile, member.assignment, joined.millis(), joined.namedAtMillis(), joined.silentShards());
+                    member.profile, member.assignment, joined.millis(), joined.lastJoinMillis(), joined.silentShards());
         }
     }
 
     /** When the consumer joined that was the first to be assigned a topic, or first committed in it, and in which generation. See {@link StartOffsets}. */
-    record Beginning(String topic, long millis, int generation, long namedAtMillis, long silentShards) {
+    record Beginning(String topic, long millis, int generation, long lastJoinMillis, long silentShards, long lostFrom) {
         static Beginning of(String topic, Moment moment, int generation) {
-            return new Beginning(topic, moment.millis(), generation, moment.namedAtMillis(), moment.silentShards());
+            return new Beginning(topic, moment.millis(), generation, moment.lastJoinMillis(), moment.silentShards(), 0);
         }
 
         /** Returns it as of no generation. A static member that restarts has lost its positions, as in a rebalance. */
         Beginning ended() {
-            return of(topic, moment(), -1);
+            return new Beginning(topic, millis, -1, lastJoinMillis, silentShards, lostFrom);
+        }
+
+        Beginning withLossAfter(long stamp) {
+            return new Beginning(
+                    topic, millis, generation, lastJoinMillis, silentShards, Math.min(stamp, lostAfter()) + 1);
+        }
+
+        /** Returns {@link GroupTicket#lostAfter} as it was when the group was told of a loss. */
+        long lostAfter() {
+            return lostFrom == 0 ? GroupTicket.NOTHING_LOST : lostFrom - 1;
         }
 
         Moment moment() {
-            return new Moment(millis, namedAtMillis, silentShards);
+            return new Moment(millis, lastJoinMillis, silentShards);
         }
     }
 

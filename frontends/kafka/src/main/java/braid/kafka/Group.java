@@ -82,7 +82,7 @@ final class Group {
         for (Seat seat : last.seats()) {
             long joinedAt = seat.joinedAtMillis() > 0 ? seat.joinedAtMillis() : loop.wallMicros() / 1000;
             Member member =
-                    new Member(seat.profile(), new Moment(joinedAt, seat.namedAtMillis(), seat.silentShards()), loop);
+                    new Member(seat.profile(), new Moment(joinedAt, seat.lastJoinMillis(), seat.silentShards()), loop);
             member.assignment = seat.assignment();
             members.put(member.id(), member);
         }
@@ -149,6 +149,15 @@ final class Group {
         saveThen(() -> {});
     }
 
+    /** Notes that the group may have lost offsets, in the topics that it has and in those of a consumer that is turned away. */
+    void doubt(Profile profile, String type, Line line, long lostAfter) {
+        profile.protocols().stream()
+                .flatMap(each -> ConsumerMetadata.topicsOf(type, each.metadata()).stream())
+                .forEach(topic -> beginnings.putIfAbsent(topic, Beginning.of(topic, Moment.of(line), generation)));
+        beginnings.replaceAll((topic, beginning) -> beginning.withLossAfter(lostAfter));
+        saveThen(() -> {});
+    }
+
     /** Keeps nothing of dropped feeds but a trace of their names, which it returns. The caller stores that. */
     DroppedTopics forgetDropped(Set<String> topics) {
         topics.forEach(beginnings::remove);
@@ -173,8 +182,8 @@ final class Group {
 
         boolean restarted = member != null && !member.id().equals(profile.id());
         boolean sameTopics = member != null && topicsOf(member.profile).equals(topicsOf(profile));
-        Member joiner =
-                new Member(profile, isNew ? Moment.of(line) : rejoined(requireNonNull(member), profile, line), loop);
+        Member joiner = new Member(
+                profile, isNew ? Moment.of(line) : requireNonNull(member).joined.joinedAgainAt(line), loop);
         if (member != null) {
             joiner.assignment = member.assignment;
             members.remove(member.id());
@@ -269,12 +278,6 @@ final class Group {
 
     void close(Errors why) {
         List.copyOf(members.values()).forEach(member -> member.refuse(why));
-    }
-
-    private Moment rejoined(Member member, Profile profile, Line line) {
-        return topicsOf(member.profile).containsAll(topicsOf(profile))
-                ? member.joined
-                : member.joined.withTopicsNamedAt(line);
     }
 
     private Errors hear(String id, @Nullable String instance, int ofGeneration) {

@@ -88,7 +88,7 @@ final class Membership {
                 line.thenCompose(drawn -> ticket.thenCompose(now -> call.withGroup(
                         request.groupId(),
                         stored -> now.hasNews()
-                                ? tellOfLoss(call, stored).thenApply(refuse)
+                                ? tellOfLoss(call, stored, profile, drawn, now).thenApply(refuse)
                                 : stored.join(profile, request.protocolType(), drawn, isNew),
                         refuse))),
                 why -> {
@@ -103,10 +103,14 @@ final class Membership {
      * A consumer that joins forgets the position which would show whether it has processed records that are gone. If the
      * note of this fails, the group is told again.
      */
-    private static CompletableFuture<Errors> tellOfLoss(Call<JoinGroupRequestData> call, StoredGroup stored) {
+    private static CompletableFuture<Errors> tellOfLoss(
+            Call<JoinGroupRequestData> call, StoredGroup stored, Profile profile, Line line, GroupTicket ticket) {
         call.complain("is told that group '" + call.request().groupId()
                 + "' may have processed records which a restore or a forced recovery gave up. Its next join is accepted."
                 + (stored.exists() ? "" : " If the group is new, see 'braid group accept-new'."));
+        if (ticket.mayBeOfALostGroup()) { // It is listed from now on, so an operator may take it for one that is back.
+            stored.group.doubt(profile, call.request().protocolType(), line, ticket.lostAfter());
+        }
         return stored.onTold().handle((noted, failure) -> Errors.TOPIC_AUTHORIZATION_FAILED);
     }
 

@@ -43,8 +43,9 @@ record StartOffsets(
      * @param hasRebalanced whether the generation is over that was first given the topic, or a static member that was
      *     given it has restarted
      * @param hasProgress whether the group has committed more than 0 in any topic
+     * @param lostAfter as in a ticket, if the group was told of a loss while it had the topic
      */
-    record Past(Moment since, boolean hasRebalanced, boolean hasProgress) {}
+    record Past(Moment since, boolean hasRebalanced, boolean hasProgress, long lostAfter) {}
 
     /** {@code isFirst} says that the group has nothing to read before the offset, which can then be stored as its own. */
     record Start(long offset, boolean isFirst) {
@@ -63,11 +64,14 @@ record StartOffsets(
                         isUsable(committed.get(partition)) || start.equals(Start.ZERO) || !exists(partition)
                                 ? completedFuture(start)
                                 : ticket.get()
-                                        .thenCompose(now -> now.mayBeOfALostGroup()
+                                        .thenApply(now -> past == null
+                                                ? now.lostAfter()
+                                                : Math.min(now.lostAfter(), past.lostAfter))
+                                        .thenCompose(lostAfter -> lostAfter != GroupTicket.NOTHING_LOST
                                                 ? caller.outages.either(
                                                         feed,
                                                         partition,
-                                                        () -> afterALoss(partition, start, now.lostAfter()),
+                                                        () -> afterALoss(partition, start, lostAfter),
                                                         Outages::refusal)
                                                 : completedFuture(start)));
     }
@@ -170,8 +174,8 @@ record StartOffsets(
     private CompletableFuture<Offset> firstSince(int partition, Moment since) {
         return caller.offset(feed, partition, Goal.STAMP_TIME, since.millis())
                 .exceptionallyCompose(
-                        failure -> since.namedAtMillis() > 0 && Futures.isRefusal(failure, ErrorCode.CURSOR_EXPIRED)
-                                ? caller.offset(feed, partition, Goal.STAMP_TIME, since.namedAtMillis())
+                        failure -> since.lastJoinMillis() > 0 && Futures.isRefusal(failure, ErrorCode.CURSOR_EXPIRED)
+                                ? caller.offset(feed, partition, Goal.STAMP_TIME, since.lastJoinMillis())
                                 : CompletableFuture.failedFuture(failure));
     }
 
@@ -180,10 +184,10 @@ record StartOffsets(
         boolean hasNews = next.changes() != Offset.NONE;
         long older = hasNews ? next.changes() : end.changes();
         return caller.offset(feed, partition, Goal.EARLIEST, 0).thenApply(first -> {
-            boolean keepsOlder = first.changes() < older;
+            boolean keepsOlder = first.changes() < older || first.stranded() > 0;
             return keepsOlder && !resumes(past, hasNews) && !isUnsure(partition, past)
                     ? Start.NONE
-                    : new Start(Numbering.of(first).offsetAt(Math.min(first.changes(), older)), !keepsOlder);
+                    : new Start(Math.min(first.beginning(), Numbering.of(first).offsetAt(older)), !keepsOlder);
         });
     }
 

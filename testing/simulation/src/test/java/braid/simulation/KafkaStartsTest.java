@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.SeekOptions;
 import braid.client.Start;
+import braid.config.NodeConfig.Policy;
 import braid.group.Groups;
+import braid.model.Table;
 import braid.protocol.GroupProtocol.GetGroupTicket;
 import braid.protocol.GroupProtocol.KafkaGroup;
 import braid.protocol.GroupProtocol.KafkaOffset;
@@ -287,6 +289,48 @@ final class KafkaStartsTest extends Story {
         assertThat(starts(ADDED)).containsExactly(NO_OFFSET, NO_OFFSET);
     }
 
+    /** Kafka's Java client names a topic that does not exist yet too. */
+    @Test
+    void memberThatHasWaitedForLongerThanTheRetentionGetsItsTopic() {
+        start(new Plan(3, SHARDS, keeping(Duration.ofSeconds(20)), SMALL), 20, 2);
+        connect();
+        join(List.of(TOPIC, ADDED), List.of(TOPIC));
+        save(2, this::keyOfStream);
+        commit(TOPIC, "", 1, 1);
+        pass(45);
+        save(2, this::keyOfStream);
+        world.await(cluster.operator.admin().createFeed(ADDED, List.of("orders"), 2));
+
+        join(TOPIC, ADDED);
+
+        assertThat(starts(ADDED)).containsExactly(NO_OFFSET, NO_OFFSET);
+    }
+
+    @Test
+    void groupIsNotStartedBehindKeptRecordsThatALimitOfSizeHasCutOff() {
+        start(new Plan(3, SHARDS, new Policy(Duration.ofDays(1), 40_000, Policy.DEFAULT.replaceAfter()), SMALL), 20, 1);
+        Table quiet = cluster.createTable("quiet", 20, "", 1);
+        for (int i = 0; i < 20; i++) {
+            world.await(cluster.operator.writer().put(quiet.name(), "key" + i, "kept"));
+        }
+        var oldest = new FindOffset(quiet.id(), 0, Goal.EARLIEST, 0);
+        String last = IntStream.iterate(0, i -> i + 1)
+                .mapToObj(i -> "last" + i)
+                .filter(key -> quiet.shardOf(quiet.partitionOf(Bytes.utf8(key))) == 1)
+                .findFirst()
+                .orElseThrow();
+        world.await(cluster.operator.writer().put(quiet.name(), last, "trimmed"));
+        while (world.await(cluster.operator.call(oldest)).stranded() == 0) {
+            IntStream.range(0, 100).forEach(round -> save(200, i -> keyIn(1)));
+            pass(15);
+        }
+        connect();
+
+        join(quiet.name());
+
+        assertThat(starts(quiet.name()).get(0)).isEqualTo(NO_OFFSET);
+    }
+
     @Test
     void seekMovesATopicWithoutCommitsToo() {
         leaveWithAQuietTopic();
@@ -350,18 +394,22 @@ final class KafkaStartsTest extends Story {
     }
 
     private void join(String... topics) {
+        join(List.of(topics), List.of(topics));
+    }
+
+    private void join(List<String> named, List<String> given) {
         var join = new JoinGroupRequestData()
                 .setMemberId(member)
                 .setGroupId(group)
                 .setProtocolType(ConsumerProtocol.PROTOCOL_TYPE)
                 .setSessionTimeoutMs(600_000)
                 .setRebalanceTimeoutMs(600_000);
-        var subscription = ConsumerProtocol.serializeSubscription(new Subscription(List.of(topics)));
+        var subscription = ConsumerProtocol.serializeSubscription(new Subscription(named));
         join.protocols().add(new JoinGroupRequestProtocol().setName("all").setMetadata(Utils.toArray(subscription)));
         JoinGroupResponseData joined = call(join, 3, JoinGroupResponseData.class);
         member = joined.memberId();
         generation = joined.generationId();
-        var both = new Assignment(Stream.of(topics)
+        var both = new Assignment(given.stream()
                 .flatMap(topic -> Stream.of(new TopicPartition(topic, 0), new TopicPartition(topic, 1)))
                 .toList());
         var sync =

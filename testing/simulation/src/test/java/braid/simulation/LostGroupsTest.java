@@ -27,6 +27,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.Subscription;
+import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
@@ -36,6 +38,7 @@ import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopic;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -107,6 +110,17 @@ final class LostGroupsTest extends Story {
         assertThat(unprocessedBy(inLostShard)).isEmpty();
         assertThat(kafkaStartOf(groupIn(1, "kafka"))).isEqualTo(-1);
         assertThat(kafkaJoin(groupIn(1, "kafka"))).isEqualTo(Errors.NONE);
+    }
+
+    @Test
+    void aKafkaGroupThatHasOnlyBeenToldSkipsNothingOnceNewOnesAreAccepted() {
+        loseAllOfShardOne();
+        put(0, "unread");
+        assertThat(kafkaJoin(inLostShard)).isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED);
+
+        world.await(client.admin().acceptNewGroups());
+
+        assertThat(kafkaStartOf(inLostShard)).isZero();
     }
 
     @Test
@@ -267,10 +281,11 @@ final class LostGroupsTest extends Story {
                 .nodeId();
         var join = new JoinGroupRequestData()
                 .setGroupId(group)
-                .setProtocolType("any")
+                .setProtocolType(ConsumerProtocol.PROTOCOL_TYPE)
                 .setSessionTimeoutMs(10_000)
                 .setRebalanceTimeoutMs(10_000);
-        join.protocols().add(new JoinGroupRequestProtocol().setName("all"));
+        var subscription = ConsumerProtocol.serializeSubscription(new Subscription(List.of("changes")));
+        join.protocols().add(new JoinGroupRequestProtocol().setName("all").setMetadata(Utils.toArray(subscription)));
         return Errors.forCode(
                 world.await(kafka.call(SimNode.kafkaAddressOf(coordinator), join, 3, JoinGroupResponseData.class))
                         .errorCode());
