@@ -9,6 +9,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [absent-voter-beside-stuck-disk](absent-voter-beside-stuck-disk.md) | A leader gave up its only useful follower |
 | [acknowledged-after-its-part-was-lost](acknowledged-after-its-part-was-lost.md) | A write was acknowledged after a recovery had given up a part of it |
 | [added-topic-refused](added-topic-refused.md) | A Kafka consumer that was older than the retention could never read a topic that it added |
+| [aiokafka-hangs-in-stop](aiokafka-hangs-in-stop.md) | An aiokafka group stood still after faults, with no error |
 | [all-clocks-misdated-later-changes](all-clocks-misdated-later-changes.md) | After all clocks had been ahead, every later change was misdated |
 | [another-clusters-file](another-clusters-file.md) | A command failed for the settings file of another local cluster |
 | [assigned-group-skipped-quiet-partitions](assigned-group-skipped-quiet-partitions.md) | A Kafka group that used assign() skipped what came to its quiet partitions |
