@@ -28,4 +28,13 @@ Three runs of fb7e67f4. The host kept the virtual cores waiting for 80, 44 and 9
 | Sixty teams of HTTP workers, at a tenth of the rate | `tidewell-3-nodes`, `--http workers` | 1 s | 1,073, 1,114, 1,114 | No. The p99 was 137 to 148 ms. |
 | Sixty Kafka teams that start at once | `tidewell-3-nodes`, no warm-up, `--braid-door read` | 1 s | 25,297, 19,005, 1,663 | No |
 
-The causes of the last three rows were not looked for. The cases with 576 shards and with 912 machines were not run.
+The workers' second was [a stall](bugs/slow-stream-lost-every-page.md), and is fixed. The Kafka teams were run again on 56b57d25, in turn with Apache Kafka 4 and the same clients:
+
+| | Longest wait, ms | Client cores | Server cores |
+| --- | --- | --- | --- |
+| Apache Kafka | 8,585, 2,376, 3,031 | 12.8, 11.6, 11.5 | 10.2, 14.8, 13.3 |
+| Braid | 2,785, 3,064, 2,785 | 15.8, 14.4, 13.8 | 7.1, 7.1, 7.5 |
+
+From the ninth second on, Braid's longest was under 0.6 s in the four seconds that were printed. The generator's collector took 1.2 to 1.9 s of each of its runs. On a machine that others kept full, the generator was
+9 s late and the teams 44 s behind. So the long waits follow the clients' cores. No stall was found for the first seconds, nor looked for at 3,000,000 writes a second.
+ The cases with 576 shards and with 912 machines were not run.

@@ -1,9 +1,9 @@
 # Readers of a flood fell behind until they expired
 
-**Found by** the audit's first `heavy`, which was then [reshaped](../audit.md#five-more-scenarios-and-the-run-after-them). **Open.**
+**Found by** the audit's first `heavy`, which was then [reshaped](../audit.md#five-more-scenarios-and-the-run-after-them). **Open on machines without spare cores.**
 
 **How it shows.** That form is back as `broad`: six nodes, 6,000 values of 5 KB a second, and a retention of 40 s. At that rate the journal no longer keeps segments, so
-it waits one retention where it waited for their deletion. It failed in every run, all on 28 cores that others shared. No write was lost, no answer was wrong, and each reader was told.
+it waits one retention where it waited for their deletion. It failed in these runs, all on 28 cores that others shared. No write was lost, no answer was wrong, and each reader was told.
 
 | Seed | The machine's load | Expired | Healthy waits |
 | --- | --- | --- | --- |
@@ -18,6 +18,8 @@ reader it read at twice the rate of the writes. So a shared read may still [hold
 
 **Tried.** With windows eight times as large only the reader of pages expired. But the load had fallen, and the next run did the same without them, so they were not kept.
 
-**What these runs cannot show** is whether it fails on an idle machine.
+**With cores to spare it passes.** At a load of about 30 on 32 cores, seed 2492 passed with no expiry at all. At a load of 70, a thread that logged progress showed the live readers
+getting about 40% of the writes from the start. On an idle machine a benchmark of one stream over all shards, at 72 MB a second of values, had live waits under 80 ms, and a late team
+caught up at 2.7 times the rate of the writes, in three runs. So the cause is most likely the fixed window of each hop, when a round trip takes tens of milliseconds.
 
 **Test.** `testing/audit/run --scenarios broad --seed 2492`, and 2493. Only the expiry of the reader of pages counts as expected.
