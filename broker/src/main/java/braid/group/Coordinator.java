@@ -40,12 +40,12 @@ final class Coordinator {
     private boolean refreshing;
     private boolean stopped;
 
-    Coordinator(NodeContext context, Shard shard, String name, Passes passes) {
+    Coordinator(NodeContext context, Shard shard, String name, Passes passes, GroupRoom room, DecodedGroups decoded) {
         this.context = context;
         this.passes = passes;
         this.shard = shard;
         this.name = name;
-        this.register = new GroupRegister(context.loop(), shard, name, this::tidy, this::onWritten);
+        this.register = new GroupRegister(context.loop(), shard, name, room, decoded, this::tidy, this::onWritten);
         sessions.match(register.stored(), this::expelled);
     }
 
@@ -120,19 +120,18 @@ final class Coordinator {
         sessions.answerParked(sync -> true);
     }
 
-    void tick() {
-        GroupRecord group = register.stored();
-        if (group == null) {
-            return;
+    /** Counts a tick, and returns whether {@link #writeIfChanged} is due. A group without reports is not decoded for it. */
+    boolean tick() {
+        GroupRecord outline = register.outline();
+        if (outline == null) {
+            return false;
         }
-        sessions.tick(group);
+        sessions.tick();
         kafkaWatch.tick();
-        if (register.wasRefused()
+        return register.wasRefused()
                 || sessions.isAnyOverdue()
-                || kafkaWatch.isOverdue(group)
-                || (++ticksSinceWrite >= CHECKPOINT_TICKS && isWorthACheckpoint(group))) {
-            writeIfChanged();
-        }
+                || kafkaWatch.isOverdue(outline)
+                || (++ticksSinceWrite >= CHECKPOINT_TICKS && !reports.isEmpty() && isWorthACheckpoint());
     }
 
     void onCatalogChanged() {
@@ -195,13 +194,14 @@ final class Coordinator {
      * for ever. But a prefix feed's cursor must move past other keys' changes, or it would expire with them, and
      * any cursor past a move, or it would expire with the old layout.
      */
-    private boolean isWorthACheckpoint(GroupRecord group) {
+    private boolean isWorthACheckpoint() {
+        GroupRecord group = Edits.existing(register.stored(), name);
         Feed feed = context.catalog().feed(group.feed().id());
         return reports.areOfChangesAfter(group)
                 || (feed != null && (!feed.prefixes().isEmpty() || reports.areInALaterLayout(group, feed)));
     }
 
-    private void writeIfChanged() {
+    void writeIfChanged() {
         GroupRecord group = register.stored();
         if (group != null && !register.isWriting() && !group.equals(tidy(group))) {
             write();

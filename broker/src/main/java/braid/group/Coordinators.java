@@ -2,11 +2,16 @@ package braid.group;
 
 import braid.host.Loop;
 import braid.peer.NodeContext;
+import braid.shard.Registers.Register;
 import braid.shard.Shard;
 import braid.shard.Shards;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The coordinators on this node: one for each group that has workers or a request, in the shards that it leads. */
@@ -15,16 +20,27 @@ final class Coordinators implements Shards.Observer {
     private final Shards shards;
     private final Map<String, Coordinator> byGroup = new TreeMap<>();
     private final Passes passes = new Passes();
+    private final Set<Shard> led = new HashSet<>();
+    private final Chores chores;
+    private final GroupRoom room;
+    private final DecodedGroups decoded;
     private Loop.@Nullable Timer ticker;
 
     Coordinators(NodeContext context, Shards shards) {
         this.context = context;
         this.shards = shards;
+        this.chores = new Chores(context.loop());
+        this.room = new GroupRoom(context, shards);
+        this.decoded = new DecodedGroups(context.host().heapBytes());
     }
 
     void start() {
+        shards.observe(room);
         shards.observe(this);
-        context.catalog().onChange(() -> byGroup.values().forEach(Coordinator::onCatalogChanged));
+        context.catalog().onChange(() -> {
+            byGroup.values().forEach(each -> addChore(each, "share", Coordinator::onCatalogChanged));
+            chores.begin();
+        });
     }
 
     @Override
@@ -37,7 +53,14 @@ final class Coordinators implements Shards.Observer {
         }
         if (leading) {
             // Workers that died with the last coordinator must time out, though nobody asks.
-            GroupRegister.allIn(shard).forEach(register -> of(shard, GroupRegister.nameOf(register)));
+            led.add(shard);
+            for (Register register : GroupRegister.allIn(shard)) {
+                String name = GroupRegister.nameOf(register);
+                chores.add(name, "start", GroupRegister.sizeOf(register), () -> startIfNeeded(shard, name));
+            }
+            chores.begin();
+        } else {
+            led.remove(shard);
         }
     }
 
@@ -46,12 +69,37 @@ final class Coordinators implements Shards.Observer {
         if (ticker == null) {
             ticker = context.loop().every(Sessions.TICK_MILLIS * 1000L, this::tick);
         }
-        return byGroup.computeIfAbsent(group, name -> new Coordinator(context, shard, name, passes));
+        return byGroup.computeIfAbsent(group, name -> new Coordinator(context, shard, name, passes, room, decoded));
+    }
+
+    private void startIfNeeded(Shard shard, String group) {
+        if (led.contains(shard) && !byGroup.containsKey(group) && isNeedless(of(shard, group))) {
+            byGroup.remove(group);
+        }
+    }
+
+    /** The chore is for whichever coordinator the group has by then, if any. */
+    private void addChore(Coordinator coordinator, String purpose, Consumer<Coordinator> task) {
+        String name = coordinator.name;
+        chores.add(
+                name,
+                purpose,
+                coordinator.register.size(),
+                () -> Optional.ofNullable(byGroup.get(name)).ifPresent(task));
+    }
+
+    private static boolean isNeedless(Coordinator coordinator) {
+        return coordinator.isIdle() && !KafkaWatch.hasMembers(coordinator.register.outline());
     }
 
     private void tick() {
-        byGroup.values().removeIf(each -> each.isIdle() && !KafkaWatch.hasMembers(each.register.stored()));
-        byGroup.values().forEach(Coordinator::tick);
+        byGroup.values().removeIf(Coordinators::isNeedless);
+        for (Coordinator coordinator : byGroup.values()) {
+            if (coordinator.tick()) {
+                addChore(coordinator, "write", Coordinator::writeIfChanged);
+            }
+        }
+        chores.begin();
         if (byGroup.isEmpty() && ticker != null) {
             ticker.cancel();
             ticker = null;

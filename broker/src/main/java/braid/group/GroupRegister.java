@@ -4,6 +4,8 @@ import braid.host.Loop;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.protocol.GroupProtocol.KafkaGroup;
+import braid.protocol.GroupProtocol.KafkaMember;
 import braid.shard.Registers.Put;
 import braid.shard.Registers.Register;
 import braid.shard.Shard;
@@ -35,21 +37,31 @@ final class GroupRegister {
     private final Loop loop;
     private final Shard shard;
     private final String key;
+    private final GroupRoom room;
+    private final DecodedGroups decoded;
     private final Edit tidy;
     private final Runnable onWritten;
     private final List<Queued> queue = new ArrayList<>();
-    private @Nullable GroupRecord stored;
-    private int storedBytes;
-    private long revision;
+    private @Nullable Register register;
+    private @Nullable GroupRecord outline;
     private boolean writing;
     private boolean refused;
     private boolean closed;
 
     /** Runs {@code tidy} after the edits of every write, and {@code onWritten} after their results. */
-    GroupRegister(Loop loop, Shard shard, String group, Edit tidy, Runnable onWritten) {
+    GroupRegister(
+            Loop loop,
+            Shard shard,
+            String group,
+            GroupRoom room,
+            DecodedGroups decoded,
+            Edit tidy,
+            Runnable onWritten) {
         this.loop = loop;
         this.shard = shard;
         this.key = PREFIX + group;
+        this.room = room;
+        this.decoded = decoded;
         this.tidy = tidy;
         this.onWritten = onWritten;
         load();
@@ -57,6 +69,15 @@ final class GroupRegister {
 
     static List<Register> allIn(Shard shard) {
         return shard.registers().under(PREFIX);
+    }
+
+    static boolean isGroup(Register register) {
+        return register.key().startsWith(PREFIX);
+    }
+
+    static int sizeOf(@Nullable Register register) {
+        Bytes value = register == null ? null : register.value();
+        return value == null ? 0 : value.length();
     }
 
     static String nameOf(Register register) {
@@ -70,12 +91,22 @@ final class GroupRegister {
 
     @Nullable
     GroupRecord stored() {
-        return stored;
+        return decoded.get(register);
+    }
+
+    /** Returns what a {@link KafkaWatch} needs of the stored group: its Kafka members, without their partitions. */
+    @Nullable
+    GroupRecord outline() {
+        return outline;
     }
 
     /** Returns the stamp of the last write, or 0 if there is no group. */
     long revision() {
-        return revision;
+        return register == null ? Put.ABSENT : register.stamp();
+    }
+
+    int size() {
+        return sizeOf(register);
     }
 
     boolean isWriting() {
@@ -111,8 +142,8 @@ final class GroupRegister {
         }
         List<Runnable> answers = new ArrayList<>();
         List<Queued> growing = new ArrayList<>();
-        GroupRecord draft = stored;
-        int bytes = storedBytes;
+        GroupRecord draft = stored();
+        int bytes = size();
         for (Queued queued : batch) {
             try {
                 GroupRecord edited = queued.edit.apply(draft);
@@ -127,21 +158,48 @@ final class GroupRegister {
                 answers.add(() -> queued.result.completeExceptionally(refusal));
             }
         }
-        draft = tidy.apply(draft);
-        List<Put> puts = Objects.equals(draft, stored)
-                ? List.of()
-                : List.of(new Put(key, revision, draft == null ? null : Records.encode(GroupRecord.class, draft)));
-        Futures.whenDone(loop, shard.update(puts), stamp -> onOutcome(false, answers), refusal -> {
+        Futures.whenDone(loop, save(draft, tidy.apply(draft)), stamp -> onOutcome(false, answers), refusal -> {
             if (refusal.code() == ErrorCode.TOO_LARGE) {
-                onShardFull(batch, growing, refusal);
+                onFull(batch, growing, refusal);
             } else {
                 onDoubt(batch);
             }
         });
     }
 
+    /** Commits what a draft has become by tidying, if the node and the shard have room. */
+    private CompletableFuture<Long> save(@Nullable GroupRecord draft, @Nullable GroupRecord tidied) {
+        if (Objects.equals(tidied, stored())) {
+            return shard.update(List.of());
+        }
+        Bytes value = tidied == null ? null : Records.encode(GroupRecord.class, tidied);
+        long before = GroupRoom.weightOf(register == null ? null : register.value());
+        long after = GroupRoom.weightOf(value);
+        BraidException full = room.refusalOf(before, after);
+        if (full != null
+                && before > 0
+                && draft != null
+                && tidied != null
+                && tidied.members().isEmpty()
+                && tidied.seats().size() > draft.seats().size()) {
+            // Only workers need the seats of a feed's new streams. Without any, the group can still be shown and
+            // dropped.
+            return save(
+                    draft,
+                    tidied.withSeats(tidied.seats().subList(0, draft.seats().size())));
+        }
+        if (full != null) {
+            CompletableFuture<Long> refusal = CompletableFuture.failedFuture(full);
+            return shard.update(List.of()).thenCompose(stillLeading -> refusal);
+        }
+        long growth = Math.max(0, after - before);
+        room.reserve(growth);
+        return shard.update(List.of(new Put(key, revision(), value)))
+                .whenComplete((stamp, error) -> room.reserve(-growth));
+    }
+
     /** Only the edits that need room are refused for good. A running worker whose commit went with them tries again. */
-    private void onShardFull(List<Queued> batch, List<Queued> growing, BraidException full) {
+    private void onFull(List<Queued> batch, List<Queued> growing, BraidException full) {
         BraidException later = new BraidException(ErrorCode.UNAVAILABLE, full.getMessage());
         refuse(batch, queued -> growing.contains(queued) ? full : later);
     }
@@ -169,12 +227,16 @@ final class GroupRegister {
     }
 
     private void load() {
-        Register register = shard.registers().get(key);
-        stored = decode(register);
-        storedBytes = register == null || register.value() == null
-                ? 0
-                : register.value().length();
-        revision = register == null ? Put.ABSENT : register.stamp();
+        register = shard.registers().get(key);
+        GroupRecord stored = stored();
+        outline = stored == null ? null : outlineOf(stored);
+    }
+
+    private static GroupRecord outlineOf(GroupRecord group) {
+        List<KafkaMember> members = group.kafka().members().stream()
+                .map(member -> new KafkaMember(member.name(), List.of(), member.sessionMillis()))
+                .toList();
+        return GroupRecord.ofKafka(group.owner(), new KafkaGroup(0, members, List.of(), Bytes.EMPTY));
     }
 
     private static int checkedSizeOf(@Nullable GroupRecord group) {

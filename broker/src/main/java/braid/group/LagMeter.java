@@ -213,7 +213,9 @@ final class LagMeter {
         CompletableFuture<Long> oldest = known == null || known.isCompletedExceptionally()
                 ? lastClearStamp(clear, clear + PRECISION, now(), unprocessed)
                 : known;
-        oldestAfter.put(place, oldest);
+        if (oldestAfter.size() < context.host().heapBytes() / LostCheckpoints.HEAP_BYTES_AN_ANSWER) {
+            oldestAfter.put(place, oldest);
+        }
         return oldest;
     }
 

@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 final class LostCheckpoints {
     static final Lag MARK = new Lag(0, 0, "Its checkpoint lies in what a forced recovery or a restore has given up.");
 
+    /** An answer takes a few hundred bytes, and all groups together can have millions of streams. */
+    static final int HEAP_BYTES_AN_ANSWER = 16 << 10;
+
     private record Partition(long feedIdentity, int stream) {}
 
     private final NodeContext context;
@@ -39,11 +42,15 @@ final class LostCheckpoints {
     private final Answers<Cursor, Boolean> unsafe;
     private final Answers<Partition, Numbering> numberings;
 
-    private record Answers<K, V>(Map<K, CompletableFuture<V>> now, Map<K, CompletableFuture<V>> before) {
+    private record Answers<K, V>(Map<K, CompletableFuture<V>> now, Map<K, CompletableFuture<V>> before, long most) {
         CompletableFuture<V> get(K key, Supplier<CompletableFuture<V>> question) {
             CompletableFuture<V> known = before.get(key);
-            return now.computeIfAbsent(
+            CompletableFuture<V> answer = now.computeIfAbsent(
                     key, absent -> known != null && !known.isCompletedExceptionally() ? known : question.get());
+            if (now.size() > most) {
+                now.remove(key);
+            }
+            return answer;
         }
     }
 
@@ -53,8 +60,9 @@ final class LostCheckpoints {
         this.check = new CursorCheck(catalog, context.leaders());
         this.recoveries = catalog.recoveries().size();
         LostCheckpoints last = previous != null && previous.recoveries == recoveries ? previous : null;
-        this.unsafe = new Answers<>(new HashMap<>(), last == null ? Map.of() : last.unsafe.now);
-        this.numberings = new Answers<>(new HashMap<>(), last == null ? Map.of() : last.numberings.now);
+        long most = context.host().heapBytes() / HEAP_BYTES_AN_ANSWER;
+        this.unsafe = new Answers<>(new HashMap<>(), last == null ? Map.of() : last.unsafe.now, most);
+        this.numberings = new Answers<>(new HashMap<>(), last == null ? Map.of() : last.numberings.now, most);
     }
 
     /** Takes the streams one after another, since each may ask every shard. One that cannot be checked stays as it is. */

@@ -31,7 +31,7 @@ final class Orphans {
         Map<String, FeedName> suspects = new TreeMap<>();
         for (Register register : GroupRegister.allIn(shard)) {
             String name = GroupRegister.nameOf(register);
-            GroupRecord group = Edits.existing(GroupRegister.decode(register), name);
+            GroupRecord group = Unseated.decode(register);
             if (group.kind() != Kind.KAFKA && isGone(group.feed())) {
                 suspects.put(name, group.feed());
             }

@@ -41,6 +41,10 @@ final class Reports {
         }
     }
 
+    boolean isEmpty() {
+        return byStream.isEmpty();
+    }
+
     static boolean isHeld(GroupRecord group, long member, Report report) {
         return group.seats().get(report.stream()).isHeldBy(member, report.epoch());
     }

@@ -257,8 +257,7 @@ final class Requests {
     private static GroupList list(Shard shard) {
         return new GroupList(
                 GroupRegister.allIn(shard).stream()
-                        .map(register -> Edits.existing(GroupRegister.decode(register), GroupRegister.nameOf(register))
-                                .summary(GroupRegister.nameOf(register)))
+                        .map(register -> Unseated.decode(register).summary(GroupRegister.nameOf(register)))
                         .toList(),
                 0);
     }

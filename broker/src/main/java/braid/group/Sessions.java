@@ -38,6 +38,9 @@ final class Sessions {
     private final LongFunction<Synced> replyTo;
     private long requests;
 
+    /** The members that hold a stream which another has chosen, as of the last {@link #match}. */
+    private Set<Long> contested = Set.of();
+
     Sessions(LongFunction<Synced> replyTo) {
         this.replyTo = replyTo;
     }
@@ -72,6 +75,10 @@ final class Sessions {
         }
         if (group != null) {
             group.members().forEach(member -> byMember.putIfAbsent(member.id(), new Session(member.sessionMillis())));
+            contested = group.seats().stream()
+                    .filter(seat -> isContested(group, seat))
+                    .map(Seat::holder)
+                    .collect(Collectors.toSet());
         }
     }
 
@@ -115,11 +122,7 @@ final class Sessions {
     }
 
     /** Counts a tick. An answer makes a worker ask again, so answering the quiet ones is the heartbeat. */
-    void tick(GroupRecord group) {
-        Set<Long> contested = group.seats().stream()
-                .filter(seat -> isContested(group, seat))
-                .map(Seat::holder)
-                .collect(Collectors.toSet());
+    void tick() {
         byMember.forEach((member, session) -> {
             session.contestedTicks = contested.contains(member) ? session.contestedTicks + 1 : 0;
             if (++session.silentTicks >= Math.min(MAX_PARKED_TICKS, session.allowedTicks / 4)) {

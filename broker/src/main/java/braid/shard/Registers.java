@@ -34,7 +34,7 @@ public final class Registers {
     private long bytes;
 
     Registers(List<Register> saved) {
-        saved.forEach(this::set);
+        saved.forEach(register -> set(withOwnValue(register.key, register.stamp, register.value)));
     }
 
     public @Nullable Register get(String key) {
@@ -75,11 +75,16 @@ public final class Registers {
             if (put.expected == Put.KEEP_FIRST && byKey.containsKey(put.key)) {
                 continue;
             }
-            Register register = new Register(put.key, stamp, put.value == null ? null : Bytes.of(put.value.copy()));
+            Register register = withOwnValue(put.key, stamp, put.value);
             set(register);
             changed.add(register);
         }
         return changed;
+    }
+
+    /** A register must not keep alive the rest of the entry or the checkpoint that it came in. */
+    private static Register withOwnValue(String key, long stamp, @Nullable Bytes value) {
+        return new Register(key, stamp, value == null ? null : value.toKeep());
     }
 
     private void set(Register register) {

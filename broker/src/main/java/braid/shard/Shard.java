@@ -44,6 +44,9 @@ public final class Shard implements StateMachine {
 
     private static final int BACKLOG_PART_OF_HEAP = 128;
 
+    /** For the logs that all of a node's replicas have after their checkpoints. */
+    private static final int LOGS_PART_OF_HEAP = 8;
+
     /** The state in a checkpoint. */
     private record Saved(
             Bytes logs,
@@ -122,6 +125,11 @@ public final class Shard implements StateMachine {
     /** Returns the stamp of the last applied entry: nothing more can appear at or below it. */
     public long closedStamp() {
         return closedStamp;
+    }
+
+    /** Returns about how much log has been applied since the last checkpoint was begun. */
+    public long logBytes() {
+        return bytesSinceCheckpoint + windowBytes;
     }
 
     /** Returns the stamp of the last change in the log, applied or not: any of them may have been acknowledged. */
@@ -438,7 +446,7 @@ public final class Shard implements StateMachine {
         sessions.limitReceipts();
         CompletableFuture<Manifest> sealed = logs.seal(last.stamp(), blocks, endFile);
         blocks.clear();
-        if (!checkpointAsked && bytesSinceCheckpoint < Replica.LOG_BYTES_PER_CHECKPOINT_BYTE * checkpointBytes) {
+        if (!checkpointAsked && bytesSinceCheckpoint < bytesBetweenCheckpoints()) {
             return;
         }
         bytesSinceCheckpoint = 0;
@@ -455,6 +463,14 @@ public final class Shard implements StateMachine {
                                 .worker("checkpoint")
                                 .submit(() -> Records.encode(Saved.class, toSave.apply(manifest))),
                         state -> checkpoint(last.index(), manifest, state)));
+    }
+
+    /** The log since the checkpoint is in memory. Where the heap is short, it is no longer than a checkpoint. */
+    private long bytesBetweenCheckpoints() {
+        long share = context.host().heapBytes()
+                / LOGS_PART_OF_HEAP
+                / Math.max(1, shards.all().size());
+        return Math.min(Replica.LOG_BYTES_PER_CHECKPOINT_BYTE * checkpointBytes, Math.max(checkpointBytes, share));
     }
 
     private void checkpoint(long index, Manifest manifest, Bytes state) {

@@ -28,8 +28,11 @@ import org.jspecify.annotations.Nullable;
  * stopped would make every shard read its history again and again.
  */
 final class BatchedCounts {
-    /** A count names a range of partitions for each table, and a feed can have a thousand tables. */
-    private static final long MAX_SETTLED_BOUNDS = 1 << 20;
+    /** For the counts that one round hands on. */
+    private static final int PART_OF_HEAP = 64;
+
+    /** Besides its bounds: a count names a range of partitions for each table, and a feed can have a thousand tables. */
+    private static final int COUNT_BYTES = 160;
 
     private final NodeContext context;
     private final RemoteQueries remoteQueries;
@@ -38,7 +41,7 @@ final class BatchedCounts {
     private final Set<String> expiries = new HashSet<>();
     private final Map<Count, Counted> settled = new HashMap<>();
     private final Map<Count, Counted> settledBefore;
-    private long settledBounds;
+    private long settledBytes;
 
     BatchedCounts(
             NodeContext context, RemoteQueries remoteQueries, Sighting sighting, @Nullable BatchedCounts previous) {
@@ -74,6 +77,11 @@ final class BatchedCounts {
         return expiries.contains(problem);
     }
 
+    /** To be called while no group is being measured, since each stream of each group can have its own message. */
+    void forgetExpiries() {
+        expiries.clear();
+    }
+
     /** Then the shard must be asked, since its refusal is how an expired group is found. */
     private boolean mayBeTrimmed(Count count) {
         Long kept = sighting.keptMillis(count.shard());
@@ -81,8 +89,8 @@ final class BatchedCounts {
     }
 
     private void remember(Count count, Counted counted) {
-        if (settledBounds < MAX_SETTLED_BOUNDS && settled.put(count, counted) == null) {
-            settledBounds += count.partitions().bounds().length;
+        if (settledBytes < context.host().heapBytes() / PART_OF_HEAP && settled.put(count, counted) == null) {
+            settledBytes += COUNT_BYTES + (long) Long.BYTES * count.partitions().bounds().length;
         }
     }
 

@@ -16,9 +16,9 @@ final class Digest {
     private Digest() {}
 
     /** Returns the lags by name. If they are too many, those of groups with workers are kept, and then the longest. */
-    static List<GroupLag> ofGroups(List<GroupProgress> measured) {
+    static List<GroupLag> ofGroups(List<MeasuredGroup> measured) {
         List<GroupLag> byWeight = measured.stream()
-                .map(GroupProgress::lag)
+                .map(MeasuredGroup::lag)
                 .sorted(Comparator.<GroupLag, Boolean>comparing(
                                 lag -> lag.group().workers().isEmpty())
                         .thenComparingLong(lag -> -lag.millis()))
@@ -29,7 +29,7 @@ final class Digest {
     }
 
     /** Returns the first findings, and one more if findings or groups are left out. */
-    static List<Finding> ofFindings(List<Finding> gravestFirst, List<GroupProgress> measured) {
+    static List<Finding> ofFindings(List<Finding> gravestFirst, List<MeasuredGroup> measured) {
         List<Finding> kept = new ArrayList<>(head(Finding.class, gravestFirst));
         int findingsLeftOut = gravestFirst.size() - kept.size();
         int groupsLeftOut = measured.size() - ofGroups(measured).size();

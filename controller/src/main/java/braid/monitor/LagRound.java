@@ -8,6 +8,7 @@ import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
 import braid.model.Feed;
+import braid.model.Limits;
 import braid.peer.NodeContext;
 import braid.protocol.GroupProtocol.GroupStatus;
 import braid.protocol.GroupProtocol.GroupSummary;
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 final class LagRound {
     private static final int STREAMS_A_STEP = 256;
 
+    /** A stream takes a few KiB while it is measured. */
+    private static final int HEAP_BYTES_A_STREAM = 32 << 10;
+
     private record StreamOf(String feed, int stream) {}
 
     private final NodeContext context;
@@ -34,9 +38,10 @@ final class LagRound {
     private final Sighting sighting;
     private final BatchedCounts counts;
     private final GroupProbe probe;
-    private final List<GroupProgress> measured = new ArrayList<>();
+    private final List<MeasuredGroup> measured = new ArrayList<>();
     private final Map<StreamOf, Long> keptMillis = new HashMap<>();
     private final boolean isAllLed;
+    private final long mostAtOnce;
     private int mostStreams = 1;
 
     LagRound(NodeContext context, RemoteQueries remoteQueries, Sighting sighting, @Nullable LagRound previous) {
@@ -47,22 +52,31 @@ final class LagRound {
         this.probe = new GroupProbe(context, counts::count, previous == null ? null : previous.probe);
         this.isAllLed =
                 IntStream.range(0, context.catalog().shards()).allMatch(shard -> sighting.leaderOf(shard) != null);
+        long allStreams = context.catalog().feeds().stream()
+                .mapToLong(feed -> feed.homes().size())
+                .sum();
+        this.mostAtOnce =
+                context.host().heapBytes() / HEAP_BYTES_A_STREAM / Math.max(1, Math.min(allStreams, Limits.STREAMS));
     }
 
     /** Returns the groups by name. */
-    CompletableFuture<List<GroupProgress>> run() {
+    CompletableFuture<List<MeasuredGroup>> run() {
         return sighting.groups(remoteQueries).thenCompose(names -> measureFrom(names, 0));
     }
 
-    private CompletableFuture<List<GroupProgress>> measureFrom(List<String> names, int first) {
+    private CompletableFuture<List<MeasuredGroup>> measureFrom(List<String> names, int first) {
         if (first == names.size()) {
-            measured.sort(Comparator.comparing(progress -> progress.group().name()));
+            measured.sort(Comparator.comparing(each -> each.lag().group().name()));
             return completedFuture(measured);
         }
-        // The groups so far are the only guide to how many streams the next ones have.
-        int end = Math.min(names.size(), first + (first == 0 ? 1 : Math.max(1, STREAMS_A_STEP / mostStreams)));
+        // The groups so far are a guide to how many streams the next ones have, but the heap must not depend on it.
+        int step = (int) Math.max(1, Math.min(STREAMS_A_STEP / mostStreams, mostAtOnce));
+        int end = Math.min(names.size(), first + (first == 0 ? 1 : step));
         return Futures.all(names.subList(first, end).stream().map(this::measure).toList())
-                .thenCompose(done -> measureFrom(names, end));
+                .thenCompose(done -> {
+                    counts.forgetExpiries();
+                    return measureFrom(names, end);
+                });
     }
 
     private CompletableFuture<Void> measure(String name) {
@@ -80,7 +94,7 @@ final class LagRound {
             }
             if (why.code() != ErrorCode.NOT_FOUND) { // A follower may still list one that was dropped.
                 GroupSummary unknown = new GroupSummary(name, Kind.CHECKPOINTS, List.of(), List.of(), "");
-                measured.add(new GroupProgress(unknown, List.of(), why.getMessage()));
+                keep(new GroupProgress(unknown, List.of(), why.getMessage()));
             }
             return completedFuture(null);
         });
@@ -88,8 +102,12 @@ final class LagRound {
 
     private void record(GroupStatus group) {
         mostStreams = Math.max(mostStreams, group.streams().size());
-        measured.add(new GroupProgress(
+        keep(new GroupProgress(
                 group.group(), group.streams().stream().map(this::withExpiry).toList(), ""));
+    }
+
+    private void keep(GroupProgress progress) {
+        measured.add(MeasuredGroup.of(progress, context.stampMillis()));
     }
 
     private GroupProgress.Stream withExpiry(StreamStatus stream) {

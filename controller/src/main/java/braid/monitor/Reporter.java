@@ -49,7 +49,7 @@ final class Reporter {
     private final RemoteQueries remoteQueries;
     private final Recent<ClusterStatus> status;
     private final Recent<Sighting> sighting;
-    private final Recent<List<GroupProgress>> groups;
+    private final Recent<List<MeasuredGroup>> groups;
     private final Recent<Overview> overview;
     private @Nullable LagRound lastRound;
     private long streamsMeasured;
@@ -92,7 +92,7 @@ final class Reporter {
     }
 
     CompletableFuture<Diagnosis> diagnose() {
-        CompletableFuture<Optional<List<GroupProgress>>> measuring = groups.withinOrLast(0, DOCTOR_PATIENCE_MICROS);
+        CompletableFuture<Optional<List<MeasuredGroup>>> measuring = groups.withinOrLast(0, DOCTOR_PATIENCE_MICROS);
         CompletableFuture<Sighting> looking = sighting.within(0);
         return status.within(0)
                 .thenCompose(cluster -> looking.thenCombine(measuring, (seen, measured) -> {
@@ -111,7 +111,7 @@ final class Reporter {
 
     /** The map is live, so it does not wait for the slower parts. They show their last values meanwhile. */
     private CompletableFuture<Overview> gatherOverview() {
-        CompletableFuture<Optional<List<GroupProgress>>> measuring =
+        CompletableFuture<Optional<List<MeasuredGroup>>> measuring =
                 groups.withinOrLast(lagAge(PAGE_AGE_MICROS), PAGE_PATIENCE_MICROS);
         return sighting.within(CALM_AGE_MICROS)
                 .thenCompose(earlier -> Traffic.take(remoteQueries, catalog, earlier)
@@ -122,7 +122,7 @@ final class Reporter {
 
     /** Something is amiss or has moved, so every node is asked, and then any new leader for its traffic. */
     private CompletableFuture<Overview> lookAgain(
-            Traffic first, Sighting earlier, CompletableFuture<Optional<List<GroupProgress>>> measuring) {
+            Traffic first, Sighting earlier, CompletableFuture<Optional<List<MeasuredGroup>>> measuring) {
         return sighting.within(surveyAge(MAP_AGE_MICROS))
                 .thenCompose(seen -> seen.equals(earlier) || first.covers(seen)
                         ? overviewOf(first, seen, measuring)
@@ -131,7 +131,7 @@ final class Reporter {
     }
 
     private CompletableFuture<Overview> overviewOf(
-            Traffic traffic, Sighting seen, CompletableFuture<Optional<List<GroupProgress>>> measuring) {
+            Traffic traffic, Sighting seen, CompletableFuture<Optional<List<MeasuredGroup>>> measuring) {
         return statusGiven(seen, surveyAge(PAGE_AGE_MICROS))
                 .thenCombine(
                         measuring,
@@ -155,16 +155,15 @@ final class Reporter {
                         last.map(CompletableFuture::completedFuture).orElseGet(() -> status.within(maxAgeMicros)));
     }
 
-    private CompletableFuture<List<GroupProgress>> measureGroups() {
+    private CompletableFuture<List<MeasuredGroup>> measureGroups() {
         return sighting.within(0)
                 .thenCompose(seen -> {
                     lastRound = new LagRound(context, remoteQueries, seen, lastRound);
                     return lastRound.run();
                 })
                 .thenApply(measured -> {
-                    streamsMeasured = measured.stream()
-                            .mapToLong(group -> group.streams().size())
-                            .sum();
+                    streamsMeasured =
+                            measured.stream().mapToLong(MeasuredGroup::streams).sum();
                     return measured;
                 });
     }
@@ -177,15 +176,14 @@ final class Reporter {
         return Math.max(wantedMicros, streamsMeasured * LAG_AGE_MICROS_A_STREAM);
     }
 
-    private List<Finding> examine(ClusterStatus cluster, Sighting seen, List<GroupProgress> measured) {
+    private List<Finding> examine(ClusterStatus cluster, Sighting seen, List<MeasuredGroup> measured) {
         List<Finding> findings = new ArrayList<>(ClusterDoctor.examine(
                 cluster, seen, context.catalog(), context.dispatcher().suspension()));
         Set<Finding> ofAbandoned = new HashSet<>();
-        long nowMillis = context.stampMillis();
-        for (GroupProgress group : measured) {
-            List<Finding> found = GroupDoctor.examine(group, nowMillis);
+        for (MeasuredGroup group : measured) {
+            List<Finding> found = group.findings();
             findings.addAll(found);
-            if (group.group().workers().isEmpty()) {
+            if (group.lag().group().workers().isEmpty()) {
                 ofAbandoned.addAll(found);
             }
         }
@@ -199,7 +197,7 @@ final class Reporter {
         return Digest.ofFindings(findings, measured);
     }
 
-    private static Summary summaryOf(ClusterStatus cluster, Optional<List<GroupProgress>> measured) {
+    private static Summary summaryOf(ClusterStatus cluster, Optional<List<MeasuredGroup>> measured) {
         return new Summary(
                 cluster.nodes().size(),
                 (int) cluster.nodes().stream().filter(node -> !node.up()).count(),
@@ -213,7 +211,7 @@ final class Reporter {
                 lagsOf(measured));
     }
 
-    private static @Nullable List<GroupLag> lagsOf(Optional<List<GroupProgress>> measured) {
+    private static @Nullable List<GroupLag> lagsOf(Optional<List<MeasuredGroup>> measured) {
         return measured.map(Digest::ofGroups).orElse(null);
     }
 }

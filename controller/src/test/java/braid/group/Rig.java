@@ -19,6 +19,7 @@ import braid.testing.World;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -96,6 +97,15 @@ final class Rig {
     long entriesInShardOf(Team team) {
         int shard = Groups.shardOf(team.name, feed().shards());
         return nodes[coordinatorOf(team)].shards().replicas().status(shard).lastIndex();
+    }
+
+    /** Returns the most log that a replica of a group's shard has after its checkpoint. */
+    long heldSinceCheckpoint(String group) {
+        int shard = Groups.shardOf(group, feed().shards());
+        return Arrays.stream(nodes)
+                .mapToLong(node -> node.shards().get(shard).logBytes())
+                .max()
+                .orElseThrow();
     }
 
     Feed feed() {

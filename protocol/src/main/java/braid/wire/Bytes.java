@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 public record Bytes(byte[] array, int offset, int length) {
     public static final Bytes EMPTY = of(new byte[0]);
 
+    private static final int SLIGHT_BYTES = 128;
+
     public static Bytes of(byte[] array) {
         return new Bytes(array, 0, array.length);
     }
@@ -48,6 +50,11 @@ public record Bytes(byte[] array, int offset, int length) {
 
     public byte[] copy() {
         return Arrays.copyOfRange(array, offset, offset + length);
+    }
+
+    /** Returns these bytes in an array that holds little else, which is a copy only if need be. */
+    public Bytes toKeep() {
+        return array.length - length > Math.max(SLIGHT_BYTES, length / 8) ? of(copy()) : this;
     }
 
     public ByteReader reader() {

@@ -14,11 +14,14 @@ import org.jspecify.annotations.Nullable;
 public final class Records {
     private Records() {}
 
-    /** Encodes a value; {@code type} is its record class, or the sealed interface to decode it by. */
+    /**
+     * Encodes a value; {@code type} is its record class, or the sealed interface to decode it by. The result holds hardly
+     * more memory than its length, by which logs and checkpoints count it.
+     */
     public static <T> Bytes encode(Class<T> type, T value) {
         ByteWriter out = new ByteWriter();
         write(out, type, value);
-        return out.view();
+        return out.view().toKeep();
     }
 
     /** Decodes a value, whose {@link Bytes} fields share the array of {@code bytes}. */

@@ -46,6 +46,12 @@ class RecordsTest {
     }
 
     @Test
+    void anEncodedRecordHoldsLittleMoreMemoryThanItsLength() {
+        Bytes encoded = Records.encode(Later.class, FULL);
+        assertThat(encoded.array().length).isLessThan(encoded.length() * 9 / 8);
+    }
+
+    @Test
     void anEarlierReleaseSkipsFieldsThatItDoesNotKnow() {
         ByteWriter out = new ByteWriter();
         Records.write(out, Later.class, FULL);
