@@ -72,6 +72,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [group-skipped-in-an-emptied-partition](group-skipped-in-an-emptied-partition.md) | A Kafka group skipped records in a partition that retention had emptied |
 | [group-started-behind-kept-records](group-started-behind-kept-records.md) | Under a limit of size, a new Kafka group was started behind kept records |
 | [group-without-a-commit-skipped](group-without-a-commit-skipped.md) | A Kafka group without a commit skipped a new topic's first records, or expired ones |
+| [groups-ended-nodes](groups-ended-nodes.md) | Groups within their limit ended nodes, and again at every restart |
 | [groups-open-to-any-token](groups-open-to-any-token.md) | A token with no right on a feed could see, seize or take the name of a group |
 | [head-start-lost-with-the-leader](head-start-lost-with-the-leader.md) | A start at `earliest` expired at once if a leader changed |
 | [healthy-with-one-copy](healthy-with-one-copy.md) | Status said healthy while shards had one copy |
@@ -176,6 +177,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [second-first-token](second-first-token.md) | A host that was added later had an admin token that was neither listed nor revoked |
 | [second-recovery-repeated-counts](second-recovery-repeated-counts.md) | A second recovery counted like a lost one, so its clients were not told |
 | [seek-left-a-topic-out](seek-left-a-topic-out.md) | A seek left out a Kafka group's quiet topic, and a rewind then made it skip |
+| [seek-printed-all-twice](seek-printed-all-twice.md) | `braid group seek` printed the row `all` twice |
 | [seek-to-a-lost-cursor](seek-to-a-lost-cursor.md) | `group seek` took a cursor of a lost history |
 | [shift-redated-saved-changes](shift-redated-saved-changes.md) | A shift redated the changes of shards that were out of reach |
 | [silent-shard-hid-new-records](silent-shard-hid-new-records.md) | A new Kafka group skipped a new topic's records if their shard was silent at its join, and its clock behind |
