@@ -86,6 +86,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [journal-took-what-retention-freed](journal-took-what-retention-freed.md) | On a small full disk, the journal took all that retention freed |
 | [journal-without-room](journal-without-room.md) | While most journals had no room, the settings could not be changed (partly open) |
 | [kafka-earliest-skips-kept-changes](kafka-earliest-skips-kept-changes.md) | Under a limit of size, Kafka's earliest passed over changes that were kept |
+| [kafka-flood-delays-others](kafka-flood-delays-others.md) | A Kafka flood delayed other Kafka producers |
 | [kafka-group-unaware-of-a-restore](kafka-group-unaware-of-a-restore.md) | A Kafka consumer that joined its group anew after a restore was not told |
 | [kafkajs-keyed-retry](kafkajs-keyed-retry.md) | Idempotent kafkajs producers saved records with keys twice, and both sends succeeded |
 | [kafkajs-keyless-retry](kafkajs-keyless-retry.md) | Idempotent kafkajs producers repeated records without a key, and then failed for good |

@@ -36,7 +36,7 @@ final class Caller implements Callers.Caller {
     private static final long FEED_MICROS = 1_000_000;
 
     /** Kafka's limit. A longer name is not passed on, since a request can have thousands. */
-    private static final int MAX_NAME_CHARS = 249;
+    static final int MAX_NAME_CHARS = 249;
 
     private record Known(Feed feed, long at, long epoch) {}
 

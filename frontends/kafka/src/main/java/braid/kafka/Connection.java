@@ -96,6 +96,9 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
     private final MemoryBudget.Share remembered;
 
+    /** The table and token of its last write. A request is admitted before it is read, so that stands for the next. */
+    private volatile String account = "";
+
     private @Nullable Exchange exclusive;
     private Runnable closeListener = () -> {};
     private boolean advancing;
@@ -168,7 +171,8 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     /** Says that the present request writes, and whether its sender expects an answer. */
-    void onWrite(boolean wantsReply) {
+    void onWrite(String topic, boolean wantsReply) {
+        account = (topic.length() > Caller.MAX_NAME_CHARS ? "" : topic) + " " + MemoryBudget.tokenOf(channel);
         started.getLast().wantsReply = wantsReply;
         awaitsAnswersToWrites = wantsReply;
     }
@@ -265,8 +269,8 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         long backlog = backlogBytes.get();
         int arriving = frames.declaredLength();
         boolean room = backlog == 0
-                ? arriving <= MemoryBudget.SMALL_BYTES || budget.admits(arriving)
-                : backlog < BACKLOG_BYTES && !budget.isCrowded() && budget.admits(backlog + arriving);
+                ? arriving <= MemoryBudget.SMALL_BYTES || budget.admitsInTurn(account, arriving)
+                : backlog < BACKLOG_BYTES && !budget.isCrowded() && budget.admitsInTurn(account, backlog + arriving);
         channel.config().setAutoRead(room);
         handover.onReading(room, arriving > 0);
         if (!room && !recheckScheduled && isOpen()) {
@@ -277,6 +281,13 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
             };
             var unused = channel.eventLoop().schedule(recheck, RECHECK_MILLIS, TimeUnit.MILLISECONDS);
         }
+    }
+
+    /** Counts memory of the present write, and returns what gives it back. */
+    Runnable countWrite(long bytes) {
+        String charged = account;
+        budget.addWork(charged, bytes);
+        return () -> budget.addWork(charged, -bytes);
     }
 
     private void evict(String why) {
@@ -350,7 +361,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     private boolean hasMemoryFor(int requestBytes, boolean writes) {
-        boolean admitted = writes ? budget.admits(requestBytes) : broker.lookups.admits(requestBytes);
+        boolean admitted = writes ? budget.admitsInTurn(account, requestBytes) : broker.lookups.admits(requestBytes);
         if (!admitted && !awaitingMemory) {
             awaitingMemory = true;
             broker.loop.schedule(RECHECK_MILLIS * 1000, () -> {
@@ -402,8 +413,8 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         }
         unanswered.add(-exchange.bytes);
         if (exchange.head.key() == Apis.PRODUCE) {
-            budget.addWork(bytes);
-            var unused = answer.whenComplete((reply, failure) -> budget.addWork(-bytes));
+            Runnable giveBack = countWrite(bytes);
+            var unused = answer.whenComplete((reply, failure) -> giveBack.run());
         } else {
             broker.lookups.countUntil(answer, bytes + (long) fields * Lookups.CALL_BYTES / 2); // A partition has two.
         }

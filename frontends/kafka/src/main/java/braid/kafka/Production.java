@@ -68,7 +68,11 @@ final class Production {
 
     static CompletableFuture<ProduceResponseData> start(Call<ProduceRequestData> call) {
         call.requireFew(call.request().topicData(), TopicProduceData::partitionData);
-        call.connection().onWrite(call.request().acks() != 0);
+        String first = call.request().topicData().stream()
+                .findFirst()
+                .map(TopicProduceData::name)
+                .orElse("");
+        call.connection().onWrite(first, call.request().acks() != 0);
         Production production = new Production(call);
         CompletableFuture<Void> handedOver = completedFuture(null);
         for (TopicProduceData topic : call.request().topicData()) {
@@ -170,11 +174,11 @@ final class Production {
         }
         long length = decoded.changes().length();
         long bytes = decoded.batch().hasProducerId() ? length : 2 * length + WRITE_BYTES * decoded.count();
-        broker.budget.addWork(bytes);
+        Runnable giveBack = call.connection().countWrite(bytes);
         onStarted.accept(completedFuture(decoded)
                 .thenCompose(batch -> save(table, data.index(), batch, assurance))
                 .whenComplete((done, failure) -> {
-                    broker.budget.addWork(-bytes);
+                    giveBack.run();
                     saved.complete(failure == null);
                 }));
         return null;

@@ -221,6 +221,14 @@ public final class MemoryBudget {
                 : workByAccount.admits(account) && admits(requestBytes);
     }
 
+    /**
+     * Like {@link #admits(long)}, but an account with nothing under way finds room beside those that take all they can. It is
+     * for writes that wait and are never refused, and so leaves room for small requests.
+     */
+    public boolean admitsInTurn(String account, long requestBytes) {
+        return admits(requestBytes) || (workByAccount.heldBy(account) == 0 && work.get() < limit / 8 * 3);
+    }
+
     /** Returns whether work alone fills the budget, so that even what was admitted must not add to it. */
     public boolean isExhausted() {
         return work.get() >= limit;

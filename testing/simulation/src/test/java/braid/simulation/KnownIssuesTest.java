@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /** The README's known issues that need simulated time or messages. The others are in testing/known-issues. */
 class KnownIssuesTest extends Story {
@@ -166,6 +167,26 @@ class KnownIssuesTest extends Story {
         assertThat(read(ReadOptions.feed("changes").untilNow()).size())
                 .as(SYMPTOM)
                 .isIn(0, 2);
+    }
+
+    @ExpectedToFail
+    void aLightIdempotentProducerDoesNotWaitBehindAnotherTablesFlood() {
+        start(3, 2, 20, 1);
+        int blobs = cluster.createTable("blobs", 20, "").id();
+        world.await(produce(0, record(1, 0, 0, 0, 0)));
+        ByteWriter blob = new ByteWriter();
+        ChangeFormat.writeRecord(
+                blob, Bytes.utf8("key"), 0, Bytes.of(new byte[1_000_000]), Bytes.EMPTY, Bytes.EMPTY, 0);
+        List<CompletableFuture<Produced>> flood = IntStream.range(2, 18)
+                .mapToObj(producer -> produce(0, new ProducerBatch(blobs, 0, producer, 0, 0, 1, blob.view())))
+                .toList();
+        await(flood.get(0)::isDone);
+
+        world.await(produce(0, record(1, 0, 1, 0, 0)));
+
+        assertThat(flood.stream().filter(CompletableFuture::isDone).count())
+                .as(SYMPTOM)
+                .isLessThan(8);
     }
 
     private CompletableFuture<Produced> produce(int section, ProducerBatch batch) {
