@@ -10,6 +10,7 @@ import braid.host.Disk;
 import braid.link.Futures;
 import braid.model.BraidException;
 import braid.model.ErrorCode;
+import braid.model.Feed;
 import braid.model.Stamps;
 import braid.model.Words;
 import braid.peer.NodeContext;
@@ -17,8 +18,10 @@ import braid.raft.Eras;
 import braid.raft.Members;
 import braid.replication.ReplicaStatus;
 import braid.replication.Replicas;
+import braid.shard.Registers.Register;
 import braid.shard.Shard;
 import braid.shard.Shards;
+import braid.wire.Records;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
@@ -41,6 +44,9 @@ final class ReplicaDisposer {
     /** The file by which an operator gives up the replicas that no recovery knew of. It counts for one start. */
     private static final String CONSENT = "accept-recovery";
 
+    /** The file by which an operator says that shards are about to be recovered from such replicas. It gives up none of the others. */
+    private static final String GO_BACK = "go-back";
+
     private final NodeContext context;
     private final Shards shards;
     private final Replicas replicas;
@@ -50,6 +56,9 @@ final class ReplicaDisposer {
 
     /** By shard, the highest term of a later era in a message that has come. */
     private final Map<Integer, Long> heard = new HashMap<>();
+
+    /** With the word {@link #GO_BACK}: by shard, the present term at this start. */
+    private final Map<Integer, Long> termsBeforeGoingBack = new HashMap<>();
 
     private boolean consent;
     private boolean asking;
@@ -66,18 +75,21 @@ final class ReplicaDisposer {
 
     /** Blocks. */
     void start() {
-        consent = takeConsent(context.host().disk());
+        consent = takeWord(context.host().disk(), CONSENT);
+        if (takeWord(context.host().disk(), GO_BACK)) {
+            replicas.shards().forEach(shard -> termsBeforeGoingBack.put(shard, presentTerm(shard)));
+        }
         replicas.onSuperseded(this::onLaterEra);
         catalog.onChange(this::setAside);
         context.loop().every(TICK_MICROS, this::look);
         setAside();
     }
 
-    private static boolean takeConsent(Disk disk) {
+    private static boolean takeWord(Disk disk, String name) {
         try {
-            boolean given = disk.list(CONSENT).contains(CONSENT);
+            boolean given = disk.list(name).contains(name);
             if (given) {
-                disk.delete(CONSENT);
+                disk.delete(name);
                 disk.syncFolder();
             }
             return given;
@@ -242,15 +254,25 @@ final class ReplicaDisposer {
      * yields to nothing but a shard with more voters, and not at all if it may have saved changes since it was left out.
      */
     private boolean isRival(ReplicaStatus replica, Census census) {
-        if (consent || !isLeftOut(replica)) {
+        if (consent || !isLeftOut(replica) || isRecoveredFromItsLike(replica)) {
             return false;
         }
         Succession succession = successionOf(replica.shard());
         return succession.hasEndedUndated(replica.term())
-                || (replica.shard() != Catalog.SHARD
-                        && (succession.wasOutlivedBy(
-                                        replica.lastTerm(), catalog.dates().millisOf(lastChangeIn(replica)))
-                                || !(succession.hasGivenUp(replica) || isOutvoted(replica, census))));
+                || succession.wasOutlivedBy(replica.lastTerm(), lastChangeIn(replica), catalog.dates())
+                || !(replica.shard() == Catalog.SHARD || succession.hasGivenUp(replica) || isOutvoted(replica, census));
+    }
+
+    /** Returns whether the operator is going back to a replica's history, and has since recovered its shard from a log of that. */
+    private boolean isRecoveredFromItsLike(ReplicaStatus replica) {
+        Succession succession = successionOf(replica.shard());
+        Long before = termsBeforeGoingBack.get(replica.shard());
+        return before != null
+                && before != succession.term()
+                && Eras.isDated(succession.term())
+                && (replica.shard() == Catalog.SHARD
+                        ? lastChangeIn(replica) == Stamps.NONE
+                        : succession.hasLastKept(replica.lastTerm()));
     }
 
     /** Any log of the present era shows its voters, also in the moment between two leaders. */
@@ -265,7 +287,24 @@ final class ReplicaDisposer {
 
     private long lastChangeIn(ReplicaStatus replica) {
         Shard shard = shards.get(replica.shard());
-        return shard == null ? Stamps.NONE : shard.lastLoggedChange();
+        if (shard == null) {
+            return Stamps.NONE;
+        }
+        return shard.id() == Catalog.SHARD ? lastTableOnlyIn(shard) : shard.lastLoggedChange();
+    }
+
+    /** Returns the stamp of a catalog's last table that the present one lacks. Its changes are lost with it, in every shard. */
+    private long lastTableOnlyIn(Shard leftOut) {
+        long last = Stamps.NONE;
+        for (Register register : leftOut.registers().under(Schema.FEED.prefix())) {
+            Feed feed = Records.decode(Schema.FEED.type(), requireNonNull(register.value()))
+                    .feed();
+            Feed present = catalog.feed(feed.id());
+            if (feed.isTable() && (present == null || present.identity() != feed.identity())) {
+                last = Math.max(last, register.stamp());
+            }
+        }
+        return last;
     }
 
     /** Without a leader, most of the others will do: they may need this node's vote to elect one. */

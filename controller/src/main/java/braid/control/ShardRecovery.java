@@ -196,7 +196,12 @@ final class ShardRecovery {
                         Succession.KIND,
                         over.shard(),
                         Succession.of(catalog, over.shard())
-                                .then(outcome.term(), over.lastTerm(), over.voters(), over.missing()));
+                                .then(
+                                        outcome.term(),
+                                        over.lastTerm(),
+                                        over.voters(),
+                                        over.missing(),
+                                        catalog.dates().leadMillis()));
             }
         }
     }

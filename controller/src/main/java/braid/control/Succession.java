@@ -4,6 +4,8 @@ import braid.catalog.Catalog;
 import braid.catalog.Kind;
 import braid.catalog.Schema;
 import braid.catalog.Schema.Forced;
+import braid.model.Dates;
+import braid.model.Stamps;
 import braid.raft.Eras;
 import braid.replication.ReplicaStatus;
 import java.util.Collection;
@@ -27,8 +29,9 @@ record Succession(List<Step> steps) {
      * @param term a term of its era
      * @param keptTerm the last term of the log that it kept
      * @param nodes those that it compared or gave up
+     * @param leadMillis by how much stamps {@linkplain Dates led the clocks} then, or 0 if that is not known
      */
-    record Step(long term, long keptTerm, List<Integer> nodes) {}
+    record Step(long term, long keptTerm, List<Integer> nodes, long leadMillis) {}
 
     static Succession of(Catalog catalog, int shard) {
         return Objects.requireNonNullElse(catalog.get(KIND, shard), NONE);
@@ -70,18 +73,33 @@ record Succession(List<Step> steps) {
 
     /** Adds a recovery, unless its era is no later than the present one. */
     Succession then(long term, long keptTerm, List<Integer> kept, List<Integer> missing) {
+        return then(term, keptTerm, kept, missing, 0);
+    }
+
+    Succession then(long term, long keptTerm, List<Integer> kept, List<Integer> missing, long leadMillis) {
         Step step = new Step(
-                term, keptTerm, Stream.concat(kept.stream(), missing.stream()).toList());
+                term, keptTerm, Stream.concat(kept.stream(), missing.stream()).toList(), leadMillis);
         return Eras.of(term) <= Eras.of(Math.max(keptTerm, term()))
                 ? this
                 : new Succession(Stream.concat(steps.stream(), Stream.of(step)).toList());
     }
 
-    /** Returns whether a change of a term is later than the recovery that ended its era, so that no operator gave it up. */
-    boolean wasOutlivedBy(long term, long millis) {
+    /**
+     * Returns whether a change of a term is later than the recovery that ended its era, so that no operator gave it up. Its
+     * log took no part in later shifts of the dates.
+     */
+    boolean wasOutlivedBy(long term, long stamp, Dates dates) {
         return endOf(term)
-                .filter(step -> Eras.isDated(step.term) && millis > Eras.begunByMillis(step.term))
+                .filter(step -> Eras.isDated(step.term)
+                        && Stamps.toMillis(stamp) - Math.min(step.leadMillis, dates.leadAt(stamp))
+                                > Eras.begunByMillis(step.term))
                 .isPresent();
+    }
+
+    /** Returns whether the last recovery kept a log of a term's era that had come at least as far as that term. */
+    boolean hasLastKept(long term) {
+        long kept = steps.get(steps.size() - 1).keptTerm;
+        return kept >= term && Eras.of(kept) == Eras.of(term);
     }
 
     /** Returns whether an earlier release has ended a term's era. Nothing says when, so any change may be later. */

@@ -143,6 +143,40 @@ class OldRecoveriesTest {
         assertThat(cluster.readAll("orders")).hasSize(200).contains("recovered0");
     }
 
+    /** The operator recovers only the catalog, as if a message had named no more. */
+    @Test
+    void aWordThatIsGivenToGoBackDeletesNoOtherShard() throws IOException {
+        load("once", 3);
+        start(1, 2);
+        cluster.runFor(2_000);
+        List<String> later = writeThrough(1);
+        start(0);
+        cluster.runFor(10_000);
+        cluster.kill(0);
+        cluster.refusals.clear();
+        for (int node : List.of(1, 2)) {
+            cluster.host(node).restart();
+            cluster.writeFile(node, "go-back", Bytes.EMPTY);
+        }
+        start(1, 2);
+        cluster.runFor(4_000);
+        cluster.await(cluster.connect(1).admin().recover(Catalog.SHARD));
+
+        start(0);
+        cluster.runFor(20_000);
+
+        assertStopped(1, 2);
+        cluster.kill(0);
+        for (int node : List.of(1, 2)) {
+            cluster.host(node).restart();
+            cluster.writeFile(node, "go-back", Bytes.EMPTY);
+        }
+        start(1, 2);
+        cluster.runFor(4_000);
+        cluster.await(cluster.connect(1).admin().recoverAll());
+        assertThat(cluster.readAll("orders")).containsAll(later);
+    }
+
     private void load(String story, int nodes) throws IOException {
         cluster = TestCluster.unstarted(nodes);
         cluster.loadDisks("0.4.0-recovered-" + story);

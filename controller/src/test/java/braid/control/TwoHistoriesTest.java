@@ -121,6 +121,67 @@ class TwoHistoriesTest {
         assertThat(cluster.readAll("orders")).containsAll(later);
     }
 
+    @Test
+    void alsoIfTheOthersClocksHaveGoneBackInBetween() {
+        begin(6);
+        var table = cluster.copy(0).feed("orders").tables().get(0);
+        List<Integer> theirs = cluster.node(3).shards().replicas().shards();
+        cluster.kill(3, 4, 5);
+        cluster.runFor(2_000);
+        cluster.await(cluster.admin.recoverAll());
+        awaitThreeCopies();
+        IntStream.range(0, 3).forEach(node -> cluster.host(node).setClockOffset(Duration.ofHours(-1)));
+        writeAfresh("behind");
+        cluster.world.runUntil(() -> cluster.copy(0).dates().leadMillis() > 0);
+        IntStream.range(0, 3).forEach(node -> cluster.host(node).setClockOffset(Duration.ZERO));
+        cluster.runFor(4_000);
+        cluster.kill(0, 1, 2);
+        start(3, 4, 5);
+        String key = IntStream.range(0, 100)
+                .mapToObj(i -> "later" + i)
+                .filter(each -> theirs.contains(table.shardOf(table.partitionOf(Bytes.utf8(each)))))
+                .findFirst()
+                .orElseThrow();
+        cluster.await(cluster.connect(3).writer().put("orders", key, "v"));
+
+        start(0, 1, 2);
+        cluster.runFor(20_000);
+
+        assertThat(cluster.refusals).containsOnlyKeys("db3", "db4", "db5");
+    }
+
+    @Test
+    void aCatalogThatMadeATableAfterItWasGivenUpIsKept() throws IOException {
+        begin(3);
+        cluster.kill(1);
+        cluster.runFor(11_000);
+        cluster.kill(0, 2);
+        cluster.start(1);
+        cluster.runFor(3_000);
+        cluster.await(cluster.connect(1).admin().recover(Catalog.SHARD));
+        cluster.kill(1);
+        cluster.runFor(2_000);
+        start(0, 2);
+        cluster.runFor(5_000);
+        cluster.await(cluster.connect(0).admin().createTable("payroll", 48));
+        cluster.await(cluster.connect(0).writer().put("payroll", "salary", "v"));
+
+        cluster.start(1);
+        cluster.runFor(20_000);
+        assertThat(cluster.refusals).containsOnlyKeys("db0", "db2");
+
+        // The manual's way back.
+        cluster.kill(0, 1, 2);
+        cluster.wipe(1);
+        for (int node : List.of(0, 2)) {
+            cluster.host(node).restart();
+            cluster.host(node).disk().delete("catalog");
+        }
+        start(0, 2, 1);
+        cluster.awaitStatus(ClusterStatus::healthy);
+        assertThat(cluster.readAll("payroll")).containsExactly("salary");
+    }
+
     /** They have no replica of the catalog or of the other shards, so no folder may be emptied. */
     @Test
     void theWayBackForSomeShardsKeepsTheOthers() {
@@ -147,10 +208,20 @@ class TwoHistoriesTest {
         assertThat(cluster.refusals.values()).allSatisfy(why -> assertThat(why).hasMessageContaining("[0, 1, 2]"));
         cluster.refusals.clear();
 
+        // While the other history is still up, they only stop again.
+        for (int node : List.of(3, 4, 5)) {
+            cluster.host(node).restart();
+            cluster.writeFile(node, "go-back", Bytes.EMPTY);
+            cluster.start(node);
+        }
+        cluster.runFor(20_000);
+        assertThat(cluster.refusals).containsOnlyKeys("db3", "db4", "db5");
+        cluster.refusals.clear();
+
         cluster.kill(0, 1, 2);
         for (int node : List.of(3, 4, 5)) {
             cluster.host(node).restart();
-            cluster.writeFile(node, "accept-recovery", Bytes.EMPTY);
+            cluster.writeFile(node, "go-back", Bytes.EMPTY);
             cluster.start(node);
         }
         cluster.runFor(4_000);
