@@ -6,8 +6,9 @@
 
 **Cause.** A new group starts at the oldest record, and the program did not check that this was the topic's first.
 
-**Fix.** If it has seen nothing of a topic whose first records are gone, it passes over the rest and stops. From then on it takes only a new snapshot for that table.
+**Fix.** If it has seen nothing of a topic whose first records are gone, it stops, and commits offset 0 there. It stops again at each start until the seek before a new snapshot.
+A tester found that a first form ran on when it was restarted, and that the manual's new advice made a table of many partitions. The program now refuses such a table.
 
 **Cost.** It asks for a snapshot even if a whole later one is still kept.
 
-**Test.** `DebeziumTest.copyThatBeginsAfterTheRetentionAsksForANewSnapshot`.
+**Test.** `DebeziumTest.copyThatBeginsAfterTheRetentionAsksForANewSnapshot` and `copyRefusesATableOfSeveralPartitions`.

@@ -9,6 +9,7 @@
 **Fix.** A body is measured before it becomes objects. It may have 40,000 names, values and brackets, which is room for the largest commit. It counts as work in the memory budget until
 its answer is known, also if its client has left. Three hundred such requests at once now get 413 or 429.
 
-**Cost.** These bodies are parsed twice. One over 32 KiB gets 429 while writes take a quarter of the budget.
+**Cost.** These bodies are parsed twice. They get 429 beyond an eighth of the budget on each loop, or a quarter for small ones.
+At first they shared their limit with writes. A tester showed that a flood then refused a wide worker's commits; that run now saves 143 of 143.
 
 **Test.** `LargeBodiesTest.longListsThatComeTogetherAreRefused`.

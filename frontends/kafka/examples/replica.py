@@ -19,7 +19,9 @@ def apply(topic, key, event, headers):
         "select columns, snapshot, emptied from topics where topic = ?", (topic,)).fetchone()
     if event["ts_ms"] < emptied:
         return
-    if op == "t":
+    if headers["braid.partition"] != b"0":
+        sys.exit(f"{topic} has several partitions, so a snapshot or a TRUNCATE would have no place in its order.")
+    elif op == "t":
         db.execute("delete from rows where topic = ?", (topic,))
     elif key is None:
         sys.exit(f"{topic} has no primary key, so a replayed row cannot be told from a new one.")
@@ -61,15 +63,15 @@ def note(prefix, notice):
 
 
 def stop_if_too_late(consumer, partitions):
-    """A copy cannot begin from a topic whose oldest records are gone. Only a new snapshot will do for its columns."""
-    new = {topic for topic, in db.execute("select topic from topics where columns is null and emptied = 0")}
-    ends = [(each, *consumer.get_watermark_offsets(each)) for each in partitions if each.topic in new]
-    if late := {each.topic for each, first, end in ends if first % 10**15}:
-        consumer.commit(offsets=[TopicPartition(each.topic, each.partition, end) for each, first, end in ends
-                                 if each.topic in late], asynchronous=False)
-        db.executemany("update topics set columns = 'of a lost snapshot' where topic = ?", [(topic,) for topic in late])
+    """A copy cannot begin from a topic whose oldest records are gone. Offset 0 marks it, until the seek before a new snapshot."""
+    columns = dict(db.execute("select topic, columns from topics where emptied = 0 and (columns is null or columns = 'lost')"))
+    late = [each for each in consumer.committed(partitions) if each.topic in columns
+            and (columns[each.topic] is None or each.offset == 0) and consumer.get_watermark_offsets(each)[0] % 10**15]
+    if late:
+        consumer.commit(offsets=[TopicPartition(each.topic, each.partition, 0) for each in late], asynchronous=False)
+        db.executemany("update topics set columns = 'lost' where topic = ?", [(each.topic,) for each in late])
         db.commit()
-        sys.exit(f"Retention has removed the first records of {', '.join(late)}. Take a new snapshot.")
+        sys.exit(f"Retention has removed the first records of {late[0].topic}. Take a new snapshot.")
 
 
 consumer = Consumer({

@@ -332,14 +332,14 @@ final class Exchange {
 
     /** Counts what is made of the body until the reply's result has come, also if the client leaves first. Throws if there is no room. */
     void countAsWork(long bytes) {
-        if (body.length() <= MemoryBudget.SMALL_BYTES ? site.budget.isExhausted() : !site.budget.admits(bytes)) {
+        if (site.bodyBytes >= site.budget.limit() / (body.length() <= MemoryBudget.SMALL_BYTES ? 4 : 8)) {
             throw new BraidException(
                     ErrorCode.OVERLOADED,
                     "This node has too many unanswered requests. Try later, or another node.",
                     1000);
         }
-        site.budget.addWork(bytes);
-        onEnd(() -> outcome.whenComplete((result, failure) -> site.budget.addWork(-bytes)));
+        site.addBodyBytes(bytes);
+        onEnd(() -> outcome.whenComplete((result, failure) -> site.loop.execute(() -> site.addBodyBytes(-bytes))));
     }
 
     /** What the handler keeps of the body is its own to account for. */

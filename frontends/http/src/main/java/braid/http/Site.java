@@ -24,6 +24,9 @@ final class Site {
     /** How many streams this loop's workers are reading. */
     int streamsOfWorkers;
 
+    /** What the bodies of this loop's other requests than writes have become. They have their own limit, so that a commit never waits for writes. */
+    long bodyBytes;
+
     final Backlogs backlogs = new Backlogs();
 
     Site(FrontendContext context) {
@@ -39,5 +42,10 @@ final class Site {
         new ReadRoutes(this).addTo(routes);
         AdminRoutes.addTo(routes);
         MonitorRoutes.addTo(routes, this);
+    }
+
+    void addBodyBytes(long more) {
+        bodyBytes += more;
+        budget.addWork(more);
     }
 }

@@ -215,11 +215,26 @@ class DebeziumTest extends Peers {
         readUntil(braid.reader(ReadOptions.feed(ORDERS)), "1 r old", "20 r old");
         expireEverything();
 
-        Program replica = startReplica();
-        await("the copy's error", () -> !replica.process().isAlive());
-        assertThat(replica.output()).contains("Retention has removed", "Take a new snapshot");
+        for (int start = 0; start < 2; start++) {
+            Program replica = startReplica();
+            await("the copy's error", () -> !replica.process().isAlive());
+            assertThat(replica.output()).contains("Retention has removed", "Take a new snapshot");
+        }
 
         takeANewSnapshot();
+    }
+
+    @Test
+    void copyRefusesATableOfSeveralPartitions() throws Exception {
+        postgres.execute("create table orders (id int primary key); insert into orders select generate_series(1, 20)");
+        braid.await(braid.admin().createTable(ORDERS, 100));
+        startConnect(NEVER);
+        awaitTable("shop.notifications");
+
+        Program replica = startReplica();
+
+        await("the copy's error", () -> !replica.process().isAlive());
+        assertThat(replica.output()).contains("has several partitions");
     }
 
     private Program takeANewSnapshot() throws Exception {
