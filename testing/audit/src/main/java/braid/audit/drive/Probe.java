@@ -78,6 +78,9 @@ record Probe(LocalCluster cluster, int node, Frontend frontend) {
                 Batch batch = reader.poll(NativeClients.POLL);
                 if (batch != null) {
                     changes.addAll(batch.changes());
+                    if (batch.handOff() != null) {
+                        reader.pass(batch.stream());
+                    }
                 }
             }
         }
