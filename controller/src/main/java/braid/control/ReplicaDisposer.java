@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
+import braid.catalog.Fact;
 import braid.catalog.Schema;
 import braid.catalog.Schema.Holding;
 import braid.host.Disk;
@@ -297,8 +298,11 @@ final class ReplicaDisposer {
     private long lastTableOnlyIn(Shard leftOut) {
         long last = Stamps.NONE;
         for (Register register : leftOut.registers().under(Schema.FEED.prefix())) {
-            Feed feed = Records.decode(Schema.FEED.type(), requireNonNull(register.value()))
-                    .feed();
+            Fact fact = new Fact(register.key(), register.stamp(), requireNonNull(register.value()));
+            if (fact.isRemoved()) {
+                continue;
+            }
+            Feed feed = Records.decode(Schema.FEED.type(), fact.value()).feed();
             Feed present = catalog.feed(feed.id());
             if (feed.isTable() && (present == null || present.identity() != feed.identity())) {
                 last = Math.max(last, register.stamp());
