@@ -12,7 +12,7 @@ the earlier form. What it put back is marked **Restored**, and has had no second
 | No lost write is acknowledged once its disks are gone | Kafka and HTTP were excused until the last recovery command. | In part. A reply may be slow, and was true when given. | Yes for HTTP, since [the fix](bugs/acknowledged-after-its-part-was-lost.md). Kafka is excused until the first command for a data shard returns. |
 | The simulation, beside a dead node's successor | It lost no disk at that time. | No | Yes. [Fixed](bugs/successor-lost-its-disk.md), and the excuse is gone. |
 | The simulation, for the last founder | It did not empty that disk. | No | Yes. Fixed, and the excuse is gone. |
-| Kafka's `earliest` misses nothing | A partition may begin after any shard's last trim. | No | **No.** The promise has its words back, and a known issue's test holds Kafka to it. The audit still excuses it. |
+| Kafka's `earliest` misses nothing | A partition may begin after any shard's last trim. | No | The promise has its words back. Kafka [now gets an error](bugs/kafka-earliest-skips-kept-changes.md) in place of the kept changes, and the audit demands that. |
 | The audit's unbroken run from `earliest` | Changes past retention may be missing, but not inside a partition. | Yes. Shards are trimmed apart. | Yes, for all that is promised |
 | A lost Kafka write is never saved again | Allowed after a restore, for one that was sent before the backup. | Yes. The backup holds it, so it was not lost. | Nearly. The audit cannot see whether the backup held it. Its order is checked. |
 | A wrong clock loses nothing | Narrowed to one clock. | No | Yes. Fixed, and the simulation moves any clock, or most together. |
@@ -62,10 +62,21 @@ the earlier form. What it put back is marked **Restored**, and has had no second
 | `RequestsTest`, quiet lines | It asks in HTTP/1.1, since 1.0 now gets chunks too. | Outdated | Yes. `SiteTest` and `ProxyTest` ask in 1.0. |
 | `UpgradeTest`, `EventfulUpgradeTest` | `tail` gets `--pass-hand-offs`. | Outdated | Yes |
 | `HttpSecurityTest`, `WideTopicTest`, `PlacesTest`, `RaisedRetentionTest`, `DebeziumTest`, `MirrorMakerTest`, `SimKafkaMember`, and `SimCluster`'s health | More inputs or assertions. `PlacesTest` sends fewer requests, since it passed without its fix. | No | Yes, or stricter |
-| `PruningTest`, the catalog's growth | Stream 1 gets a change before each pruning. | Outdated. An idle stream now keeps a bounded number of hand-offs. | Not reviewed yet. The limit is the same, and stream 0 is idle through all moves. |
-| The audit's old layouts and uneven history, and `UnevenTrimsTest` | The cursor that must expire has missed a change, and an idle one must resume. Kafka must get an error. The flood goes on until it is trimmed. | Yes. They demanded or excused the bugs. | Not reviewed yet |
-
-Not reviewed yet: the four changes to the simulation in [its entry](simulation.md). That to `Relocation` is looser in one case.
-
-Nor these: `Outage` waits for [a slow disk's last job](bugs/absence-not-recorded-in-time.md). `StuckVoterTest` demands service where it demanded [a wait](bugs/stuck-disk-had-the-newest-entries.md).
-`SimReader` tells the checker of its cursor also when it is refused as it opens, which a cursor of a lost stream now is. The checker had taken that for a reader without one (seed 9100832).
+| `PruningTest`, the catalog's growth | Stream 1 gets a change before each pruning. | Outdated. An idle stream now keeps a bounded number of hand-offs. | Yes. The limit is the same, and stream 0 is idle through all moves. |
+| The audit's old layouts and uneven history, and `UnevenTrimsTest` | The cursor that must expire has missed a change, and an idle one must resume. Kafka must get an error. The flood goes on until it is trimmed. | Yes. They demanded or excused the bugs. | Yes. The probe now passes hand-offs, as an idle cursor must. |
+| Two known issues of kafkajs's retries | Deleted, since Apache Kafka repeats records too. | No. It does, in [an experiment](../experiments/kafka-client-faults/README.md) that the reviewer ran again. But Braid promises to save such a retry once, and neither bug is fixed. | **Restored,** with their lines in the README. |
+| The known issue of a paused node | Deleted, for the same reason. | Yes. The 3 s are promised to the library, and in that experiment Kafka took 70 s too. | Nothing replaces it. The manual describes the wait. |
+| `Relocation` | Either process may stop, if the peer has not met the new one. | In part. Both may stop, but the old one must. | **Restored:** the old one must stop. The new one still may in that case, as the docs say. |
+| `Faults`, a whole shard, and `Outage` | They wait until voters agree on the voters, and for [a slow disk's last job](bugs/absence-not-recorded-in-time.md). | Yes. The rig went beyond the faults that are promised. | Yes. No limit changed, and a wait that does not end fails the run. |
+| `LossSeries`, `History` and `SimReader` | They wait out a hand-over, trace a whole feed's cursor, and declare a cursor that is refused as it opens. | Yes. The rig threw, or judged a reader without its cursor. | Yes |
+| `StuckVoterTest`, and the model's `Healing` | They demand service where the test demanded [a wait](bugs/stuck-disk-had-the-newest-entries.md). | Outdated | Stricter. A stuck disk's own vote still makes no majority. |
+| Kafka's `RecoveryTest`, and the audit's `StopCheck` and Kafka clients | After a loss, a group may be refused a join whatever it has read. One that had got nothing before the loss may be gone. | Outdated. [A join shows no position](bugs/kafka-group-unaware-of-a-restore.md). | Stricter for groups that the backup lacks. **Looser for needless errors:** an idle group now gets one. The audit does not ask whether the group's shard was recovered, or count the refusals. |
+| `LostGroupsTest`, and the audit's `Losses` | New groups are accepted by a command, not once the retention has passed. | Yes. That let a late group skip. | Yes. Only the tests, not the audit, make a group before the command. |
+| `ProducerRecoveryTest` | Java's producer must write again by its 16th batch, not its sixth. | Outdated. [Five were too few to refuse](bugs/clock-ahead-saved-a-batch-twice.md). | Yes for repeats, and for librdkafka. Java's further errors are the fix's cost. |
+| The known issue of a producer's clock that is ahead | It became a test of 30 batches from Java's client. | Outdated | Yes for Java. **Six batches under way from a client with another name** are judged as before, and have no test. |
+| The known issue of a wide retry | Its changes have expired. | Outdated | Yes. `WideRetriesTest` has the earlier case. |
+| Eleven other known issues | They became passing tests. | Outdated | Yes. A forgotten producer's retry and Kafka's `earliest` get an error. Idle cursors and clocks that were ahead keep a narrower known issue each. |
+| Testers' scripts for `earliest` and for a survivor of 0.4.0 | An error, or a node that stops, will do. | Yes. One ignored errors, and the other waited for the stopped node. | Yes. A silent skip or a lost write fails them. |
+| `FuzzTest`, many objects | 400 became 413. | Outdated. That limit is new. | Yes. A case just below it expects 400. |
+| `TwoHistoriesTest`, the way back | The file is `go-back`, and is first tried too early. | Outdated | Stricter |
+| `RepeatedCountsTest`, `LostReadersTest`, `RestoredGroupsTest`, `PageEndTest`, `DebeziumTest`, `MirrorMakerTest` | Shared set-ups, and more inputs. | No | Yes, or stricter |

@@ -47,7 +47,7 @@ Only the third lost a change for a reader, and no random run has lost, repeated 
   stepped forward while its beat still added nearly a second. The first answer was to widen the check. That was undone, and
   the beat now adds less than half a second.
 - The rig demanded that a moved node's new process always outlive the old one. But a node whose replicas were rebuilt elsewhere has nothing to
-  catch up on, so a peer can meet the old process first, and then rightly refuses the new one as a twin. Either may now stop, but only if that
+  catch up on, so a peer can meet the old process first, and then rightly refuses the new one as a twin. The new one may now stop too, but only if that
   peer shares no shard with the node and does not know of the replacement. No test shows it: one seed did, by a close race.
 - A series of losses asked for a shard's leader during a hand-over, in the 2 ms without one. It now waits for one.
 - In 3 of 5,000 runs the checker called changes skipped that were trimmed before a read from `earliest` began. It lost track of a whole feed's

@@ -88,8 +88,8 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [kafka-earliest-skips-kept-changes](kafka-earliest-skips-kept-changes.md) | Under a limit of size, Kafka's earliest passed over changes that were kept |
 | [kafka-flood-delays-others](kafka-flood-delays-others.md) | A Kafka flood delayed other Kafka producers |
 | [kafka-group-unaware-of-a-restore](kafka-group-unaware-of-a-restore.md) | A Kafka consumer that joined its group anew after a restore was not told |
-| [kafkajs-keyed-retry](kafkajs-keyed-retry.md) | Idempotent kafkajs producers saved records with keys twice, and both sends succeeded |
-| [kafkajs-keyless-retry](kafkajs-keyless-retry.md) | Idempotent kafkajs producers repeated records without a key, and then failed for good |
+| [kafkajs-keyed-retry](kafkajs-keyed-retry.md) | Idempotent kafkajs producers saved records with keys twice, and both sends succeeded (partly open) |
+| [kafkajs-keyless-retry](kafkajs-keyless-retry.md) | Idempotent kafkajs producers repeated records without a key, and then failed for good (partly open) |
 | [kafkajs-never-got-in-step](kafkajs-never-got-in-step.md) | One refused record made an idempotent kafkajs producer fail for good |
 | [keyless-record-changed-partition](keyless-record-changed-partition.md) | A Kafka record without a key was read in another partition than its producer chose |
 | [lag-of-new-streams](lag-of-new-streams.md) | The metrics and the doctor left out a stopped group's lag in new streams |

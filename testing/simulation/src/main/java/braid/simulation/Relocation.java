@@ -66,9 +66,9 @@ final class Relocation {
 
         // If the node's replicas were rebuilt elsewhere, the peer may never have met its new process. It then admits
         // the old one, and rightly refuses the new one as a twin.
-        boolean eitherMayStop = !shareAShard(moved, peer)
+        boolean bothMayStop = !shareAShard(moved, peer)
                 && !(peer.isRunning() && peer.node().shards().replicas().isReplaced(moved.id(), oldProcess));
-        moved.mayBeRefused(eitherMayStop);
+        moved.mayBeRefused(bothMayStop);
         log.accept(old.name() + " meets " + peer.name() + ", which is cut from the others");
         for (SimNode other : cluster.nodes) {
             if (other != peer) {
@@ -82,14 +82,11 @@ final class Relocation {
         world.runFor(CUT_MICROS);
         network.heal();
         moved.resolveTo(moved.host, peer);
-        if (eitherMayStop) {
-            cluster.await("either process to stop", () -> !old.isUp() || !moved.host.isUp(), cluster::toString);
-            log.accept(old.name() + " is switched off, and " + moved.name() + " starts again");
-            old.crash();
+        cluster.await("the old process to stop", () -> !old.isUp(), cluster::toString);
+        if (bothMayStop) {
+            log.accept(moved.name() + " starts again");
             moved.mayBeRefused(false);
             moved.restart();
-        } else {
-            cluster.await("the old process to stop", () -> !old.isUp(), cluster::toString);
         }
     }
 

@@ -119,6 +119,17 @@ class KnownIssuesTest extends Story {
         assertThat(changed).as(SYMPTOM).isCompleted();
     }
 
+    /** Another send, which hangs at the dead node, holds the number that kafkajs took back. */
+    @ExpectedToFail
+    void aKafkajsRetryThatComesWithTheNextNumberIsSavedOnce() {
+        start(3, 2, 20, 1);
+        world.await(produce(0, record(1, 0, 0, 0, 1_000)));
+
+        world.await(produce(0, record(1, 0, 1, 0, 2_000)));
+
+        assertThat(read(ReadOptions.feed("changes").untilNow())).as(SYMPTOM).hasSize(1);
+    }
+
     @ExpectedToFail
     void aKafkaProducerOfAHealthyShardNeedsNoOtherShard() {
         start(6, 6, 60, 6);
