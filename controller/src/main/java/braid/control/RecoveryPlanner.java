@@ -1,5 +1,6 @@
 package braid.control;
 
+import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.catalog.Schema;
 import braid.catalog.Schema.Holding;
@@ -131,7 +132,7 @@ final class RecoveryPlanner {
                             .formatted(Words.shards(List.of(shard)), survivor, missing));
         }
         // The rest of its log is kept too, but a deposed leader's may differ from what the others committed.
-        long safe = best == null ? Stamps.NONE : safePoint(best, found);
+        long safe = best == null ? Stamps.NONE : Math.min(safePoint(best, found), sharedWithPresentEra(best));
         return new Recovered(
                 shard,
                 survivor,
@@ -170,6 +171,21 @@ final class RecoveryPlanner {
         return ends.values().stream()
                 .filter(end -> best.members().hasMajority(node -> ends.getOrDefault(node, Stamps.NONE) >= end))
                 .reduce(best.commitStamp(), Math::max);
+    }
+
+    /**
+     * Returns a stamp up to which a log has what the present era's readers have seen, if it goes that far. A log of an ended era
+     * parted from theirs at an earlier recovery's safe point. The catalog does not say at which, so the lowest counts.
+     */
+    private long sharedWithPresentEra(ReplicaStatus log) {
+        int shard = log.shard();
+        if (shard == Catalog.SHARD || !Succession.of(catalog, shard).hasEnded(log.lastTerm())) {
+            return Long.MAX_VALUE;
+        }
+        return Catalog.Recovery.concerning(List.of(shard), catalog.recoveries()).stream()
+                .mapToLong(recovery -> recovery.keptIn(shard))
+                .min()
+                .orElse(Stamps.NONE);
     }
 
     /** Until a recovery is carried out, the nodes that it left out keep their replicas, and may be the better choice. */

@@ -6,6 +6,7 @@ import braid.catalog.Catalog;
 import braid.catalog.Schema.Holding;
 import braid.client.Admin;
 import braid.model.ErrorCode;
+import braid.model.Stamps;
 import braid.protocol.AdminProtocol.ClusterStatus;
 import braid.replication.ReplicationProtocol.PeerMessage;
 import braid.wire.Bytes;
@@ -232,6 +233,12 @@ class TwoHistoriesTest {
         cluster.awaitStatus(ClusterStatus::healthy);
 
         assertEveryNodeFollows(0, 1, 2, 3, 4, 5);
+        // Both recoveries vouch for nothing: the first began empty, and readers have since read its history.
+        assertThat(cluster.copy(3).recoveries())
+                .filteredOn(recovery -> theirs.contains(recovery.shard()))
+                .hasSize(2 * theirs.size())
+                .extracting(Catalog.Recovery::stamp)
+                .containsOnly(Stamps.NONE);
     }
 
     /** A start does not apply the last entry of a log, since only a later one would say that it is committed. */
