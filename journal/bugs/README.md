@@ -217,6 +217,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [valid-token-blamed](valid-token-blamed.md) | Kafka producers were told that a valid token had no right, and dropped records |
 | [way-back-deleted-what-it-kept](way-back-deleted-what-it-kept.md) | The manual's way back for some shards deleted the history that it was to keep |
 | [way-back-emptied-other-shards](way-back-emptied-other-shards.md) | The manual's way back to another history destroyed the other shards |
+| [way-back-safe-point-too-late](way-back-safe-point-too-late.md) | After the way back to an ended history, a Kafka consumer skipped kept records and kept lost ones |
 | [worker-charged-for-idle-streams](worker-charged-for-idle-streams.md) | An HTTP worker of many streams got 429 for good |
 | [workers-unaware-of-a-loss](workers-unaware-of-a-loss.md) | Workers went on unaware after a restore or a recovery, or saved a checkpoint of the lost history |
 | [write-after-move-in-old-stream](write-after-move-in-old-stream.md) | A write that was sent after a move had returned went to the old stream |
