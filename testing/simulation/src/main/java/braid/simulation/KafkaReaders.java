@@ -1,8 +1,16 @@
 package braid.simulation;
 
+import static braid.model.Invariants.check;
 import static org.apache.kafka.common.requests.ListOffsetsRequest.EARLIEST_TIMESTAMP;
+import static org.apache.kafka.common.requests.ListOffsetsRequest.LATEST_TIMESTAMP;
 
+import braid.link.Futures;
+import braid.model.ErrorCode;
 import braid.model.Feed;
+import braid.model.Position;
+import braid.model.Stamps;
+import braid.protocol.KafkaProtocol.FindOffset;
+import braid.protocol.Numbering;
 import braid.testing.SimHost;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +31,7 @@ final class KafkaReaders implements Readers {
     private final List<SimKafkaConsumer> lone = new ArrayList<>();
     private final List<SimKafkaMember> members = new ArrayList<>();
     private final List<SimKafkaMember.Team> teams = new ArrayList<>();
+    private boolean settled;
 
     /** Keeps their machines in {@code clients}. A group must see every change, so it needs a run that keeps them all. */
     KafkaReaders(SimCluster cluster, Feed feed, boolean withGroup, List<SimHost> clients, Consumer<String> log) {
@@ -42,7 +51,7 @@ final class KafkaReaders implements Readers {
         }
     }
 
-    /** Crashes a member, or has a consumer seek: back a little, or to the beginning of any partition. */
+    /** Crashes a member, or has a consumer seek: back a little, to an edge of any partition, to a time, or to any reader's cursor. */
     @Override
     public void disturb() {
         if (!members.isEmpty() && cluster.random().nextInt(3) == 0) {
@@ -59,16 +68,54 @@ final class KafkaReaders implements Readers {
         boolean goesBack = before.offset() > 0
                 && cluster.history.loss() == null
                 && cluster.random().nextBoolean();
+        int partition = cluster.random().nextInt(partitions);
         lone.set(
                 seat,
                 goesBack
                         ? consumer(seat, before.partition, cluster.random().nextLong(before.offset()))
-                        : consumer(seat, cluster.random().nextInt(partitions), EARLIEST_TIMESTAMP));
+                        : consumer(seat, partition, cluster.pick(List.of(EARLIEST_TIMESTAMP, LATEST_TIMESTAMP))));
+        if (cluster.history.loss() == null && cluster.random().nextBoolean()) {
+            long millis = cluster.operatorHost.loop().wallMicros() / 1000
+                    - cluster.random().nextLong(3_000);
+            seek(
+                    seat,
+                    partition,
+                    Bookmark.sometimes(cluster)
+                            .map(bookmark -> bookmark.cursor().position())
+                            .orElse(Position.endOf(Stamps.ofMillis(millis) - 1)));
+        }
+    }
+
+    /** Finds an offset as {@code group seek} does. One for a position beyond the end is the end, and is not used. */
+    private void seek(int seat, int partition, Position position) {
+        SimKafkaConsumer present = lone.get(seat);
+        Futures.whenDone(
+                cluster.operatorHost.loop(),
+                cluster.operator.call(FindOffset.after(feed.id(), partition, position)),
+                found -> {
+                    if (!settled
+                            && lone.get(seat) == present
+                            && cluster.history.loss() == null
+                            && found.stamp() == position.stamp()) {
+                        present.stop();
+                        present.reading.onAbandoned();
+                        lone.set(
+                                seat,
+                                consumer(seat, partition, Numbering.of(found).offsetAt(found.changes())));
+                        lone.get(seat).reading.startsAfter(position);
+                    }
+                },
+                refusal -> check(
+                        refusal.isRetryable()
+                                || (refusal.code() == ErrorCode.CURSOR_EXPIRED && cluster.trimmableWrites() > 0),
+                        "A seek was refused for good",
+                        refusal));
     }
 
     /** Starts anew the consumers that have stopped, or that a restore may have misled without anyone's knowing. */
     @Override
     public void settle() {
+        settled = true;
         for (int seat = 0; seat < LONE_CONSUMERS; seat++) {
             SimKafkaConsumer before = lone.get(seat);
             if (before.isStopped() || before.reading.spansARestore()) {

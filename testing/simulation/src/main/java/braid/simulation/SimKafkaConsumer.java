@@ -49,7 +49,7 @@ final class SimKafkaConsumer {
     private long offset;
     private boolean stopped;
 
-    /** Starts at an offset, or at {@code EARLIEST_TIMESTAMP}. */
+    /** Starts at an offset, at {@code EARLIEST_TIMESTAMP} or at {@code LATEST_TIMESTAMP}. */
     SimKafkaConsumer(
             SimCluster cluster, SimHost host, Feed feed, int partition, long offset, Consumer<Write> onRecord) {
         RandomGenerator random = cluster.random();
@@ -96,7 +96,7 @@ final class SimKafkaConsumer {
                 client.host.loop(),
                 node.thenCompose(address -> {
                     leader = address;
-                    return offset == EARLIEST_TIMESTAMP ? findStart(address) : fetch(address);
+                    return offset < 0 ? findStart(address) : fetch(address);
                 }),
                 done -> poll(),
                 refusal -> {
@@ -106,13 +106,18 @@ final class SimKafkaConsumer {
     }
 
     private CompletableFuture<Void> findStart(String address) {
-        var asked = new ListOffsetsPartition().setPartitionIndex(partition).setTimestamp(EARLIEST_TIMESTAMP);
+        var asked = new ListOffsetsPartition().setPartitionIndex(partition).setTimestamp(offset);
         var request = new ListOffsetsRequestData()
                 .setTopics(List.of(new ListOffsetsTopic().setName(feed.name()).setPartitions(List.of(asked))));
         return client.call(address, request, 6, ListOffsetsResponseData.class).thenAccept(reply -> {
             var answer = reply.topics().get(0).partitions().get(0);
-            check(unlessRetriable(answer.errorCode()) == Errors.NONE, "The earliest offset was refused", this, answer);
-            check(answer.offset() == 0 || cluster.plan.trims(), "A partition begins late", this, answer);
+            check(unlessRetriable(answer.errorCode()) == Errors.NONE, "An edge was refused", this, answer);
+            if (offset == EARLIEST_TIMESTAMP) {
+                check(answer.offset() == 0 || cluster.plan.trims(), "A partition begins late", this, answer);
+                reading.startsAtEarliest(cluster.trimmableWrites());
+            } else {
+                reading.startsAtLatest();
+            }
             offset = answer.offset();
         });
     }

@@ -16,6 +16,7 @@ import braid.model.Cursor;
 import braid.model.ErrorCode;
 import braid.model.Feed;
 import braid.model.Position;
+import braid.model.Stamps;
 import braid.simulation.check.TeamLog;
 import braid.simulation.check.Write;
 import braid.testing.SimHost;
@@ -50,8 +51,10 @@ final class SimTeam {
     }
 
     Worker addWorker(UnaryOperator<GroupOptions> choice) {
+        // The earliest change would pass over what is trimmed before the first worker has joined.
+        Start start = cluster.plan.trims() ? Start.afterStamp(Stamps.NONE) : Start.earliest();
         GroupOptions options =
-                GroupOptions.of(name, feed.name()).startingAt(Start.earliest()).sessionTimeout(SESSION);
+                GroupOptions.of(name, feed.name()).startingAt(start).sessionTimeout(SESSION);
         Worker worker = new Worker(choice.apply(database == null ? options : options.ownCursors(database)));
         workers.add(worker);
         return worker;
@@ -72,7 +75,7 @@ final class SimTeam {
     }
 
     boolean isCaughtUp() {
-        return firstMissing() == null;
+        return log.hasExpired() || firstMissing() == null;
     }
 
     @Override
@@ -135,14 +138,17 @@ final class SimTeam {
                         joined.onReady(this::drain);
                     },
                     refusal -> {
-                        check(refusal.isRetryable(), "A worker was refused for good", refusal.code(), refusal);
-                        join();
+                        if (refusal.isRetryable()) {
+                            join();
+                        } else {
+                            onEnded(refusal);
+                        }
                     });
         }
 
         private void drain() {
             while (member != null && !stalled) {
-                Batch batch = member.poll();
+                Batch batch = poll(member);
                 if (batch == null) {
                     return;
                 }
@@ -153,6 +159,25 @@ final class SimTeam {
                     reportDone(member, batch.cursor());
                 }
             }
+        }
+
+        private @Nullable Batch poll(GroupWorker from) {
+            try {
+                return from.poll();
+            } catch (BraidException refusal) {
+                onEnded(refusal);
+                return null;
+            }
+        }
+
+        private void onEnded(BraidException why) {
+            check(
+                    why.code() == ErrorCode.CURSOR_EXPIRED && cluster.trimmableWrites() > 0,
+                    "A worker was refused for good",
+                    why.code(),
+                    why);
+            member = null;
+            log.onExpired();
         }
 
         private void process(Change change) {

@@ -98,10 +98,10 @@ public final class Simulation {
             scatter(pick(0, 0, 0, 1, 2), stormMicros, operator::changeNodes);
             scatter(pick(0, 1), stormMicros, operator::addFeed);
         }
-        // A team must see every change, so it takes part only where none is trimmed or lost.
+        // A team must see every change. The library's may be told instead that one was trimmed.
         boolean withTeams = !cluster.plan.trims() && !disastrous;
         List<Readers> others =
-                new ArrayList<>(withTeams ? List.of(new Turnover(cluster, changes, clients, log)) : List.of());
+                new ArrayList<>(!disastrous ? List.of(new Turnover(cluster, changes, clients, log)) : List.of());
         others.add(new KafkaReaders(cluster, changes, withTeams, clients, log));
         others.add(new HttpReaders(cluster, changes, withTeams, clients));
         others.forEach(each -> scatter(pick(0, 3, 10), stormMicros, each::disturb));

@@ -4,9 +4,11 @@ import static braid.protocol.KafkaProtocol.SHIFT_STEP;
 import static braid.simulation.check.Promises.require;
 
 import braid.model.Feed;
+import braid.model.Position;
 import braid.model.View;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +28,8 @@ public final class PartitionReading {
     private long refusedOffset = -1;
     private int trimmableAtRefusal;
     private boolean abandoned;
+    private Predicate<Write> mayPassOver = write -> true;
+    private Predicate<Write> mayGet = write -> true;
 
     PartitionReading(History history, String reader, int feed, int stream) {
         this.history = history;
@@ -33,6 +37,24 @@ public final class PartitionReading {
         this.feed = feed;
         this.stream = stream;
         this.openedAt = history.now();
+    }
+
+    /** The consumer asked for the beginning, when retention can have taken only the run's first so many writes. */
+    public void startsAtEarliest(int trimmableWrites) {
+        mayPassOver = write -> write.id < trimmableWrites;
+    }
+
+    /** The consumer asked for the end, and has just been told. */
+    public void startsAtLatest() {
+        long now = history.now();
+        mayPassOver = write -> write.sentAt < now;
+        mayGet = write -> write.acknowledgedAt > openedAt;
+    }
+
+    /** The consumer was given its offset for a cursor or a time. */
+    public void startsAfter(Position position) {
+        mayPassOver = write -> !position.isBefore(write.position());
+        mayGet = mayPassOver.negate();
     }
 
     /** The consumer was due {@code due}, and got a record with this offset and this sequence number in its header. */
@@ -74,6 +96,9 @@ public final class PartitionReading {
         Loss loss = history.loss();
         Delivery stray = firstStray(whole, saved);
         if (stray == null) {
+            if (loss == null) {
+                verifyStart(saved);
+            }
             // An offset is the count before a change, and changes of unknown place may come before that one.
             boolean mayBeTrimmed = saved.stream()
                             .skip(Math.max(0, refusedOffset - unplacedIn(whole)))
@@ -93,6 +118,15 @@ public final class PartitionReading {
                 "A consumer went on from lost changes to a new era",
                 this,
                 stray);
+    }
+
+    private void verifyStart(List<Write> saved) {
+        int first = delivered.isEmpty() ? -1 : saved.indexOf(delivered.get(0).write);
+        if (first >= 0) {
+            require(mayGet.test(saved.get(first)), "A consumer began too early", this, saved.get(first));
+            saved.subList(0, first)
+                    .forEach(write -> require(mayPassOver.test(write), "A start skipped a change", this, write));
+        }
     }
 
     /** Returns the first record that is not where the saved changes have it. */
