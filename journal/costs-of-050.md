@@ -12,8 +12,10 @@ All runs are from an otherwise idle virtual machine with 32 cores, which held ev
 | With the first fixes (ad55e218) | 37.4, 36.6, 36.1 | 6.59, 6.23, 6.12 | 25.5, 24.1, 25.1 | 2.92, 2.80, 2.78 |
 | 0.4.0, on another such machine | 35.8, 37.1, 36.1 | 6.14, 6.60, 6.30 | 24.3, 23.9, 22.3 | 2.86, 2.75, 2.70 |
 | Beside that, with the later fixes (d0d817cb) | 36.4, 36.6, 37.1 | 6.37, 6.58, 6.68 | 24.1, 23.7, 25.3 | 2.82, 2.78, 2.88 |
+| 0.4.0, on a third | 51.2, 35.8, 37.6 | 7.60, 6.12, 6.77 | 25.6, 24.4, 24.1 | 2.94, 2.91, 2.76 |
+| Beside that, with still later fixes (a5183037) | 37.9, 37.9, 36.9 | 6.81, 6.87, 6.48 | 24.8, 25.3, 25.2 | 2.80, 2.93, 2.93 |
 
-Each median lies within 0.4.0's own range. Each [bug's file](bugs/README.md) has what its fix costs in round trips and availability.
+Each median lies within 0.4.0's own range, though the last pair's is wide: its host kept the first run waiting. Without that run, 0.4.0 is about 1 ms and 0.3 cores lower. Each [bug's file](bugs/README.md) has what its fix costs in round trips and availability.
 
 ## Bounds that had been broken
 
@@ -28,7 +30,7 @@ Three runs of fb7e67f4. The host kept the virtual cores waiting for 80, 44 and 9
 | Sixty teams of HTTP workers, at a tenth of the rate | `tidewell-3-nodes`, `--http workers` | 1 s | 1,073, 1,114, 1,114 | No. The p99 was 137 to 148 ms. |
 | Sixty Kafka teams that start at once | `tidewell-3-nodes`, no warm-up, `--braid-door read` | 1 s | 25,297, 19,005, 1,663 | No |
 
-The workers' second was [a stall](bugs/slow-stream-lost-every-page.md), and is fixed. The Kafka teams were run again on 56b57d25, in turn with Apache Kafka 4 and the same clients:
+The workers' second was [a stall](bugs/slow-stream-lost-every-page.md), and is fixed: a5183037 had longest waits of 198, 193 and 184 ms. The Kafka teams were run again on 56b57d25, in turn with Apache Kafka 4 and the same clients:
 
 | | Longest wait, ms | Client cores | Server cores |
 | --- | --- | --- | --- |

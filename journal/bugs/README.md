@@ -159,6 +159,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [replica-without-history](replica-without-history.md) | A replica without its history counted as a sound copy |
 | [reset-to-latest-skipped](reset-to-latest-skipped.md) | A Kafka group that kafkajs had reset to the latest skipped later records |
 | [resize-left-streams-uneven](resize-left-streams-uneven.md) | Repeated resizes left streams uneven |
+| [resize-stopped-groups](resize-stopped-groups.md) | After a resize, groups that found no room stood still |
 | [restart-beside-bad-link](restart-beside-bad-link.md) | One bad link and one restart stopped shards |
 | [restart-beside-full-disk](restart-beside-full-disk.md) | With one full disk, an approved restart left shards without a leader |
 | [restart-deleted-writes-after-a-recovery](restart-deleted-writes-after-a-recovery.md) | A restart made given-up nodes delete the writes that they had taken after a recovery |

@@ -18,7 +18,7 @@ reader it read at twice the rate of the writes. So a shared read may still [hold
 
 **Tried.** With windows eight times as large only the reader of pages expired. But the load had fallen, and the next run did the same without them, so they were not kept.
 
-**With cores to spare it passes.** At a load of about 30 on 32 cores, seed 2492 passed with no expiry at all. At a load of 70, a thread that logged progress showed the live readers
+**With cores to spare it passes.** At a load of about 30 on 32 cores, seeds 2492 and 2493 passed with no expiry at all. Beside `heavy`, the reader of pages expired with seed 1. At a load of 70, a thread that logged progress showed the live readers
 getting about 40% of the writes from the start. On an idle machine a benchmark of one stream over all shards, at 72 MB a second of values, had live waits under 80 ms, and a late team
 caught up at 2.7 times the rate of the writes, in three runs. So the cause is most likely the fixed window of each hop, when a round trip takes tens of milliseconds.
 

@@ -8,6 +8,6 @@
 
 **Fix.** The record of a recovery has the lead of that moment, and no larger one is subtracted. Where it is not known, none is, which errs towards keeping.
 
-**Cost.** One field. After a shift, a node may stop needlessly if the recovery was of the catalog, or was itself lost.
+**Cost.** One field. After a shift, a node may stop needlessly if the recovery was itself lost.
 
 **Test.** `TwoHistoriesTest.alsoIfTheOthersClocksHaveGoneBackInBetween`.

@@ -9,5 +9,6 @@
 **Fix.** The refusal notes the loss with each topic that the group has or asks for. A partition without a commit starts by that note from then on.
 
 **Cost.** Such a group that never commits keeps starting at the oldest record, and gets the error once that has expired. A seek or a drop ends that.
+A tester showed that a really new group which was refused before the acceptance is treated so too. Nothing tells the two apart, so the log and the manual say to drop it.
 
 **Test.** `LostGroupsTest.aKafkaGroupThatHasOnlyBeenToldSkipsNothingOnceNewOnesAreAccepted`.

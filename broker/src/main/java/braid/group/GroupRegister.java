@@ -175,7 +175,11 @@ final class GroupRegister {
         Bytes value = tidied == null ? null : Records.encode(GroupRecord.class, tidied);
         long before = GroupRoom.weightOf(register == null ? null : register.value());
         long after = GroupRoom.weightOf(value);
-        BraidException full = room.refusalOf(before, after);
+        GroupRecord present = stored();
+        boolean gainsStreams = present != null
+                && tidied != null
+                && tidied.seats().size() > present.seats().size();
+        BraidException full = room.refusalOf(before, after, gainsStreams);
         if (full != null
                 && before > 0
                 && draft != null

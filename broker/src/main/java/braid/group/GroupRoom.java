@@ -26,6 +26,9 @@ final class GroupRoom implements Shards.Observer {
     /** Groups that exist get a little more, since one of Kafka clients is made empty and then grows. */
     private static final int PART_OF_HEAP_FOR_GROWTH = 10;
 
+    /** A group that cannot follow its feed's resize stands still, so that gets as much as a node can bear. */
+    private static final int PART_OF_HEAP_FOR_STREAMS = 3;
+
     /** Enough for one more worker, or for offsets that take more digits. Never refused. */
     private static final int SLIGHT_BYTES = 1 << 10;
 
@@ -79,12 +82,13 @@ final class GroupRoom implements Shards.Observer {
 
     /** Returns why a group may not go from one weight to another, or null if it may. */
     @Nullable
-    BraidException refusalOf(long before, long after) {
+    BraidException refusalOf(long before, long after, boolean gainsStreams) {
         if (before > 0 && after - before <= SLIGHT_BYTES) {
             return null;
         }
         long heap = context.host().heapBytes();
-        if (after == 0 || used() + after - before <= heap / (before == 0 ? PART_OF_HEAP : PART_OF_HEAP_FOR_GROWTH)) {
+        int part = before == 0 ? PART_OF_HEAP : gainsStreams ? PART_OF_HEAP_FOR_STREAMS : PART_OF_HEAP_FOR_GROWTH;
+        if (after == 0 || used() + after - before <= heap / part) {
             return null;
         }
         return new BraidException(

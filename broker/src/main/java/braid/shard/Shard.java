@@ -28,6 +28,7 @@ import braid.shard.ShardProtocol.Raise;
 import braid.wire.Bytes;
 import braid.wire.MalformedException;
 import braid.wire.Records;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -139,6 +140,19 @@ public final class Shard implements StateMachine {
                 .mapToLong(Entry::stamp)
                 .max()
                 .orElseGet(logs::lastStamp);
+    }
+
+    /** Returns the registers under a prefix, followed by the values that entries which are not yet applied would set. */
+    public List<Registers.Register> loggedRegisters(String prefix) {
+        List<Registers.Register> all = new ArrayList<>(registers.under(prefix));
+        for (Entry entry : replica.unapplied()) {
+            if (commandOf(entry) instanceof Update update) {
+                update.puts().stream()
+                        .filter(put -> put.key().startsWith(prefix) && put.value() != null)
+                        .forEach(put -> all.add(new Registers.Register(put.key(), entry.stamp(), put.value())));
+            }
+        }
+        return all;
     }
 
     private static @Nullable Command commandOf(Entry entry) {

@@ -95,8 +95,10 @@ final class CatalogRecovery {
                 || (Eras.isDated(term) && succession.lacks(term))
                 || (own.replica().members().voters().equals(alone) && !named.isEmpty() && !named.equals(alone));
         List<Integer> missing = step == null ? List.of() : step.missing();
-        Consumer<Draft> recordEra =
-                draft -> draft.put(Succession.KIND, Catalog.SHARD, succession.then(term, 0, named, missing));
+        Consumer<Draft> recordEra = draft -> draft.put(
+                Succession.KIND,
+                Catalog.SHARD,
+                succession.then(term, 0, named, missing, catalog.dates().leadMillis()));
         if (!unrecorded && !catalog.edition().isAfter(editionOf(own))) {
             return succession.lacks(term) ? editor.edit(recordEra) : completedFuture(null);
         }

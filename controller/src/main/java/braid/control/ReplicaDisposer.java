@@ -297,7 +297,7 @@ final class ReplicaDisposer {
     /** Returns the stamp of a catalog's last table that the present one lacks. Its changes are lost with it, in every shard. */
     private long lastTableOnlyIn(Shard leftOut) {
         long last = Stamps.NONE;
-        for (Register register : leftOut.registers().under(Schema.FEED.prefix())) {
+        for (Register register : leftOut.loggedRegisters(Schema.FEED.prefix())) {
             Fact fact = new Fact(register.key(), register.stamp(), requireNonNull(register.value()));
             if (fact.isRemoved()) {
                 continue;

@@ -183,6 +183,54 @@ class TwoHistoriesTest {
         assertThat(cluster.readAll("payroll")).containsExactly("salary");
     }
 
+    @Test
+    void alsoIfTheTableIsItsLastEntryAndSoIsNotAppliedAtAStart() {
+        begin(3);
+        cluster.kill(1);
+        cluster.runFor(11_000);
+        cluster.kill(0, 2);
+        cluster.start(1);
+        cluster.runFor(3_000);
+        cluster.await(cluster.connect(1).admin().recover(Catalog.SHARD));
+        cluster.kill(1);
+        cluster.runFor(2_000);
+        start(0, 2);
+        cluster.runFor(20_000);
+        cluster.await(cluster.connect(0).admin().createTable("payroll", 48));
+        cluster.kill(0, 2);
+
+        cluster.start(1);
+        cluster.runFor(3_000);
+        start(0, 2);
+        cluster.runFor(20_000);
+
+        assertThat(cluster.refusals).containsOnlyKeys("db0", "db2");
+    }
+
+    @Test
+    void aTableFromBeforeTheRecoveryStopsNobodyThoughTheStampsLeadTheClocks() {
+        begin(3);
+        for (Duration offset : List.of(Duration.ofHours(1), Duration.ZERO)) {
+            IntStream.range(0, 3).forEach(node -> cluster.host(node).setClockOffset(offset));
+            cluster.runFor(3_000);
+            kept.addAll(writeAfresh("at" + offset));
+        }
+        cluster.world.runUntil(() -> cluster.copy(0).dates().leadMillis() > 0);
+        cluster.runFor(3_000);
+        cluster.kill(0);
+        cluster.await(cluster.connect(1).admin().createTable("lost", 48));
+        cluster.runFor(3_000);
+        cluster.kill(1, 2);
+        cluster.start(0);
+        cluster.runFor(3_000);
+        cluster.await(cluster.connect(0).admin().recoverAll());
+
+        start(1, 2);
+        cluster.runFor(20_000);
+
+        assertThat(cluster.refusals).isEmpty();
+    }
+
     /** They have no replica of the catalog or of the other shards, so no folder may be emptied. */
     @Test
     void theWayBackForSomeShardsKeepsTheOthers() {

@@ -2,6 +2,7 @@ package braid.group;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import braid.client.GroupOptions;
 import braid.client.Start;
 import braid.group.CoordinatorProtocol.Forward;
 import braid.model.BraidException;
@@ -73,6 +74,23 @@ class MemoryTest {
 
         assertThat(rig.world.await(groups.show("grown")).streams()).hasSize(48);
         rig.world.await(groups.drop("grown"));
+    }
+
+    @Test
+    void aGroupFollowsAResizeThoughThereIsNoRoomForNewOnes() {
+        restartWith(SMALL_HEAP);
+        rig.world.await(rig.client.admin().createFeed("narrow", List.of("orders"), 1));
+        List<String> names = IntStream.range(0, 12).mapToObj(i -> "grown" + i).toList();
+        names.forEach(name -> rig.world.await(groups.checkpoints(name, "narrow", Start.earliest())));
+        fill();
+        rig.world.await(rig.client.admin().resize("narrow", 48));
+
+        for (String name : names) {
+            rig.world.await(rig.client.joinAsync(GroupOptions.of(name, "narrow")));
+            assertThat(rig.world.await(groups.show(name)).streams())
+                    .hasSize(48)
+                    .noneMatch(stream -> stream.worker().isEmpty());
+        }
     }
 
     @Test

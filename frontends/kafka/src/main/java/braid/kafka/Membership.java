@@ -107,7 +107,9 @@ final class Membership {
             Call<JoinGroupRequestData> call, StoredGroup stored, Profile profile, Line line, GroupTicket ticket) {
         call.complain("is told that group '" + call.request().groupId()
                 + "' may have processed records which a restore or a forced recovery gave up. Its next join is accepted."
-                + (stored.exists() ? "" : " If the group is new, see 'braid group accept-new'."));
+                + (stored.exists()
+                        ? ""
+                        : " If the group is new, run 'braid group accept-new', and then drop the group."));
         if (ticket.mayBeOfALostGroup()) { // It is listed from now on, so an operator may take it for one that is back.
             stored.group.doubt(profile, call.request().protocolType(), line, ticket.lostAfter());
         }

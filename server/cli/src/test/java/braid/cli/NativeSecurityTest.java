@@ -56,6 +56,7 @@ import braid.wire.Bytes;
 import braid.wire.Message;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -342,12 +343,25 @@ final class NativeSecurityTest extends SecuredFixture {
     void noFileOfANodeHoldsASecret() throws IOException {
         Issued key = cluster.token(Level.READ, "orders");
         keysIn(cluster.connect(key), "orders");
-        try (Stream<Path> paths = Files.walk(cluster.nodes.folder().resolve("node0"))) {
-            for (Path file : paths.filter(Files::isRegularFile).toList()) {
-                String content = Files.exists(file) ? Files.readString(file, ISO_8859_1) : "";
-                assertThat(content.contains(key.secret())).as(file.toString()).isFalse();
+        assertThat(filesWith("", cluster.nodes.folder().resolve("node0"))).isNotEmpty();
+        assertThat(filesWith(key.secret(), cluster.nodes.folder().resolve("node0")))
+                .isEmpty();
+    }
+
+    /** A running node renames and deletes files meanwhile. */
+    private static List<Path> filesWith(String text, Path path) throws IOException {
+        List<Path> found = new ArrayList<>();
+        try (Stream<Path> inside = Files.isDirectory(path) ? Files.list(path) : Stream.empty()) {
+            for (Path each : inside.toList()) {
+                found.addAll(filesWith(text, each));
             }
+            if (Files.isRegularFile(path) && Files.readString(path, ISO_8859_1).contains(text)) {
+                found.add(path);
+            }
+        } catch (NoSuchFileException gone) {
+            return List.of();
         }
+        return found;
     }
 
     private void describeWith(Credentials credentials) {
