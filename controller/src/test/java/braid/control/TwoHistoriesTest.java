@@ -218,8 +218,10 @@ class TwoHistoriesTest {
         cluster.world.runUntil(() -> cluster.copy(0).dates().leadMillis() > 0);
         cluster.runFor(3_000);
         cluster.kill(0);
-        cluster.await(cluster.connect(1).admin().createTable("lost", 48));
-        cluster.runFor(3_000);
+        for (String table : List.of("lost", "also-lost")) { // The catalog's own stamps lead only from the second.
+            cluster.await(cluster.connect(1).admin().createTable(table, 48));
+            cluster.runFor(3_000);
+        }
         cluster.kill(1, 2);
         cluster.start(0);
         cluster.runFor(3_000);
