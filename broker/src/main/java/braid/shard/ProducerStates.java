@@ -89,6 +89,7 @@ final class ProducerStates {
             if (numbers > MAX_NUMBERS && session.receipts.numbers() > MAX_NUMBERS / MAX_SESSIONS) {
                 numbers -= session.receipts.numbers();
                 session.receipts.strip();
+                numbers += session.receipts.numbers();
             }
         }
     }

@@ -26,6 +26,9 @@ final class Receipts {
     /** Ends the numbers of a receipt that has only each partition's first. */
     static final long ONLY_FIRSTS = -1;
 
+    /** No HTTP request makes more batches for one shard: it has 16 MiB, and any two in a row have over 1.1 MiB. */
+    private static final int MAX_STRIPPED = 32;
+
     private static final int NUMBER = 0;
     private static final int STAMP = 1;
     private static final int CHECKSUM = 2;
@@ -114,14 +117,19 @@ final class Receipts {
         }
     }
 
-    /** Keeps only the last receipt, and not its sequence numbers. */
+    /** Keeps only the last few receipts, and not their sequence numbers. */
     void strip() {
-        rows = Arrays.copyOfRange(rows, last, last + SEQUENCES);
-        rows[COUNT] = 0;
+        for (; size > MAX_STRIPPED; size--) {
+            first = next(first);
+        }
+        long[] stripped = new long[size * SEQUENCES];
+        for (int row = first, to = 0; row < end; row = next(row), to += SEQUENCES) {
+            System.arraycopy(rows, row, stripped, to, COUNT);
+        }
+        rows = stripped;
         first = 0;
-        last = 0;
-        end = SEQUENCES;
-        size = 1;
+        end = stripped.length;
+        last = end - SEQUENCES;
     }
 
     boolean isStripped() {

@@ -107,6 +107,24 @@ class ProducerStatesTest {
     }
 
     @Test
+    void aCheckpointStaysSmallThoughEveryWriterHasManyBatchesUnacknowledged() {
+        long stamp = Long.MAX_VALUE / 2;
+        for (int session = 1; session <= 10_000; session++) {
+            for (int number = 1; number <= 64; number++) {
+                save(batch(session, 0, number), ++stamp, new long[] {stamp});
+            }
+        }
+        sessions.limitReceipts();
+
+        assertThat(Records.encode(ProducerStates.Saved.class, sessions.toCheckpoint())
+                        .length())
+                .isLessThan(8 << 20);
+        assertThat(offer(batch(1, 0, 1), ++stamp).failure().code()).isEqualTo(ErrorCode.WRITER_FORGOTTEN);
+        assertThat(offer(batch(1, 0, 64), ++stamp).failure().code()).isEqualTo(ErrorCode.WRITER_FORGOTTEN);
+        assertThat(offer(batch(1, 0, 65), ++stamp).stamp()).isEqualTo(stamp);
+    }
+
+    @Test
     void aSmallReceiptOutlastsLargeOnesOfOtherWriters() {
         save(batch(1, 0, 1), 1, new long[] {7});
         for (int session = 2; session <= 30; session++) {

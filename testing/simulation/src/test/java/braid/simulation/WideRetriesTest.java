@@ -46,6 +46,28 @@ class WideRetriesTest extends Story {
         assertThat(send(wide(1, "other", 1_000)).get(0).failure()).isNotNull();
     }
 
+    /** The last part is small, but shares the fate of its writer's other receipts. */
+    @Test
+    void soDoesEachPartOfARequestThatTookSeveralBatches() {
+        startWith(Policy.DEFAULT);
+        send(part(0, 0, "earlier", 1_000));
+        List<Batch> parts = List.of(part(1, 0, "first", 1_000), part(1, 1, "second", 1_000), part(1, 2, "third", 1));
+        List<Ack> first = parts.stream().map(part -> send(part).get(0)).toList();
+        crowdOut();
+        leaderOf(0).restart();
+        awaitHealth();
+
+        for (int i = 0; i < parts.size(); i++) {
+            Ack again = send(parts.get(i)).get(0);
+            assertThat(again.failure()).isNull();
+            assertThat(again.stamp()).isEqualTo(first.get(i).stamp());
+            assertThat(again.sequences()).isEqualTo(first.get(i).sequences());
+        }
+        assertThat(send(part(1, 0, "other", 1_000)).get(0).failure()).isNotNull();
+        assertThat(send(part(1, 3, "fourth", 1_000)).get(0).failure()).isNull();
+        assertThat(send(parts.get(0)).get(0).sequences()).isEqualTo(first.get(0).sequences());
+    }
+
     @Test
     void oneThatCannotBeToldFromAnotherInItsEntryGetsNoGuess() {
         startWith(Policy.DEFAULT);
@@ -68,6 +90,12 @@ class WideRetriesTest extends Story {
             ChangeFormat.write(changes, key, Bytes.utf8(value), List.of());
         }
         return new Batch(0, session, 0, 1, 0, changes.view(), true);
+    }
+
+    /** Returns a batch of writer 1, numbered as the HTTP frontend does. */
+    private Batch part(int request, int index, String value, int keys) {
+        long first = (request + 1) * 64L;
+        return new Batch(0, 1, 0, first + index, first - 1, wide(1, value, keys).changes(), true);
     }
 
     /** Has other writers touch over a million partitions. */
