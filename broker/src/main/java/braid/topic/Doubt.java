@@ -6,7 +6,7 @@ import braid.protocol.KafkaProtocol.ProducerBatch;
  * After a loss, how many more of a producer's batches are refused unless their timestamps show that they are new.
  *
  * @param throughMillis a timestamp that no saved batch should begin above
- * @param byOwnClock whether that is the cluster's time and not the producer's, since the producer's mark was lost
+ * @param byOwnClock whether that may be another's time than the producer's, since its mark was lost or forgotten
  */
 record Doubt(int batches, long throughMillis, boolean byOwnClock) {
     static final Doubt NONE = new Doubt(0, 0, false);

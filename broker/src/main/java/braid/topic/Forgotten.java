@@ -56,6 +56,11 @@ final class Forgotten {
         return bucket.hashes.length == HASHES_PER_BUCKET && timestamp <= bucket.latest;
     }
 
+    /** Returns a timestamp that no record of a mark exceeds, if that was ever added. */
+    long latestOf(String mark) {
+        return bucketOf(hashOf(mark)).latest;
+    }
+
     boolean expects(String mark, int epoch, int sequence, long loss) {
         return has(hashOf(mark, epoch, sequence, loss));
     }

@@ -268,7 +268,7 @@ final class Producers {
             }
             if (!goesOn && mayBeForgotten(key, batch)) {
                 throw batch.sequence() == 0 || gaps.isLasting(key, batch, now)
-                        ? fenceBlindly(key, batch, RECENT_BATCHES, Doubt.NONE, now)
+                        ? fenceForgotten(key, batch, now)
                         : outOfTurn(batch);
             }
             return new Mark(
@@ -350,9 +350,9 @@ final class Producers {
         return fence(key, batch, tracesOf(key), Math.max(fences, 1), doubt, now);
     }
 
-    /** A producer may have had five batches under way at each node. So many are refused whatever any clock says if it is known to, and else five. */
+    /** A producer may have had five batches under way at each node. So many are refused whatever any clock says, or five if it is known not to. */
     private BraidException fenceWithoutAMark(String key, ProducerBatch batch, Register loss, long now) {
-        int others = RECENT_BATCHES * (context.catalog().nodes() - 1);
+        int others = batchesAtOtherNodes();
         if (batch.spansNodes()) {
             return fenceBlindly(key, batch, RECENT_BATCHES + others, Doubt.NONE, now);
         }
@@ -362,6 +362,16 @@ final class Producers {
                 RECENT_BATCHES,
                 new Doubt(others, context.catalog().dates().millisOf(loss.stamp()), true),
                 now);
+    }
+
+    /** Its own timestamps tell a batch beyond the fifth from a new one. */
+    private BraidException fenceForgotten(String key, ProducerBatch batch, long now) {
+        Doubt doubt = batch.spansNodes() ? new Doubt(batchesAtOtherNodes(), forgotten.latestOf(key), true) : Doubt.NONE;
+        return fenceBlindly(key, batch, RECENT_BATCHES, doubt, now);
+    }
+
+    private int batchesAtOtherNodes() {
+        return RECENT_BATCHES * (context.catalog().nodes() - 1);
     }
 
     /** Refuses a batch that may be saved without a trace. It leaves one now, in case the refusal is lost. */

@@ -162,7 +162,7 @@ public final class KafkaProtocol implements Vocabulary.Protocol {
      * @param identity the table's, since a recovery of the catalog may give its id to another; or 0 for any
      * @param connection a random number for the connection that it came by
      * @param followsFailure whether the last batch was saved in a request that failed for good, so that its number may come again
-     * @param spansNodes whether its producer is known to go on at another node while batches are unanswered, as Java's does
+     * @param spansNodes whether its producer may go on at another node while batches are unanswered, as Java's does
      */
     public record ProducerBatch(
             int table,

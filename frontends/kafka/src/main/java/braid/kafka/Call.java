@@ -69,6 +69,11 @@ record Call<Q>(Broker broker, Connection connection, Head head, Q request) {
         return connection.software.equals("apache-kafka-java");
     }
 
+    /** Confluent's clients for other languages are built on it, and give their own names. */
+    boolean isFromLibrdkafka() {
+        return connection.software.equals("librdkafka") || connection.software.startsWith("confluent-kafka-");
+    }
+
     short version() {
         return head.version();
     }

@@ -214,7 +214,7 @@ final class Production {
                                 table.identity(),
                                 call.connection().id,
                                 call.connection().rewinds.areExpectedIn(table.name(), partition),
-                                call.isFromJava()))
+                                !call.isFromLibrdkafka()))
                 .thenRun(assurance::onSaved);
     }
 

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.MetadataResponseData;
@@ -56,10 +57,16 @@ final class SimKafkaClient {
     private final Map<String, Wire> wires = new LinkedHashMap<>();
     private final List<String> silent = new ArrayList<>();
     private int correlation;
+    private String software = "";
 
     SimKafkaClient(SimCluster cluster, SimHost host) {
         this.cluster = cluster;
         this.host = host;
+    }
+
+    /** Has each new connection begin with the name of the client's software. */
+    void introduceAs(String name) {
+        software = name;
     }
 
     /** Returns whether the node has hung up on a request, or was left with it in a pause too long to serve it after. */
@@ -117,9 +124,18 @@ final class SimKafkaClient {
     }
 
     <R extends ApiMessage> CompletableFuture<R> call(String address, ApiMessage request, int version, Class<R> reply) {
+        if (!software.isEmpty() && !wires.containsKey(address)) {
+            var hello =
+                    new ApiVersionsRequestData().setClientSoftwareName(software).setClientSoftwareVersion("1");
+            var unused = send(address, hello, 3);
+        }
+        return send(address, request, version).thenApply(reply::cast);
+    }
+
+    private CompletableFuture<ApiMessage> send(String address, ApiMessage request, int version) {
         RequestHeader header =
                 new RequestHeader(ApiKeys.forId(request.apiKey()), (short) version, host.name(), ++correlation);
-        return wires.computeIfAbsent(address, Wire::new).send(header, request).thenApply(reply::cast);
+        return wires.computeIfAbsent(address, Wire::new).send(header, request);
     }
 
     void close() {

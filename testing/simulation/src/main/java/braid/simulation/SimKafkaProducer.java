@@ -71,9 +71,14 @@ final class SimKafkaProducer {
     private int unanswered;
 
     SimKafkaProducer(SimCluster cluster, boolean idempotent) {
+        this(cluster, idempotent, "");
+    }
+
+    SimKafkaProducer(SimCluster cluster, boolean idempotent, String software) {
         this.cluster = cluster;
         this.host = cluster.newHost("producer");
         this.client = new SimKafkaClient(cluster, host);
+        client.introduceAs(software);
         this.idempotent = idempotent;
         this.likeLibrdkafka = cluster.random().nextBoolean();
         if (idempotent) {

@@ -217,6 +217,29 @@ class KafkaProducersTest {
         assertThat(valuesIn(0)).containsOnlyOnce("1000", "100000", "5");
     }
 
+    @Test
+    void forgottenProducerThatHadBatchesUnderWayAtSeveralNodesSavesNoneAgain() {
+        start(1, 3);
+        long producer = newProducer();
+        for (int sent = 0; sent < 12; sent++) {
+            assertThat(produce(0, via(sent / 5, true, timedBatch(producer, 0, sent, 100 + sent))))
+                    .isEmpty();
+        }
+        introduce(1, 9_000);
+        world.runFor(Duration.ofMinutes(16));
+        introduce(10_000, 1);
+        introduce(10_001, 1);
+
+        for (int sent = 0; sent < 12; sent++) {
+            assertThat(produce(0, via(9, true, timedBatch(producer, 1 + sent, 0, 100 + sent))))
+                    .contains(ErrorCode.WRITER_FORGOTTEN);
+        }
+        long now = cluster.nodes.get(0).host.loop().wallMicros() / 1000;
+        assertThat(produce(0, via(9, true, timedBatch(producer, 13, 0, now))))
+                .as("a new record")
+                .isEmpty();
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
     void batchIsNotSavedAgainThoughManyOfItsRefusalsAreLost(int recoveredShard) {
@@ -534,8 +557,9 @@ class KafkaProducersTest {
         awaitHealth();
     }
 
+    /** It has five batches under way in all, and says so by its name. */
     private SimKafkaProducer tolerantProducer() {
-        return new SimKafkaProducer(cluster, true)
+        return new SimKafkaProducer(cluster, true, "librdkafka")
                 .mayBeRefused(code -> assertThat(code).isEqualTo(Errors.INVALID_PRODUCER_EPOCH));
     }
 
