@@ -73,7 +73,8 @@ the earlier form. What it put back is marked **Restored**, and has had no second
 | Kafka's `RecoveryTest`, and the audit's `StopCheck` and Kafka clients | After a loss, a group may be refused a join whatever it has read. One that had got nothing before the loss may be gone. | Outdated. [A join shows no position](bugs/kafka-group-unaware-of-a-restore.md). | Stricter for groups that the backup lacks. **Looser for needless errors:** an idle group now gets one. The audit does not ask whether the group's shard was recovered, or count the refusals. |
 | `LostGroupsTest`, and the audit's `Losses` | New groups are accepted by a command, not once the retention has passed. | Yes. That let a late group skip. | Yes. Only the tests, not the audit, make a group before the command. |
 | `ProducerRecoveryTest` | Java's producer must write again by its 16th batch, not its sixth. | Outdated. [Five were too few to refuse](bugs/clock-ahead-saved-a-batch-twice.md). | Yes for repeats, and for librdkafka. Java's further errors are the fix's cost. |
-| The known issue of a producer's clock that is ahead | It became a test of 30 batches from Java's client. | Outdated | Yes for Java. **Six batches under way from a client with another name** are judged as before, and have no test. |
+| The known issue of a producer's clock that is ahead | It became a test of 30 batches from Java's client. | Outdated | Yes. `UnknownProducersTest` has clients with other names. |
+| `KafkaProducersTest`, the busy producers | They give librdkafka's name. | Outdated. Only that client is still promised to write again by its seventh batch. | Yes for librdkafka. A nameless client's further errors are the fix's cost, and `UnknownProducersTest` counts them. |
 | The known issue of a wide retry | Its changes have expired. | Outdated | Yes. `WideRetriesTest` has the earlier case. |
 | Eleven other known issues | They became passing tests. | Outdated | Yes. A forgotten producer's retry and Kafka's `earliest` get an error. Idle cursors and clocks that were ahead keep a narrower known issue each. |
 | Testers' scripts for `earliest` and for a survivor of 0.4.0 | An error, or a node that stops, will do. | Yes. One ignored errors, and the other waited for the stopped node. | Yes. A silent skip or a lost write fails them. |

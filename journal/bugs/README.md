@@ -21,7 +21,7 @@ One file for each bug: who found it, how it showed, its cause, the fix, its cost
 | [caught-up-fillers-kept-their-pages](caught-up-fillers-kept-their-pages.md) | A Kafka consumer that caught up on a wide topic still ended its node |
 | [checked-exception-stopped-the-client](checked-exception-stopped-the-client.md) | A checked exception in onReady stopped the whole client |
 | [clients-shut-out-nodes](clients-shut-out-nodes.md) | Clients at the connection limit shut out other nodes and the frontends |
-| [clock-ahead-saved-a-batch-twice](clock-ahead-saved-a-batch-twice.md) | After a recovery, Java's producer saved a batch twice if its clock was ahead |
+| [clock-ahead-saved-a-batch-twice](clock-ahead-saved-a-batch-twice.md) | After a recovery, a Kafka producer saved a batch twice if its clock was ahead |
 | [clocks-trimmed-fresh-changes](clocks-trimmed-fresh-changes.md) | Two clocks that were ahead deleted fresh changes |
 | [close-hid-unsaved-writes](close-hid-unsaved-writes.md) | close() returned normally with writes that were not saved |
 | [commit-during-a-leave](commit-during-a-leave.md) | A commit during a leave never completed |
