@@ -167,6 +167,7 @@ class OldRecoveriesTest {
 
         assertStopped(1, 2);
         cluster.kill(0);
+        cluster.refusals.clear();
         for (int node : List.of(1, 2)) {
             cluster.host(node).restart();
             cluster.writeFile(node, "go-back", Bytes.EMPTY);
@@ -174,6 +175,9 @@ class OldRecoveriesTest {
         start(1, 2);
         cluster.runFor(4_000);
         cluster.await(cluster.connect(1).admin().recoverAll());
+        cluster.runFor(20_000);
+
+        assertThat(cluster.refusals).isEmpty();
         assertThat(cluster.readAll("orders")).containsAll(later);
     }
 

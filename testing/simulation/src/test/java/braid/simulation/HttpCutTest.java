@@ -87,11 +87,16 @@ final class HttpCutTest extends Story {
     }
 
     private StringBuilder ask(String request, String body) {
+        return ask(cluster, 4, request, body);
+    }
+
+    /** Returns all that comes back, as it comes. */
+    static StringBuilder ask(SimCluster cluster, int node, String request, String body) {
         StringBuilder heard = new StringBuilder();
-        String head = request + " HTTP/1.1\r\nHost: node4\r\nContent-Length: " + body.length() + "\r\n\r\n";
+        String head = request + " HTTP/1.1\r\nHost: node" + node + "\r\nContent-Length: " + body.length() + "\r\n\r\n";
         SimSocket.dial(
                         cluster.newHost("client"),
-                        SimNode.httpAddressOf(4),
+                        SimNode.httpAddressOf(node),
                         bytes -> heard.append(bytes.text()),
                         heard::append)
                 .send(Bytes.utf8(head + body));

@@ -101,6 +101,10 @@ class UnevenTrimsTest extends Story {
 
         assertThat(readToEnd(reader()).changes).startsWith(older);
         assertThat(earliestOffset().beginning()).isEqualTo(3);
+
+        cluster.nodes.forEach(SimNode::restart);
+        awaitHealth();
+        assertThat(earliestOffset().beginning()).isEqualTo(3);
     }
 
     @Test
