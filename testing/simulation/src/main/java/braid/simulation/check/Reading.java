@@ -27,6 +27,11 @@ public final class Reading {
     /** Who was first given a cursor, and when. */
     public record Origin(Reading reading, Position position, boolean vouches, long givenAt) {}
 
+    /** What the manual promises to keep of an idle stream's dropped hand-offs. */
+    private static final int ROOM_OF_A_STREAM = 64;
+
+    private static final int ROOM_OF_A_FEED = 8_192;
+
     final View view;
 
     private final History history;
@@ -171,7 +176,7 @@ public final class Reading {
                     write);
         }
         require(
-                trimmableAtExpiry < 0 || mayHaveExpired(feed) || wasBeforeADroppedLayout(feed),
+                trimmableAtExpiry < 0 || mayHaveExpired(feed) || missedTooManyHandOffs(feed),
                 "A cursor expired though nothing after it was trimmed",
                 this);
     }
@@ -271,12 +276,19 @@ public final class Reading {
                         : laterLayouts.stream().anyMatch(stamp -> History.isInPartitions(write, stamp, feed, view)));
     }
 
-    private boolean wasBeforeADroppedLayout(Feed feed) {
-        Position cursor = requireNonNullElse(reached, Position.START);
-        return view.followsLayouts()
-                && feed.handOffsAfter(view.stream(), cursor).stream()
-                        .anyMatch(handOff ->
-                                cursor.completeStamp() < handOff.stamp() && handOff.stamp() <= prunedAtExpiry);
+    /** A stream keeps its last dropped hand-off, and as many earlier ones as it has room for, with their givers. */
+    private boolean missedTooManyHandOffs(Feed feed) {
+        if (!view.followsLayouts()) {
+            return false;
+        }
+        List<HandOff> dropped = feed.handOffsAfter(view.stream(), requireNonNullElse(reached, Position.START)).stream()
+                .filter(handOff -> handOff.stamp() <= prunedAtExpiry)
+                .toList();
+        return dropped.stream()
+                        .limit(Math.max(0, dropped.size() - 1))
+                        .mapToInt(handOff -> 1 + handOff.givers().size())
+                        .sum()
+                > Math.min(ROOM_OF_A_STREAM, ROOM_OF_A_FEED / feed.homes().size());
     }
 
     private boolean isBeforeStart(Write write) {

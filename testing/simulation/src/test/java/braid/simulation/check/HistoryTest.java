@@ -6,12 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import braid.model.Cursor;
 import braid.model.Feed;
 import braid.model.HandOff;
+import braid.model.Layout;
 import braid.model.Lineage;
 import braid.model.Position;
 import braid.model.Table;
 import braid.model.View;
 import braid.wire.Bytes;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Feeds the checker each kind of wrong answer. */
@@ -123,6 +125,22 @@ class HistoryTest {
         reading.startsAfter(first.position());
         reading.onExpired(1, 0);
         assertBroken(this::verify, "expired");
+    }
+
+    /** Stream 1 gives up its only range and takes it back in turn, so each two hand-offs take the room of three. */
+    @Test
+    void anIdleCursorMayExpireOnlyBehindMoreHandOffsThanAStreamKeeps() {
+        Feed moved = Feed.create(1, 77, "orders", List.of(table), List.of(), 2)
+                .withLayouts(IntStream.range(0, 50)
+                        .mapToObj(i -> new Layout(i, 100L * i, 2, new long[] {0}, new int[] {i % 2}))
+                        .toList());
+        Reading idle = history.read("idle", View.of(moved, 1));
+        idle.startsAfter(second.position());
+
+        idle.onExpired(0, 4_400);
+        history.verify(id -> moved);
+        idle.onExpired(0, 4_300);
+        assertBroken(() -> history.verify(id -> moved), "expired");
     }
 
     @Test
