@@ -12,3 +12,4 @@ At first only a join that named a further topic counted. A tester then found tha
 **Cost.** Each rebalance closes every shard twice, and waits a second for one that is silent.
 
 **Test.** `KafkaStartsTest.memberThatIsOlderThanTheRetentionCanAddATopic` and `memberThatHasWaitedForLongerThanTheRetentionGetsItsTopic`.
+Both fail without the later line: the group is sent to offset 0.

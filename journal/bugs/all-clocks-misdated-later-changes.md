@@ -21,3 +21,4 @@ Moves, recoveries and errors were still dated by their stamps at first. They now
 A catalog that loses a shift misdates the changes after it, until it records the next.
 
 **Test.** `WrongClocksTest`. The simulation's checks of times now allow for the shifts that its nodes have recorded.
+A review saw `movesRecoveriesAndErrorsAreDatedRightlyOnceTheClocksAre` fail with a stamp's time for the move, the restore, the recovery and the error, each by itself.

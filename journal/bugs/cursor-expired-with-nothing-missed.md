@@ -20,4 +20,5 @@ That costs up to about a kilobyte of catalog for each idle stream, and 200 KB fo
 **Left.** A stream that is idle through more hand-offs than that still expires its cursor. A reader is owed every hand-off, and any number can come, so a catalog of bounded size cannot keep them all.
 To leave some out would let a group's stream pass a giver that has not finished.
 
-**Test.** The simulation's `ExpiryTest` and `PruningTest`, and its checker, which allows expiry only for a change of the reader's own stream, or a dropped hand-off. What is left is in `KnownIssuesTest`.
+**Test.** The simulation's `ExpiryTest` and `PruningTest`, and its checker, which allows expiry only for a change of the reader's own stream, or more dropped hand-offs than a stream keeps. What is left is in `KnownIssuesTest`.
+Three cases of `PruningTest` fail if the catalog keeps no idle stream's hand-offs.

@@ -11,3 +11,4 @@
 **Cost.** A group that resumes in such a partition without a commit gets the error too.
 
 **Test.** `KafkaStartsTest.groupIsNotStartedBehindKeptRecordsThatALimitOfSizeHasCutOff`.
+Without the fix it fails: the group is given offset 0.

@@ -20,3 +20,4 @@ A trim's entry and a checkpoint have one more field.
 
 **Test.** `UnevenTrimsTest.aKafkaConsumerThatCannotGetThoseChangesIsRefused`, and the four after it. The audit now demands the error.
 That test's flood had been too small to cause a trim. It now goes on until there is one.
+A review saw three of them fail when no change counts as stranded. The case of a raise passed without the trim's record, so it now restarts the nodes too, and fails without it.

@@ -13,3 +13,4 @@ is written straight into the socket's buffer.
 **Cost.** One more pass over the body. A small node refuses such a body with 429 while it works on another.
 
 **Test.** `LargeBodiesTest`.
+Without the reservation it failed in a review's one run: a request got no answer.

@@ -12,3 +12,4 @@ A tester found that a first form ran on when it was restarted, and that the manu
 **Cost.** It asks for a snapshot even if a whole later one is still kept.
 
 **Test.** `DebeziumTest.copyThatBeginsAfterTheRetentionAsksForANewSnapshot` and `copyRefusesATableOfSeveralPartitions`.
+A review saw each wait in vain for its error without its check, and the first also with the fix's first form.

@@ -12,4 +12,5 @@ its answer is known, also if its client has left. Three hundred such requests at
 **Cost.** These bodies are parsed twice. They get 429 beyond an eighth of the budget on each loop, or a quarter for small ones.
 At first they shared their limit with writes. A tester showed that a flood then refused a wide worker's commits; that run now saves 143 of 143.
 
-**Test.** `LargeBodiesTest.longListsThatComeTogetherAreRefused`.
+**Test.** `LargeBodiesTest.longListsThatComeTogetherAreRefused`. A review saw it fail without the whole fix, but pass with the limit of 40,000 alone.
+So `HttpNeighboursTest` was added. `longListsTakeRoomUntilTheyAreAnswered` fails if bodies are not counted, and `aCommitIsSavedThoughWritesFillTheBudget` if they share the writes' limit.

@@ -11,3 +11,4 @@
 **Cost.** A wider `numeric` now asks for a new snapshot, even where its encoding stays.
 
 **Test.** `DebeziumTest.aMigrationIsLoggedOnlyIfItChangesHowRowsAreSent`.
+With the old `migrations.sql`, its three cases that must be logged fail.

@@ -12,3 +12,4 @@ It uses the notes of trims as a reader does. It remembers its counts for spans o
 **Cost.** That read, again under each new leader, and one request for each such shard and measurement. A count that takes more than a few seconds is shown as unknown, and the next measurement goes on with it.
 
 **Test.** `PrefixLagTest`.
+All three cases fail without the count of the stream's own changes.

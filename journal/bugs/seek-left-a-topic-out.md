@@ -11,3 +11,4 @@
 **Cost.** Two fields at the end of the record.
 
 **Test.** `KafkaStartsTest.seekMovesATopicWithoutCommitsToo` and `groupThatIsRewoundInOneTopicStillResumesInAQuietOne`.
+A review saw each fail without its half of the fix.

@@ -11,3 +11,4 @@
 **Cost.** A group that first joins during an outage gets those partitions' history, even with `auto.offset.reset=latest`.
 
 **Test.** `KafkaStartsTest.shardThatWasSilentAtTheJoinHidesNoRecordsThoughItsClocksAreBehind`.
+It fails if silent shards are ignored: the group gets no offset.

@@ -13,3 +13,4 @@ The same run on a busy machine then had a longest wait of 214 ms, against 1,122 
 **Cost.** While one of a worker's streams cannot be read, its other streams wait up to 0.2 s for each page.
 
 **Test.** `PageEndTest.aStreamThatIsSlowToOpenGetsIntoThePage`, and `./braid bench workloads/tidewell-3-nodes.json --rate-scale 0.1 --http workers`.
+A review saw that case fail without the wait. `HttpNeighboursTest.aWorkersPageWaitsForAStreamThatIsSlowToOpen` fails if the page is not told of its streams.

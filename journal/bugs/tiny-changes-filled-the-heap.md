@@ -13,3 +13,4 @@ The rows are still not counted against the heap: that would end windows at other
 **Cost.** One more lookup for each row that is read.
 
 **Test.** `RunBufferTest`.
+With the old buffer it fails: a run takes 209 bytes, where 70 are allowed.

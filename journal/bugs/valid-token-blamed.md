@@ -12,3 +12,4 @@ The same run then saved 2,851 records of 2,851.
 **Cost.** None.
 
 **Test.** `ClosedSenderTest`.
+A review saw it fail with the old code of refusal. It does not reach Kafka's errors, so Kafka's `RefusalsTest` was added, which fails without their two lines.

@@ -12,3 +12,4 @@ the present holders. On real nodes the way then took two rounds, and kept 200 of
 **Cost.** It may take several rounds.
 
 **Test.** `OldRecoveriesTest.aWordThatIsGivenToGoBackDeletesNoOtherShard` and `TwoHistoriesTest.theWayBackForSomeShardsKeepsTheOthers`.
+The first fails if `go-back` gives up all, as the old word did. It passed if the word was ignored, so it now also demands that no node stops after the last round. Both fail then.

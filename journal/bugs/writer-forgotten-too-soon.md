@@ -27,3 +27,4 @@ For the same changes twice, these were thought through and not built:
 **Cost.** Checkpoints hold the shorter receipts, which 0.4.0 would misread. Older ones are read as they are. Receipts without numbers take under 8 MiB there, at 10,000 writers with 32 each.
 
 **Test.** `SequencerTest`: `aRepeatOfALargeBatchGetsTheSameAnswerAfterManyOthersAndACheckpoint`. `ProducerStatesTest`: `aSmallReceiptOutlastsLargeOnesOfOtherWriters`. `WideRetriesTest`. What is left is the known issue `wide-retry-forgotten`.
+A review saw the first case of `WideRetriesTest` fail without the search, and the second without its check for a double.
