@@ -199,9 +199,11 @@ public final class Shard implements StateMachine {
         if (isHeldFromObservers()) {
             return CompletableFuture.failedFuture(awaitingRecord());
         }
-        return replica.isLeader()
-                ? proposer.propose(command)
-                : CompletableFuture.failedFuture(shards.leading.notLeader(id()));
+        if (!replica.isLeader()) {
+            return CompletableFuture.failedFuture(shards.leading.notLeader(id()));
+        }
+        BraidException undated = hasChanges(command) ? shards.leading.clock.obstacle() : null;
+        return undated == null ? proposer.propose(command) : CompletableFuture.failedFuture(undated);
     }
 
     /** Returns the stamp of a command that is submitted now. It follows the clock, also while the shard is idle. */
@@ -256,6 +258,10 @@ public final class Shard implements StateMachine {
     void requireRoom() {
         if (awaitsIntakes) {
             throw awaitingIntakes();
+        }
+        BraidException undated = shards.leading.clock.obstacle();
+        if (undated != null) {
+            throw undated;
         }
         if (logs.isBackedUp()) {
             throw new BraidException(

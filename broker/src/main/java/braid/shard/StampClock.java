@@ -1,6 +1,8 @@
 package braid.shard;
 
 import braid.link.Futures;
+import braid.model.BraidException;
+import braid.model.ErrorCode;
 import braid.peer.NodeContext;
 import braid.shard.ShardProtocol.ClockRead;
 import braid.shard.ShardProtocol.ReadClock;
@@ -9,12 +11,14 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The time that this node's leaders put into stamps. Stamps never fall, so a time that is too late would misdate every
  * later change until it arrives. The node's clock is therefore believed only as far as its neighbours' bear it out: one
  * of them after a start, and all that are alive after a leap. Until then the time runs on from the last that was
- * confirmed, by the monotonic clock. While the clock is believed, this costs no message.
+ * confirmed, by the monotonic clock. Just after a start there is no such time, and changes wait for the first reading. While
+ * the clock is believed, this costs no message.
  */
 final class StampClock {
     /** A clock may be this far beyond what is confirmed, since a reading is late by the time of its trip. */
@@ -22,6 +26,7 @@ final class StampClock {
 
     private static final long ALIVE_MICROS = 2_000_000;
     private static final long ASK_AGAIN_MICROS = 500_000;
+    private static final long ASK_SOON_MICROS = 20_000;
 
     private final NodeContext context;
     private final Map<Integer, Long> heardAtMicros = new TreeMap<>();
@@ -48,6 +53,20 @@ final class StampClock {
         return context.beat().micros() - doubtedMicros();
     }
 
+    /** Returns why no change may be stamped yet, or null. It would get the time of the last entry from before the start. */
+    @Nullable
+    BraidException obstacle() {
+        return isUnset()
+                        && doubtedMicros() > 0
+                        && heardAtMicros.keySet().stream().anyMatch(this::isAlive)
+                ? new BraidException(
+                        ErrorCode.UNAVAILABLE,
+                        "Node " + context.self()
+                                + " has just started, and has yet to compare its clock with another's.",
+                        10)
+                : null;
+    }
+
     /** Notes a node with which this one shares a shard. It is heard before it can have voted. */
     void onHeard(int node) {
         heardAtMicros.put(node, context.loop().nowMicros());
@@ -72,16 +91,29 @@ final class StampClock {
 
     private void ask(int node) {
         if (asked.add(node)) {
-            Runnable rest = () -> context.loop().schedule(ASK_AGAIN_MICROS, () -> asked.remove(node));
+            long askedAt = context.loop().nowMicros();
+            Runnable rest = () ->
+                    context.loop().schedule(isUnset() ? ASK_SOON_MICROS : ASK_AGAIN_MICROS, () -> asked.remove(node));
             Futures.whenDone(
                     context.loop(),
                     context.peers().call(node, new ReadClock()),
                     read -> {
-                        onReading(node, read.wallMicros() - context.loop().nowMicros());
+                        onReading(node, readingOf(read, askedAt));
                         rest.run();
                     },
                     silent -> rest.run());
         }
+    }
+
+    /** The other clock was read at some moment of the trip. If at any it agreed with this one, it is taken to have. */
+    private long readingOf(ClockRead read, long askedAt) {
+        long least = read.wallMicros() - context.loop().nowMicros();
+        long own = ownReading();
+        return own <= read.wallMicros() - askedAt + LEEWAY_MICROS ? Math.max(least, own) : least;
+    }
+
+    private boolean isUnset() {
+        return !wasBelieved && readings.isEmpty();
     }
 
     private void onReading(int node, long reading) {

@@ -1,0 +1,86 @@
+package braid.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import braid.client.Change;
+import braid.client.ReadOptions;
+import braid.client.Start;
+import braid.protocol.WriteProtocol;
+import braid.shard.ShardProtocol.ClockRead;
+import braid.simulation.check.Write;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A node that starts believes its clock only once it has compared it with another's. No clock is wrong here. */
+final class RestartTimesTest extends Story {
+    @Test
+    void aWriteIsNotDatedBeforeTheOutageThoughItsLeaderHasReadNoClockYet() {
+        start(3, 2, 20, 1);
+        save(keyIn(0));
+        Instant back = stopAllForAMinute();
+        startAllWithLateClockReadings();
+
+        assertDatedSince(back, save(keyIn(0)));
+    }
+
+    @Test
+    void norIsAKafkaWriteThatAnIntakeHeld() {
+        start(3, 2, 20, 1);
+        SimKafkaProducer producer = new SimKafkaProducer(cluster, true);
+        network.intercept((from, to, envelope, wire) -> {
+            if (!(envelope.message() instanceof WriteProtocol.Write)) {
+                wire.accept(envelope, 0);
+            }
+        });
+        // The intake's own shard would get its part without a message.
+        List<Write> held = List.of(producer.write(orders, keyIn(0), "held"), producer.write(orders, keyIn(1), "held"));
+        pass(1);
+        int saved = read(ReadOptions.feed("changes").untilNow()).size();
+        assertThat(saved).isLessThan(held.size());
+        Instant back = stopAllForAMinute();
+        startAllWithLateClockReadings();
+        await(producer::isDone);
+
+        assertThat(changesSince(back)).hasSize(held.size() - saved);
+    }
+
+    @Test
+    void aReadingThatTookLongDoesNotPutTheTimeBack() {
+        start(3, 2, 20, 1);
+        stopAllForAMinute();
+        network.intercept((from, to, envelope, wire) ->
+                wire.accept(envelope, envelope.message() instanceof ClockRead ? 5_000_000 : 0));
+        cluster.nodes.forEach(SimNode::restart);
+        pass(8);
+        Instant before = now().minusSeconds(1);
+
+        assertDatedSince(before, save(keyIn(0)));
+    }
+
+    private Instant stopAllForAMinute() {
+        cluster.nodes.forEach(node -> node.host.kill());
+        pass(60);
+        return now().minusSeconds(1);
+    }
+
+    private void startAllWithLateClockReadings() {
+        network.intercept((from, to, envelope, wire) ->
+                wire.accept(envelope, envelope.message() instanceof ClockRead ? 10_000_000 : 0));
+        cluster.nodes.forEach(SimNode::restart);
+    }
+
+    private void assertDatedSince(Instant time, Write write) {
+        assertThat(changesSince(time))
+                .extracting(Change::stamp)
+                .containsExactly(write.position().stamp());
+    }
+
+    private List<Change> changesSince(Instant time) {
+        return read(ReadOptions.feed("changes").from(Start.at(time)).untilNow());
+    }
+
+    private Instant now() {
+        return Instant.ofEpochMilli(cluster.operatorHost.loop().wallMicros() / 1000);
+    }
+}
