@@ -58,7 +58,9 @@ public final class BraidClient implements AutoCloseable {
         this.switchboard = new Switchboard(nodes);
         this.writer =
                 new Writer(gate, nodes, builder.writeBufferBytes, builder.waitsWhenFull, builder.waitsForDiskSpace);
-        AddressSearch.start(nodes);
+        if (builder.searchesAddresses) {
+            AddressSearch.start(nodes);
+        }
     }
 
     /**
@@ -237,6 +239,7 @@ public final class BraidClient implements AutoCloseable {
         private long writeBufferBytes = 64 << 20;
         private boolean waitsWhenFull = true;
         private boolean waitsForDiskSpace = true;
+        private boolean searchesAddresses = true;
         private @Nullable Loop loop;
         private @Nullable Network network;
 
@@ -296,6 +299,12 @@ public final class BraidClient implements AutoCloseable {
         /** Makes a write fail with {@code DISK_FULL} when its shard has no room, instead of waiting for some. */
         public Builder failOnFullDisk() {
             waitsForDiskSpace = false;
+            return this;
+        }
+
+        /** Keeps the client from looking for other nodes when it has lost one, for a token that only the named ones know. */
+        public Builder withoutAddressSearch() {
+            searchesAddresses = false;
             return this;
         }
 

@@ -86,9 +86,11 @@ public final class FrontendContext {
         return (listen.isWildcard() ? new Address("127.0.0.1", listen.port()) : listen).toString();
     }
 
-    /** Begins a client of this node that runs on the loop. */
+    /** Begins a client of this node that runs on the loop. No other node knows the {@link #ownToken()}. */
     public BraidClient.Builder client(String token) {
-        return BraidClient.builder().servers(nodeAddress()).token(token).loop(loop, network);
+        BraidClient.Builder builder =
+                BraidClient.builder().servers(nodeAddress()).token(token).loop(loop, network);
+        return isSecured() && token.equals(ownToken()) ? builder.withoutAddressSearch() : builder;
     }
 
     public Tenants tenants() {

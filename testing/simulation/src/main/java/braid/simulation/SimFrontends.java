@@ -21,17 +21,24 @@ final class SimFrontends {
     private SimFrontends() {}
 
     static FrontendContext.Shared sharedOf(SimHost host, Node node) throws IOException {
+        return sharedOf(host, node, "");
+    }
+
+    static FrontendContext.Shared sharedOf(SimHost host, Node node, String ownToken) throws IOException {
         Loop loop = host.loop();
         Configuration file = Configuration.parse(
                 Path.of("braid.conf"),
                 List.of("listen = " + node.context().config().listen()));
         MemoryBudget budget = new MemoryBudget(host.heapBytes() / 4, () -> loop.nowMicros() * 1000);
-        return new FrontendContext.Shared(node, file, "", budget);
+        return new FrontendContext.Shared(node, file, ownToken, budget);
     }
 
     static void open(SimHost host, Node node) throws IOException {
+        open(host, sharedOf(host, node));
+    }
+
+    static void open(SimHost host, FrontendContext.Shared shared) throws IOException {
         Loop loop = host.loop();
-        FrontendContext.Shared shared = sharedOf(host, node);
         Configuration file = shared.configuration();
         SimEventLoop thread = new SimEventLoop(loop);
 
