@@ -191,7 +191,10 @@ record StartOffsets(
         });
     }
 
-    /** The surviving replicas cannot say where the oldest record is, so a group that needs that must wait. */
+    /**
+     * The surviving replicas cannot say where the oldest record is, so a group that needs that must wait. One that has only
+     * just joined is still in the outage that made it unsure, and has missed nothing.
+     */
     private CompletableFuture<Start> withoutLeaders(int partition, Past past) {
         return caller.client
                 .call(new PeekHistory(feed.id(), partition, past.since.millis()))
@@ -199,7 +202,8 @@ record StartOffsets(
                     if (!history.exists()) {
                         return completedFuture(Start.ZERO);
                     }
-                    return resumes(past, true) ? Outages.refusal() : completedFuture(Start.NONE);
+                    boolean needsOldest = resumes(past, true) || (past.hasRebalanced && isUnsure(partition, past));
+                    return needsOldest ? Outages.refusal() : completedFuture(Start.NONE);
                 });
     }
 

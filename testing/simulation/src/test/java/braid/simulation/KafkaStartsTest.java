@@ -274,6 +274,24 @@ final class KafkaStartsTest extends Story {
     }
 
     @Test
+    void norDoesItIfItIsDownAgainWhenTheGroupReturns() {
+        start(6, SHARDS, 20, 2);
+        connect();
+        stallSecondPartition();
+        cluster.replicasOf(1).forEach(node -> node.setClockOffset(Duration.ofMinutes(-2)));
+        join();
+        resume();
+        save(keyOfStream(1));
+        stallSecondPartition();
+        join();
+
+        assertThat(fetch(TOPIC).topics().get(0).partitions())
+                .allMatch(each -> each.errorCode() == Errors.UNSTABLE_OFFSET_COMMIT.code());
+        resume();
+        assertThat(starts(TOPIC)).containsExactly(0L, 0L);
+    }
+
+    @Test
     void memberThatIsOlderThanTheRetentionCanAddATopic() {
         start(new Plan(3, SHARDS, keeping(Duration.ofSeconds(20)), SMALL), 20, 2);
         world.await(cluster.operator.admin().createFeed(ADDED, List.of("orders"), 2));
