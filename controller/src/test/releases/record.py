@@ -51,6 +51,13 @@ def once():
     return c
 
 
+def with_table():
+    """The same, and it then makes a table."""
+    c = once()
+    c.table('newer', 48)
+    return c
+
+
 def founders():
     """All is recovered on nodes 3 to 5, without the three others."""
     c = begin(6)
@@ -66,7 +73,8 @@ def unreleased():
 
 
 story = sys.argv[1]
-cluster = {'recovered-twice': twice, 'recovered-once': once, 'recovered-founders': founders, 'unreleased': unreleased}[story]()
+cluster = {'recovered-twice': twice, 'recovered-once': once, 'recovered-with-table': with_table, 'recovered-founders': founders,
+           'unreleased': unreleased}[story]()
 sleep(1)
 cluster.stop()
 with zipfile.ZipFile(Path(__file__).with_name(f'0.4.0-{story}.zip'), 'w', zipfile.ZIP_DEFLATED) as archive:

@@ -169,6 +169,12 @@ public final class CatalogCopy implements Catalog {
         return fact == null || fact.isRemoved() ? null : Records.decode(kind.type(), fact.value());
     }
 
+    /** Returns when a fact was last written. */
+    public long stampOf(Kind<?> kind, Object name) {
+        Fact fact = facts.get(kind.key(name));
+        return fact == null ? Stamps.NONE : fact.stamp();
+    }
+
     @Override
     public <T> List<T> all(Kind<T> kind, String namePrefix) {
         return under(kind.key(namePrefix))

@@ -44,13 +44,15 @@ final class CatalogRecovery {
     private final Shards shards;
     private final CatalogCopy catalog;
     private final Editor editor;
+    private final ReplicaDisposer disposer;
     private @Nullable Recovered takingOver;
 
-    CatalogRecovery(NodeContext context, Shards shards, CatalogCopy catalog, Editor editor) {
+    CatalogRecovery(NodeContext context, Shards shards, CatalogCopy catalog, Editor editor, ReplicaDisposer disposer) {
         this.context = context;
         this.shards = shards;
         this.catalog = catalog;
         this.editor = editor;
+        this.disposer = disposer;
     }
 
     void start() {
@@ -69,6 +71,7 @@ final class CatalogRecovery {
                             own, request.step().lastTerm(), request.step().lastStamp())) {
                 throw new BraidException(ErrorCode.BUSY, "The catalog has changed since it was looked at.");
             }
+            disposer.requireCatalogDispensable();
             takingOver = request.step();
             replicas.forceRecover(
                     Catalog.SHARD,
@@ -106,6 +109,7 @@ final class CatalogRecovery {
         return editor.edit(draft -> {
             registers.forEach(register -> draft.set(register.key(), Bytes.EMPTY));
             catalog.factsAfter(Edition.NONE).forEach(fact -> draft.set(fact.key(), fact.value()));
+            Ids.restate(draft, catalog);
             Charter old = catalog.charter();
             draft.put(new Charter(old.cluster(), old.shards(), old.formed(), Math.max(term, old.epoch() + 1)));
             if (unrecorded && (step == null || step.other() == null)) {

@@ -35,12 +35,13 @@ public final class Control {
         new Twins(context, shards.replicas(), catalog).start();
         joiner.start(reconciler::startReplicas);
         reconciler.start();
-        new ReplicaDisposer(context, shards, catalog, surveyor, spreader).start();
+        ReplicaDisposer disposer = new ReplicaDisposer(context, shards, catalog, surveyor, spreader);
+        disposer.start();
         new ShardFinder(context, shards, catalog, surveyor).start(editor);
         new Lookout(context, catalog, shards.replicas(), spreader).start();
         new FailureDetector(context, shards.replicas(), catalog).start();
         slowCheck.start(editor);
-        new ShardRecovery(context, shards, catalog, editor, surveyor, spreader).start();
+        new ShardRecovery(context, shards, catalog, editor, surveyor, spreader).start(disposer);
         new Restores(context, shards, catalog, editor).start();
         new Registrar(context, shards, catalog, editor, surveyor).start(spreader);
         new SettingsAdopter(context.config(), catalog, editor).start();

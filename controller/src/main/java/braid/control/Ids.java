@@ -64,13 +64,29 @@ final class Ids {
     static boolean mayClash(CatalogCopy catalog, ReplicaStatus replica) {
         long asked = lastIn(catalog).epoch;
         Succession succession = Succession.of(catalog, replica.shard());
-        return asked != 0
+        return (asked != 0 || wereUsedUnasked(catalog))
                 && replica.shard() != Catalog.SHARD
                 && replica.lastIndex() > 0
                 && (succession.hasEnded(replica.term())
                         || (asked == catalog.charter().epoch()
                                 && succession.lacks(replica.lastTerm())
                                 && catalog.get(Schema.TAKEOVER, replica.shard()) == null));
+    }
+
+    /** Releases up to 0.4.0 handed out ids after a recovery of the catalog without asking. Only the facts' stamps show that. */
+    private static boolean wereUsedUnasked(CatalogCopy catalog) {
+        return catalog.charter().epoch() != 0
+                && lastIn(catalog).epoch == 0
+                && catalog.stampOf(LAST, "") > catalog.stampOf(Schema.CHARTER, "");
+    }
+
+    /** Keeps what the stamps show through another recovery of the catalog, which gives all facts the same. */
+    static void restate(Draft draft, CatalogCopy catalog) {
+        if (wereUsedUnasked(catalog)) {
+            Last last = lastIn(catalog);
+            draft.put(
+                    LAST, "", new Last(last.table, last.feed, catalog.charter().epoch()));
+        }
     }
 
     /** Completes once ids can be handed out. After a recovery of the catalog, that takes an answer from every shard. */

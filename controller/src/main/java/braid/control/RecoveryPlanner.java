@@ -131,8 +131,11 @@ final class RecoveryPlanner {
                                     + " those of newer tables. Start the missing nodes %s, or stop node %2$d to recover without it.")
                             .formatted(Words.shards(List.of(shard)), survivor, missing));
         }
+        boolean superseded = best != null && mayBeSuperseded(best, missing);
         // The rest of its log is kept too, but a deposed leader's may differ from what the others committed.
-        long safe = best == null ? Stamps.NONE : Math.min(safePoint(best, found), sharedWithPresentEra(best));
+        long safe = best == null
+                ? Stamps.NONE
+                : Math.min(safePoint(best, found), superseded ? sharedWithLaterEra(shard) : Long.MAX_VALUE);
         return new Recovered(
                 shard,
                 survivor,
@@ -145,7 +148,7 @@ final class RecoveryPlanner {
                         .distinct()
                         .limit(ReplicaSets.COPIES)
                         .toList(),
-                best == null || couldCommitAlone(missing, best.members())
+                best == null || superseded || couldCommitAlone(missing, best.members())
                         ? null
                         : otherSurvivor(best, ranked.subList(1, ranked.size()), found),
                 catalog.recoveries().size(),
@@ -173,13 +176,19 @@ final class RecoveryPlanner {
                 .reduce(best.commitStamp(), Math::max);
     }
 
+    /** Returns whether a later era than a log's may have served. A survivor does so before its era is on record. */
+    private boolean mayBeSuperseded(ReplicaStatus log, Set<Integer> missing) {
+        Takeover unfinished = catalog.get(Schema.TAKEOVER, log.shard());
+        return Succession.of(catalog, log.shard()).hasEnded(log.lastTerm())
+                || (unfinished != null && missing.contains(unfinished.survivor()));
+    }
+
     /**
-     * Returns a stamp up to which a log has what the present era's readers have seen, if it goes that far. A log of an ended era
-     * parted from theirs at an earlier recovery's safe point. The catalog does not say at which, so the lowest counts.
+     * Returns a stamp up to which a superseded log has what the later era's readers have seen, if it goes that far. It parted
+     * from theirs at an earlier recovery's safe point. The catalog does not say at which, so the lowest counts.
      */
-    private long sharedWithPresentEra(ReplicaStatus log) {
-        int shard = log.shard();
-        if (shard == Catalog.SHARD || !Succession.of(catalog, shard).hasEnded(log.lastTerm())) {
+    private long sharedWithLaterEra(int shard) {
+        if (shard == Catalog.SHARD) {
             return Long.MAX_VALUE;
         }
         return Catalog.Recovery.concerning(List.of(shard), catalog.recoveries()).stream()

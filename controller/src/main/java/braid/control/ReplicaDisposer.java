@@ -29,6 +29,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -258,10 +259,34 @@ final class ReplicaDisposer {
         if (consent || !isLeftOut(replica) || isRecoveredFromItsLike(replica)) {
             return false;
         }
-        Succession succession = successionOf(replica.shard());
-        return succession.hasEndedUndated(replica.term())
-                || succession.wasOutlivedBy(replica.lastTerm(), lastChangeIn(replica), catalog.dates())
-                || !(replica.shard() == Catalog.SHARD || succession.hasGivenUp(replica) || isOutvoted(replica, census));
+        return mayHaveGoneOn(replica)
+                || !(replica.shard() == Catalog.SHARD
+                        || successionOf(replica.shard()).hasGivenUp(replica)
+                        || isOutvoted(replica, census));
+    }
+
+    private boolean mayHaveGoneOn(ReplicaStatus leftOut) {
+        Succession succession = successionOf(leftOut.shard());
+        return succession.hasEndedUndated(leftOut.term())
+                || succession.wasOutlivedBy(leftOut.lastTerm(), lastChangeIn(leftOut), catalog.dates());
+    }
+
+    /** Throws if this node's log of the catalog has a table to keep that the copy lacks. A recovery puts the copy in its place. */
+    void requireCatalogDispensable() {
+        ReplicaStatus own = replicas.status(Catalog.SHARD);
+        if (consent || own == null || !isLeftOut(own)) {
+            return;
+        }
+        List<String> tables = List.copyOf(
+                tablesOnlyIn(requireNonNull(shards.get(Catalog.SHARD))).keySet());
+        if (!tables.isEmpty() && (termsBeforeGoingBack.containsKey(Catalog.SHARD) || mayHaveGoneOn(own))) {
+            throw new BraidException(
+                    ErrorCode.CONFLICT,
+                    ("Nothing was changed: node %d has a catalog that an earlier recovery has left out, with tables that would"
+                                    + " be lost: %s. To give them up, restart it with an empty file named %s in its data folder. To"
+                                    + " keep them, see 'Two histories' in docs/nodes.md.")
+                            .formatted(context.self(), tables.stream().limit(10).toList(), CONSENT));
+        }
     }
 
     /** Returns whether the operator is going back to a replica's history, and has since recovered its shard from a log of that. */
@@ -291,12 +316,14 @@ final class ReplicaDisposer {
         if (shard == null) {
             return Stamps.NONE;
         }
-        return shard.id() == Catalog.SHARD ? lastTableOnlyIn(shard) : shard.lastLoggedChange();
+        return shard.id() == Catalog.SHARD
+                ? tablesOnlyIn(shard).values().stream().reduce(Stamps.NONE, Math::max)
+                : shard.lastLoggedChange();
     }
 
-    /** Returns the stamp of a catalog's last table that the present one lacks. Its changes are lost with it, in every shard. */
-    private long lastTableOnlyIn(Shard leftOut) {
-        long last = Stamps.NONE;
+    /** Returns, by name, the stamps of a catalog's tables that the present one lacks. Their changes are lost with it, in every shard. */
+    private Map<String, Long> tablesOnlyIn(Shard leftOut) {
+        Map<String, Long> stamps = new TreeMap<>();
         for (Register register : leftOut.loggedRegisters(Schema.FEED.prefix())) {
             Fact fact = new Fact(register.key(), register.stamp(), requireNonNull(register.value()));
             if (fact.isRemoved()) {
@@ -305,10 +332,10 @@ final class ReplicaDisposer {
             Feed feed = Records.decode(Schema.FEED.type(), fact.value()).feed();
             Feed present = catalog.feed(feed.id());
             if (feed.isTable() && (present == null || present.identity() != feed.identity())) {
-                last = Math.max(last, register.stamp());
+                stamps.merge(feed.name(), register.stamp(), Math::max);
             }
         }
-        return last;
+        return stamps;
     }
 
     /** Without a leader, most of the others will do: they may need this node's vote to elect one. */

@@ -67,7 +67,7 @@ final class ShardRecovery {
         this.herald = new Herald(context, catalog, spreader);
     }
 
-    void start() {
+    void start(ReplicaDisposer disposer) {
         context.dispatcher()
                 .serve(
                         PlanRecovery.class,
@@ -78,7 +78,7 @@ final class ShardRecovery {
         shards.serve(TakenOver.class, (shard, request) -> editor.edit(draft -> finish(draft, request.outcomes())));
         previews.start();
         herald.start();
-        new CatalogRecovery(context, shards, catalog, editor).start();
+        new CatalogRecovery(context, shards, catalog, editor, disposer).start();
         new Survivor(context, shards, catalog).start();
         new LostRecoveries(context, shards, catalog).start(editor);
         new LostMoves(context, catalog).start(shards, editor);
