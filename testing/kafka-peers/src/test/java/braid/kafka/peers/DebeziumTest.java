@@ -1,6 +1,7 @@
 package braid.kafka.peers;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.client.Batch;
@@ -10,7 +11,10 @@ import braid.client.Reader;
 import braid.client.Start;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.EOFException;
 import java.io.IOException;
+import java.io.ObjectInputStream;
+import java.io.StreamCorruptedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -110,7 +114,7 @@ class DebeziumTest extends Peers {
         awaitEqualRows(replica);
         awaitStoredPosition(lsn);
 
-        connect.kill();
+        killConnectWithItsPosition();
         startConnect(NEVER);
         postgres.execute("update orders set state = 'paid' where id = 1; update orders set id = 200 where id = 2");
         postgres.execute("delete from orders where id between 11 and 20");
@@ -298,6 +302,25 @@ class DebeziumTest extends Peers {
         await("a stored position", () -> !postgres.query(passed).isEmpty());
     }
 
+    /** Connect rewrites its file of positions in place, and takes one that a kill has cut short for none. */
+    private void killConnectWithItsPosition() throws Exception {
+        Path file = folder.resolve("connect.offsets");
+        Path copy = folder.resolve("whole.offsets");
+        await("a whole file of positions", () -> isWhole(Files.write(copy, Files.readAllBytes(file))));
+        connect.kill();
+        if (!isWhole(file)) {
+            Files.move(copy, file, REPLACE_EXISTING);
+        }
+    }
+
+    private static boolean isWhole(Path positions) throws Exception {
+        try (var bytes = Files.newInputStream(positions)) {
+            return new ObjectInputStream(bytes).readObject() != null;
+        } catch (EOFException | StreamCorruptedException cutShort) {
+            return false;
+        }
+    }
+
     private void awaitEqualRows(Program replica) throws Exception {
         List<JsonNode> source = parse(postgres.query("select row_to_json(orders) from orders order by id"));
         String print = """
@@ -342,6 +365,8 @@ class DebeziumTest extends Peers {
                 }
                 return read.contains(wanted);
             });
+        } catch (AssertionError failure) {
+            throw new AssertionError("Read " + read + " from Connect, which said: " + connect.output(), failure);
         }
         return read;
     }
