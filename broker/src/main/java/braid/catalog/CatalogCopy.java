@@ -12,6 +12,7 @@ import braid.catalog.Schema.Member;
 import braid.catalog.Schema.Purged;
 import braid.catalog.Schema.Retired;
 import braid.config.NodeConfig;
+import braid.host.Disk;
 import braid.host.Host;
 import braid.link.Futures;
 import braid.model.ClusterSettings;
@@ -79,6 +80,11 @@ public final class CatalogCopy implements Catalog {
         if (cluster() != 0 && cluster() != file.savedCluster()) {
             var unused = file.save();
         }
+    }
+
+    /** Returns whether a folder has had a copy and has none, which no crash brings about. Blocks. */
+    public static boolean wasDeletedFrom(Disk disk) throws IOException {
+        return CopyFile.wasDeleted(disk);
     }
 
     /** Returns the cluster that this node's folder is from, also while it has lost its copy; or 0. */
@@ -169,10 +175,9 @@ public final class CatalogCopy implements Catalog {
         return fact == null || fact.isRemoved() ? null : Records.decode(kind.type(), fact.value());
     }
 
-    /** Returns when a fact was last written. */
-    public long stampOf(Kind<?> kind, Object name) {
-        Fact fact = facts.get(kind.key(name));
-        return fact == null ? Stamps.NONE : fact.stamp();
+    /** Returns what was last written under a key. One that never was counts as removed. */
+    public Fact factAt(String key) {
+        return facts.getOrDefault(key, new Fact(key, Stamps.NONE, Bytes.EMPTY));
     }
 
     @Override

@@ -56,6 +56,10 @@ final class CopyFile {
         this.savedCluster = saved == null ? 0 : saved[0];
     }
 
+    static boolean wasDeleted(Disk disk) throws IOException {
+        return CLUSTER.read(disk) != null && !disk.list(NAME).contains(NAME);
+    }
+
     /** Returns the cluster of the last copy that was saved here, or 0. */
     long savedCluster() {
         return savedCluster;

@@ -1,5 +1,6 @@
 package braid.shard;
 
+import braid.catalog.CatalogCopy;
 import braid.link.Dispatcher;
 import braid.link.Link;
 import braid.link.LinkProtocol.Failure;
@@ -98,6 +99,10 @@ public final class Shards {
         this.leading = new Leading(context);
 
         SoleCopies.requireWhole(context);
+        if (CatalogCopy.wasDeletedFrom(context.host().disk())) {
+            // That is the way back to a history that the cluster had left, and clients may know the other.
+            Anchor.markRestored(context.host().disk());
+        }
         Anchor anchor = new Anchor(context.host());
         this.replicas = Replicas.open(
                 context.host(),

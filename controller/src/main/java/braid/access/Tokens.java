@@ -31,9 +31,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The tokens in the catalog. A revoked one stays for some minutes, so that its holder is told why it is refused.
  */
-final class Tokens {
+public final class Tokens {
     /** By hash. */
-    private static final Kind<Token> TOKEN = new Kind<>("token/", Token.class);
+    public static final Kind<Token> TOKEN = new Kind<>("token/", Token.class);
 
     /** By node. Hosts that were set up apart have different first tokens, and a list or a revocation must cover all. */
     private static final Kind<DeclareFirstToken> FIRST = new Kind<>("first-token/", DeclareFirstToken.class);

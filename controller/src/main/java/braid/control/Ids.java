@@ -77,7 +77,8 @@ final class Ids {
     private static boolean wereUsedUnasked(CatalogCopy catalog) {
         return catalog.charter().epoch() != 0
                 && lastIn(catalog).epoch == 0
-                && catalog.stampOf(LAST, "") > catalog.stampOf(Schema.CHARTER, "");
+                && catalog.factAt(LAST.key("")).stamp()
+                        > catalog.factAt(Schema.CHARTER.key("")).stamp();
     }
 
     /** Keeps what the stamps show through another recovery of the catalog, which gives all facts the same. */

@@ -239,8 +239,12 @@ final class RecoveryPlanner {
         Members members = best.members();
         return !Succession.of(catalog, shard).hasEnded(best.term())
                 && (members.presentOrFormer().stream()
-                                .allMatch(node -> is(node, shard, replica -> replica.lastIndex() > 0))
-                        || members.hasMajority(node -> is(node, shard, ReplicaStatus::trusted)));
+                                .allMatch(node -> takesPart(node, shard, replica -> replica.lastIndex() > 0))
+                        || members.hasMajority(node -> takesPart(node, shard, ReplicaStatus::trusted)));
+    }
+
+    private boolean takesPart(int node, int shard, Predicate<ReplicaStatus> test) {
+        return is(node, shard, test.and(replica -> !ReplicaDisposer.isBeingGivenUp(catalog, node, replica)));
     }
 
     private boolean is(int node, int shard, Predicate<ReplicaStatus> test) {

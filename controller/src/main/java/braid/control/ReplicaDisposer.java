@@ -2,11 +2,13 @@ package braid.control;
 
 import static java.util.Objects.requireNonNull;
 
+import braid.access.Tokens;
 import braid.catalog.Catalog;
 import braid.catalog.CatalogCopy;
 import braid.catalog.Fact;
 import braid.catalog.Schema;
 import braid.catalog.Schema.Holding;
+import braid.catalog.Schema.Takeover;
 import braid.host.Disk;
 import braid.link.Futures;
 import braid.model.BraidException;
@@ -31,6 +33,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -116,6 +119,7 @@ final class ReplicaDisposer {
                     shard,
                     isLeftOut(replica)
                             || isOverruled(replica)
+                            || isBeingGivenUp(catalog, context.self(), replica)
                             || (isBeingTakenOver(shard) && isBefore(replica, heard.getOrDefault(shard, 0L))));
         }
     }
@@ -246,6 +250,16 @@ final class ReplicaDisposer {
         return replica.lastIndex() > 0 && Eras.of(replica.term()) < Eras.of(term);
     }
 
+    /** Returns whether an unfinished recovery does without a node's log. Its survivor may already serve another history. */
+    static boolean isBeingGivenUp(CatalogCopy catalog, int node, ReplicaStatus replica) {
+        Takeover unfinished = catalog.get(Schema.TAKEOVER, replica.shard());
+        return unfinished != null
+                && node != unfinished.survivor()
+                && unfinished.missing().contains(node)
+                && replica.lastIndex() > 0
+                && Eras.of(replica.term()) <= Eras.of(unfinished.lastTerm());
+    }
+
     /** Until the {@link Survivor} is done, no other copy of the shard is given up. */
     private boolean isBeingTakenOver(int shard) {
         return catalog.get(Schema.TAKEOVER, shard) != null;
@@ -297,7 +311,8 @@ final class ReplicaDisposer {
                 && before != succession.term()
                 && Eras.isDated(succession.term())
                 && (replica.shard() == Catalog.SHARD
-                        ? lastChangeIn(replica) == Stamps.NONE
+                        ? tablesOnlyIn(requireNonNull(shards.get(Catalog.SHARD)))
+                                .isEmpty()
                         : succession.hasLastKept(replica.lastTerm()));
     }
 
@@ -317,8 +332,18 @@ final class ReplicaDisposer {
             return Stamps.NONE;
         }
         return shard.id() == Catalog.SHARD
-                ? tablesOnlyIn(shard).values().stream().reduce(Stamps.NONE, Math::max)
+                ? tablesOnlyIn(shard).values().stream().reduce(lastSafeguardOnlyIn(shard), Math::max)
                 : shard.lastLoggedChange();
+    }
+
+    /** Returns the stamp of a catalog's last change of a token or the settings that the present one lacks, such as a revocation. */
+    private long lastSafeguardOnlyIn(Shard leftOut) {
+        return Stream.of(Tokens.TOKEN, Schema.SETTINGS)
+                .flatMap(kind -> leftOut.loggedRegisters(kind.prefix()).stream())
+                .filter(register -> requireNonNull(register.value()).length() > 0)
+                .filter(register -> !catalog.factAt(register.key()).value().equals(register.value()))
+                .mapToLong(Register::stamp)
+                .reduce(Stamps.NONE, Math::max);
     }
 
     /** Returns, by name, the stamps of a catalog's tables that the present one lacks. Their changes are lost with it, in every shard. */

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import braid.catalog.Catalog;
 import braid.client.Admin;
-import braid.model.Stamps;
 import braid.protocol.AdminProtocol.ClusterStatus;
 import braid.wire.Bytes;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,7 +19,7 @@ class WayBackTest {
 
     @Test
     void theirLogsRuleOutNoLoss() {
-        fork(false);
+        fork(this::writeLate);
 
         restart(0, 1);
 
@@ -31,7 +31,7 @@ class WayBackTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aRecoveryOfTheCatalogDeletesNoTableOfTheirs(boolean goingBack) throws IOException {
-        fork(true);
+        fork(this::makeTable);
         if (goingBack) {
             leaveFile("go-back", 0, 1);
         }
@@ -46,7 +46,7 @@ class WayBackTest {
 
     @Test
     void unlessTheOperatorGivesItUp() {
-        fork(true);
+        fork(this::makeTable);
         leaveFile("accept-recovery", 0, 1);
         restart(0, 1);
 
@@ -57,7 +57,7 @@ class WayBackTest {
 
     @Test
     void theWayBackForAWholeClusterIsRecordedAsARestore() throws IOException {
-        fork(false);
+        fork(this::writeLate);
 
         goBackWholly();
 
@@ -81,35 +81,15 @@ class WayBackTest {
     }
 
     @Test
-    void aSurvivorThatWentDownInItsTakeoverMayHaveServed() {
-        cluster = TestCluster.of(6);
-        int shard = cluster.node(5).shards().replicas().shards().get(0);
-        cluster.await(cluster.admin.createTable("orders", 48));
-        cluster.write("orders", "early", 100);
-        cluster.kill(3, 4);
-        cluster.runFor(4_000);
-        cluster.world.network().intercept((from, to, envelope, forward) -> {
-            if (!(envelope.message() instanceof RecoveryProtocol.TakenOver)) {
-                forward.accept(envelope, 0);
-            }
-        });
-        var unfinished = admin(0).recover(shard);
-        cluster.world.runUntil(
-                () -> cluster.node(5).shards().replicas().status(shard).inTouch());
-        cluster.kill(5);
-        cluster.world.runUntil(unfinished::isDone);
-        restart(3, 4);
+    void aLongerRetentionThatOnlyTheyHaveStopsThemToo() {
+        fork(() -> cluster.await(
+                admin(0).previewSettings(Duration.ofDays(30), null, null).thenCompose(admin(0)::changeSettings)));
 
-        var step = cluster.await(admin(0).previewRecovery(shard));
-
-        assertThat(step.other()).isNull();
-        assertThat(step.stamp())
-                .isGreaterThan(Stamps.NONE)
-                .isLessThanOrEqualTo(cluster.copy(0).recoveries().get(0).stamp());
+        assertThat(cluster.refusals.values()).allSatisfy(why -> assertThat(why).hasMessageContaining("the catalog"));
     }
 
     /** Ends with all nodes down, after 0 and 1 have stopped for the other history. */
-    private void fork(boolean withTable) {
+    private void fork(Runnable theirs) {
         cluster = TestCluster.of(3);
         cluster.await(cluster.admin.createTable("orders", 48));
         cluster.write("orders", "early", 100);
@@ -121,22 +101,28 @@ class WayBackTest {
         cluster.await(cluster.connect(2).writer().put("orders", "since", "v"));
         cluster.kill(2);
         restart(0, 1);
-        if (withTable) {
-            cluster.await(admin(0).createTable("payments", 48));
-            cluster.await(cluster.connect(0).writer().put("payments", "paid", "v"));
-        }
-        cluster.await(cluster.connect(0).writer().put("orders", "late", "v"));
-        cluster.start(2);
-        cluster.world.runUntil(() -> cluster.refusals.size() == 2);
+        theirs.run();
+        restart(2);
+        assertThat(cluster.refusals).containsOnlyKeys("db0", "db1");
         cluster.kill(2);
+    }
+
+    private void makeTable() {
+        cluster.await(admin(0).createTable("payments", 48));
+        cluster.await(cluster.connect(0).writer().put("payments", "paid", "v"));
+        writeLate();
+    }
+
+    private void writeLate() {
+        cluster.await(cluster.connect(0).writer().put("orders", "late", "v"));
     }
 
     /** The manual's way. */
     private void goBackWholly() throws IOException {
         cluster.kill(0, 1);
         cluster.wipe(2);
-        leaveFile("restored", 0, 1);
         for (int node : new int[] {0, 1}) {
+            cluster.host(node).restart();
             cluster.host(node).disk().delete("catalog");
         }
         restart(0, 1);
