@@ -40,3 +40,8 @@ create event trigger braid_after on ddl_command_end
     when tag in ('ALTER TABLE', 'ALTER SCHEMA', 'ALTER TYPE', 'DROP TABLE', 'DROP SCHEMA', 'DROP TYPE', 'DROP DOMAIN', 'DROP OWNED')
     execute function braid.announce();
 create event trigger braid_rewrite on table_rewrite execute function braid.announce();
+
+-- Tools for migrations often set session_replication_role, which would turn these off.
+alter event trigger braid_before enable always;
+alter event trigger braid_after enable always;
+alter event trigger braid_rewrite enable always;

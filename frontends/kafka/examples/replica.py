@@ -1,5 +1,5 @@
 """replica.py SERVERS FILE TOPIC...: keeps the rows of Debezium's topics in an SQLite file."""
-import atexit, base64, json, sqlite3, sys
+import atexit, base64, json, re, sqlite3, sys
 from confluent_kafka import Consumer, KafkaException, TopicPartition
 
 servers, file, *topics = sys.argv[1:]
@@ -7,14 +7,24 @@ notifications = {topic.rsplit(".", 2)[0] + ".notifications" for topic in topics}
 db = sqlite3.connect(file)
 db.executescript("""
     create table if not exists rows (topic, key, lsn, row, primary key (topic, key));
-    create table if not exists topics (topic primary key, columns, snapshot, emptied default 0)""")
+    create table if not exists topics (topic primary key, columns, snapshot, emptied default 0);
+    create table if not exists doubled (topic, key, txid, primary key (topic, key, txid))""")
 if not db.execute("select 1 from pragma_table_info('rows') where name = 'sent'").fetchone():
     db.execute("alter table rows add sent default 0")
+begun = {topic for topic, in db.execute("select topic from topics")}
+if begun and begun != set(topics):
+    sys.exit(f"{file} has followed the migrations of only {sorted(begun)}. Name just those, and give others another file.")
 db.executemany("insert or ignore into topics (topic) values (?)", [(topic,) for topic in topics])
+db.commit()
+
+
+def topic_of(prefix, table):
+    return prefix + "." + re.sub("[^A-Za-z0-9._-]", "_", table)
 
 
 def apply(topic, key, event, headers):
     op, lsn = event["op"], event["source"]["lsn"]
+    write = (topic, key, event["source"]["txId"])
     columns, snapshot, emptied = db.execute(
         "select columns, snapshot, emptied from topics where topic = ?", (topic,)).fetchone()
     if event["ts_ms"] < emptied:
@@ -27,6 +37,8 @@ def apply(topic, key, event, headers):
         sys.exit(f"{topic} has no primary key, so a replayed row cannot be told from a new one.")
     elif op == "u" and event["before"] is None:
         sys.exit(f"{topic} lacks REPLICA IDENTITY FULL, so its large columns may be missing.")
+    elif op == "d" and db.execute("select 1 from doubled where (topic, key, txid) = (?, ?, ?)", write).fetchone():
+        stop_at_two_rows(topic, key)
     elif op == "d":
         db.execute("delete from rows where topic = ? and key = ?", (topic, key))
     else:
@@ -39,25 +51,33 @@ def apply(topic, key, event, headers):
         elif columns != shape:
             sys.exit(f"{topic} had the key and columns {columns}, and now has {shape}. Take a new snapshot.")
         older = db.execute("select lsn from rows where topic = ? and key = ? and lsn < ?", (topic, key, lsn)).fetchone()
-        # A snapshot may have a row whose insert follows it.
-        if op == "c" and older and (older[0] != snapshot or "__debezium.oldkey" in headers):
-            sys.exit(f"{topic} has two rows with the key {key.decode()}, as a deferrable key allows. Take a new snapshot.")
+        if op == "c" and older:
+            if older[0] != snapshot or "__debezium.oldkey" in headers:
+                stop_at_two_rows(topic, key)
+            # A snapshot may have a row whose insert follows it. Only a delete in this transaction shows that there were two.
+            db.execute("replace into doubled values (?, ?, ?)", write)
         db.execute("replace into rows values (?, ?, ?, ?, ?)", (topic, key, lsn, json.dumps(event["after"]), event["ts_ms"]))
 
 
+def stop_at_two_rows(topic, key):
+    sys.exit(f"{topic} has two rows with the key {key.decode()}, as a deferrable key allows. Take a new snapshot.")
+
+
 def stop_at_migration(prefix, logged, message):
-    topic = prefix + "." + base64.b64decode(logged["content"]).decode() if logged["prefix"] == "braid" else None
+    why = {"braid": "is gone, or now has other columns or values",
+           "braid.parent": "has tables that inherit from it. Their rows are in its snapshot, but not their changes. Detach them"}
+    topic = topic_of(prefix, base64.b64decode(logged["content"]).decode()) if logged["prefix"] in why else None
     if topic in topics:
         # A seek moves a group only where it has an offset, and must get it past this message.
         consumer.commit(offsets=[TopicPartition(message.topic(), message.partition(), message.offset())], asynchronous=False)
-        sys.exit(f"{topic} is gone, or now has other columns or values. Take a new snapshot.")
+        sys.exit(f"{topic} {why[logged['prefix']]}. Take a new snapshot.")
 
 
 def note(prefix, notice):
     """Removes all that was sent before a snapshot found a table empty, whether it has been read yet or not."""
     scan = notice["additional_data"]
     if notice["type"] == "TABLE_SCAN_COMPLETED" and scan["total_rows_scanned"] == "0" and notice["aggregate_type"] == "Initial Snapshot":
-        table = (prefix + "." + scan["scanned_collection"], notice["timestamp"])
+        table = (topic_of(prefix, scan["scanned_collection"]), notice["timestamp"])
         db.execute("delete from rows where topic = ? and sent < ?", table)
         db.execute("update topics set columns = null, emptied = ?2 where topic = ?1", table)
 

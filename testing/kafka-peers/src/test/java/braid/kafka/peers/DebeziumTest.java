@@ -164,6 +164,7 @@ class DebeziumTest extends Peers {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             update orders set id = id + 1 | two rows with the key
+            begin; set constraints all deferred; insert into orders values (1, 'new'); delete from orders where state = 'old1'; commit | two rows with the key
             alter table orders add region int default 1; insert into orders values (99) | now has
             drop table orders; create table orders (id int primary key, state text); insert into orders values (99) | is gone
             alter table orders alter state type text using upper(state) | other columns or values
@@ -241,6 +242,38 @@ class DebeziumTest extends Peers {
         assertThat(replica.output()).contains("has several partitions");
     }
 
+    @Test
+    void copyRefusesATableThatOthersInheritFromAndATableThatItWasBegunWithout() throws Exception {
+        postgres.execute("""
+                create table orders (id int primary key); create table old_orders () inherits (orders);
+                insert into orders values (1)""");
+        startConnect(NEVER);
+        awaitTable(ORDERS);
+        awaitTable("shop.notifications");
+
+        Program replica = startReplica();
+        await("the copy's error", () -> !replica.process().isAlive());
+        assertThat(replica.output()).contains("inherit from it");
+
+        Program wider = startReplica(ORDERS, VISITS);
+        await("the wider copy's error", () -> !wider.process().isAlive());
+        assertThat(wider.output()).contains("another file");
+    }
+
+    @Test
+    void copyStopsAtAMigrationWithoutTriggersOfATableWhoseNameNoTopicCanHave() throws Exception {
+        postgres.execute("create table \"order items\" (id int primary key); insert into \"order items\" values (1)");
+        startConnect(NEVER);
+        awaitTable("shop.public.order_items");
+        awaitTable("shop.notifications");
+        Program replica = startReplica("shop.public.order_items");
+
+        postgres.execute("set session_replication_role = replica; alter table \"order items\" add note text");
+
+        await("the copy's error", () -> !replica.process().isAlive());
+        assertThat(replica.output()).contains("other columns or values");
+    }
+
     private Program takeANewSnapshot() throws Exception {
         connect.kill();
         Files.deleteIfExists(folder.resolve("connect.offsets"));
@@ -254,7 +287,13 @@ class DebeziumTest extends Peers {
     }
 
     private Program startReplica() throws IOException {
-        return start(new ProcessBuilder(PYTHON, example("replica.py").toString(), kafkaServers(), "shop.db", ORDERS));
+        return startReplica(ORDERS);
+    }
+
+    private Program startReplica(String... topics) throws IOException {
+        var command = new ProcessBuilder(PYTHON, example("replica.py").toString(), kafkaServers(), "shop.db");
+        command.command().addAll(List.of(topics));
+        return start(command);
     }
 
     private Program startCopying() throws Exception {
